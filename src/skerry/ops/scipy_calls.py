@@ -128,12 +128,13 @@ class OnSamples(OnBlocks):
         samples = [x.reshape(count, *x.shape[split:]) for x in spread]
         outs = [np.empty((count, *shape), dtype) for shape, dtype in self.wanted]
         for rows, lines in self._groups(samples):
+            own = min(len(rows), len(lines[0]))  # One line may stand for many, or be added.
             if self.within is not None and split:
                 lines = _with_line_of(self.within, lines)
             ones = (len(lines[0]), *[1] * (split - 1)) if split else ()
             found = super().results_for([x.reshape(ones + x.shape[1:]) for x in lines])
             for out, x in zip(outs, found, strict=True):
-                out[rows] = x.reshape(-1, *out.shape[1:])[: len(rows)]
+                out[rows] = x.reshape(-1, *out.shape[1:])[:own]
         return [out.reshape(batch + out.shape[1:]) for out in outs]
 
     def _groups(self, samples: list[np.ndarray]) -> Iterator[tuple[np.ndarray, list[np.ndarray]]]:

@@ -5,6 +5,7 @@ so no halo gives its answer. They take whole lines, one axis after another, as S
 other windows are searched afresh at each element, and keep their halos.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -48,12 +49,14 @@ def _ordered(ours: Any, halo: Halo, call: Call, slot: Any) -> Any:
     dtype = checked(call, [slot])
     is_1d = takes(call, "axis")
     axes = (argument(call, "axis") % x.ndim,) if is_1d else axes_in(call, x.ndim)
-    if max((x.shape[d] for d in axes), default=0) > _WHOLE_LINES.longest:
-        if not (pads_gaps or has_gaps([x], in_dry_run=False)):
-            return halo(call)
+    is_too_long = any(x.shape[d] > _WHOLE_LINES.longest for d in axes)
+    if is_too_long and not (pads_gaps or has_gaps([x], in_dry_run=False)):
+        return halo(call)
     if is_1d or x.ndim == 1:
         return _WHOLE_LINES.over(call, {slot: axes})
-    if (sizes := _box(call, len(axes))) is None or not (name := _as_extreme(call, np.prod(sizes))):
+    if (sizes := _box(call, len(axes))) is None or not (
+        name := _as_extreme(call, math.prod(sizes))
+    ):
         return halo(call)
     return _RECIPES[name](_Box(call, axes, sizes, dtype), x)
 

@@ -17,7 +17,7 @@ from skerry.api import tracebacks
 from skerry.api.array import Array
 from skerry.errors import PlanError
 from skerry.integrations.patching import Function, Patch, declared
-from skerry.integrations.wrapping import array_in
+from skerry.integrations.wrapping import array_in, mesh_of
 from skerry.ops.scipy_calls import Call, Slot
 
 Handler = Callable[[Call], Any]
@@ -113,11 +113,11 @@ def read(x: Any) -> Any:
 
 def handled(handler: Handler, call: Call) -> Any:
     """A call that fails our way may yet be valid: its trial on made-up data may be at fault, or an
-    argument may not travel. SciPy then has the last word, if the arrays are small enough to read."""
+    argument may not travel. SciPy then has the last word, if the arrays can be read."""
     try:
         return handler(call)
     except (IndexError, TypeError, ValueError) as error:
-        if array_in(call.given.values()).mesh.dry_run:
+        if mesh_of(*call.given.values()).dry_run:
             raise
         ours = error
     with contextlib.suppress(PlanError):

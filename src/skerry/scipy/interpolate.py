@@ -116,7 +116,7 @@ def _recipe(ours: Any, call: Call) -> Call:
 
 def _made(call: Call) -> Any:
     """One line cannot be shared out, so it gets SciPy's own object, with all that that can do."""
-    ours = array_in(call.given.values())
+    ours: Any = array_in(call.given.values())
     if np.ndim(argument(call, "y")) == 1 and not ours.mesh.dry_run:
         return by_scipy(call)
     return Interpolator(_recipe(ours, call))

@@ -12,7 +12,7 @@ from skerry.integrations.patching import Function
 from skerry.ops.scipy_calls import Axes, Call, OnBlocks
 from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._lines import Elementwise, Operands, leading
-from skerry.scipy._samples import Samples
+from skerry.scipy._samples import Samples, has_gaps
 from skerry.scipy._tables import (
     Handler,
     argument,
@@ -76,6 +76,15 @@ def _drawing_nothing(row: Samples) -> Handler:
 class _Trimmed(Samples):
     """SciPy refuses data that is all outside the limits, as a block or the made-up line may be."""
 
+    def __call__(self, call: Call) -> Any:
+        x, (name, *limits) = argument(call, "a"), _limits(call)
+        is_extreme = name != "limits" and np.isfinite(limits).any()
+        if is_extreme and isinstance(x, Array) and x.dtype.kind in "biu":
+            floats = super().__call__(changed(call, a=x.astype(float)))
+            if has_gaps([floats]):  # An extreme of integers is one too, unless a line has none.
+                return floats
+        return super().__call__(call)
+
     def tried(self, call: Call, operands: Operands) -> list[Any]:
         return super().tried(changed(call, **{_limits(call)[0]: None}), operands)
 
@@ -91,7 +100,8 @@ def _limits(call: Call) -> tuple[str, float, float]:
     (name,) = (x for x in ("limits", "lowerlimit", "upperlimit") if takes(call, x))
     given = argument(call, name)
     pairs = {"lowerlimit": (given, None), "upperlimit": (None, given)}
-    low, high = (None, None) if given is None else pairs.get(name, given)
+    both: Any = (None, None) if given is None else pairs.get(name, given)
+    low, high = both
     if np.ndim(low) or np.ndim(high):
         raise ValueError(f"on a mesh, {call.__name__} takes the same limits for every line")
     return name, -np.inf if low is None else float(low), np.inf if high is None else float(high)
