@@ -96,6 +96,11 @@ def test_others(mesh):
     compare("ndimage.gaussian_filter", On(x.values * (1 + 2j)), 1, exact=True)
 
 
+def test_the_ranks_of_a_series_in_another_dtype(mesh):
+    found = ours("ndimage.median_filter", On(x := field(50)), 5, output="f4")
+    same(found, ndimage.median_filter(x, 5).astype("f4"), exact=True)
+
+
 def test_an_output_is_filled(mesh):
     x = sk.asarray(values := field(13, 17))
     assert our_ndimage.gaussian_filter(x, 2, output=x) is x

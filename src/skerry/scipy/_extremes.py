@@ -14,12 +14,13 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation
+from skerry.api.functions.reducing import is_split
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call
 from skerry.scipy._halos import Halo, axes_in, checked, for_each
 from skerry.scipy._lines import Lines, arrays_among, prepared
 from skerry.scipy._samples import has_gaps
-from skerry.scipy._tables import argument, takes
+from skerry.scipy._tables import argument, changed, takes
 
 _WHOLE_LINES = Lines(
     "input",
@@ -44,21 +45,30 @@ class Ordered:
 def _ordered(ours: Any, halo: Halo, call: Call, slot: Any) -> Any:
     call = prepared(call, [slot])
     x, pads_gaps = call.given[slot], bool(np.isnan(argument(call, "cval", 0)))
+    is_rank = call.__name__ not in _RECIPES and not takes(call, "axis")
+    if is_rank and x.ndim == 1 and (output := argument(call, "output")) is not None:
+        # SciPy would write the input's dtype into it, even past its end.
+        return _ordered(ours, halo, changed(call, output=None), slot).astype(output)
     if not x.size or not (x.dtype.kind == "f" or pads_gaps):
         return halo(call)
     dtype = checked(call, [slot])
     is_1d = takes(call, "axis")
     axes = (argument(call, "axis") % x.ndim,) if is_1d else axes_in(call, x.ndim)
-    is_too_long = any(x.shape[d] > _WHOLE_LINES.longest for d in axes)
-    if is_too_long and not (pads_gaps or has_gaps([x], in_dry_run=False)):
+    sizes: Any = [argument(call, "size")] if is_1d else _box(call, len(axes))
+    name: Any = sizes and _as_extreme(call, math.prod(sizes))
+    is_series = is_1d or x.ndim == 1
+    if not (is_series or name) or not (pads_gaps or _wants_lines(x, axes)):
         return halo(call)
-    if is_1d or x.ndim == 1:
+    if is_series:
         return _WHOLE_LINES.over(call, {slot: axes})
-    if (sizes := _box(call, len(axes))) is None or not (
-        name := _as_extreme(call, math.prod(sizes))
-    ):
-        return halo(call)
     return _RECIPES[name](_Box(call, axes, sizes, dtype), x)
+
+
+def _wants_lines(x: Array, axes: tuple[int, ...]) -> bool:
+    """Unless its lines are whole already, it is worth a pass to learn that a halo will do."""
+    is_too_long = any(x.shape[d] > _WHOLE_LINES.longest for d in axes)
+    is_free = not is_too_long and not any(is_split(x, d) for d in axes)
+    return is_free or has_gaps([x], in_dry_run=not is_too_long)
 
 
 def _box(call: Call, count: int) -> list[int] | None:
