@@ -18,4 +18,5 @@ Differences that were left:
 - With times in seconds and points in nanoseconds, xarray gives NaN for NumPy's arrays. We give the interpolated values.
 - SciPy's `convolve` may choose a transform, which spreads one NaN everywhere. Ours never does.
 - `minimum_position` of one label with a NaN raises `IndexError` in SciPy. We give the NaN's place.
-- A `Dataset` of float32 with falling latitudes failed `assert_allclose` once. DIAGNOSIS
+- A `Dataset` of float32 with falling latitudes differed by 2e-6 in values of up to 50, where only one dimension was interpolated.
+  That is single precision, and an older path.
