@@ -20,3 +20,6 @@ Differences that were left:
 - `minimum_position` of one label with a NaN raises `IndexError` in SciPy. We give the NaN's place.
 - A `Dataset` of float32 with falling latitudes differed by 2e-6 in values of up to 50, where only one dimension was interpolated.
   That is single precision, and an older path.
+
+The slow plan did not show. From a Zarr archive of 14,600 whole maps, on 16 x 32 workers with 7 GiB, a dry run of `detrend` took 0.09 s, and
+with `sosfiltfilt` 0.12 s. The second plans to spill the array once. Other chunks and formats were not tried.
