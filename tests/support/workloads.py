@@ -171,6 +171,10 @@ labelled(gappy).groupby("g").median().data
 labelled(gappy).groupby("g").mean().data
 labelled(gappy).coarsen(t=4).mean().data
 xr.corr(labelled(gappy), labelled(other), "y").data
+sk.linalg.cholesky(square + 4096 * sk.eye(4096))
+sk.linalg.solve(square, square[0])
+sk.linalg.inv(square)
+sk.linalg.slogdet(square)
 """.strip().splitlines()
 
 

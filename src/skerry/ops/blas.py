@@ -34,18 +34,17 @@ def has_gemm(dtype: np.dtype) -> bool:
     return _gemm(dtype) is not None
 
 
-def gemm(a: np.ndarray, b: np.ndarray, c: np.ndarray, *, add: bool) -> None:
-    """Set `c` to the product, or add that to it. Blocks of larger matrices are used in place."""
+def gemm(a: np.ndarray, b: np.ndarray, c: np.ndarray, *, add: bool, scale: float = 1) -> None:
+    """Set `c` to the scaled product, or add that to it. Blocks of matrices are used in place."""
     if not _has_rows(c):
         dense = np.array(c, order="C")
-        gemm(a, b, dense, add=add)
+        gemm(a, b, dense, add=add, scale=scale)
         c[...] = dense
         return
     (a_order, a), (b_order, b) = (_prepared(x, c.dtype) for x in (a, b))
     inner = a.shape[a_order == _PLAIN]
-    _gemm(c.dtype)(
-        _ROW_MAJOR, a_order, b_order, *c.shape, inner, 1, *_where(a), *_where(b), add, *_where(c)
-    )
+    terms = scale, *_where(a), *_where(b), add, *_where(c)
+    _gemm(c.dtype)(_ROW_MAJOR, a_order, b_order, *c.shape, inner, *terms)
 
 
 def _prepared(x: np.ndarray, dtype: np.dtype) -> tuple[int, np.ndarray]:

@@ -7,10 +7,11 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api.linalg import large
 from skerry.integrations.wrapping import sk
 from skerry.ops.scipy_calls import Axes, Call, leaves, rebuilt
 from skerry.scipy._lines import Lines, Operands, arrays_among, trial
-from skerry.scipy._tables import Handler, argument, bound, changed, each, publish
+from skerry.scipy._tables import Handler, argument, bound, changed, each, publish, slot_of
 
 _LONGEST = 8  # side of a matrix that is tried out as it is
 
@@ -29,13 +30,33 @@ class Matrices(Lines):
     advice: str = "For a larger matrix, see what sk.linalg has"
     # For one matrix, `sk.linalg`'s function, if it can do what the call asks, or else None.
     spread: Callable[[Call], Any] = lambda call: None
+    # The same for a square matrix that the workers share. It is also given the operands.
+    shared: Callable[..., Any] | None = None
 
     def __call__(self, call: Call) -> Any:
+        if (result := self._if_shared(call)) is not None:
+            return result
         ndims = {k: np.ndim(call.given[k]) for k in arrays_among(call, self.operands.split())}
         is_large = any(np.size(call.given[slot]) > 2**20 for slot in ndims)
         if is_large and max(ndims.values()) == 2 and (result := self.spread(call)) is not None:
             return result
         return self.over(call, {k: _at_the_end((), min(n, 2), n) for k, n in ndims.items()})
+
+    def _if_shared(self, call: Call) -> Any:
+        names = self.operands.split()
+        a, *rest = given = [argument(call, name) for name in names]
+        mesh = next((x.mesh for x in given if isinstance(x, sk.Array)), None)
+        if not (self.shared and mesh and np.ndim(a) == 2 and all(map(np.ndim, rest))):
+            return None
+        if not large.is_shared(a := sk.asarray(a, device=mesh)):
+            return None
+        operands = [a, *(sk.asarray(b, device=mesh) for b in rest)]
+        if any(b.shape[-2:][0] != len(a) for b in operands):
+            raise ValueError(f"shapes of a {a.shape} and b {operands[1].shape} are incompatible")
+        samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
+        dtype = trial(call, samples).dtype  # SciPy also checks the options
+        _check_finite(call, operands)
+        return self.shared(call, *(x.astype(dtype, copy=False) for x in operands))
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:
         """On small matrices whose sides are in the same order, and so tell the results' sides."""
@@ -64,12 +85,47 @@ def _if_only(function: Callable[..., Any], *names: str, **needed: Any) -> Callab
         if given.keys() != {*names, *needed} or any(given[k] != x for k, x in needed.items()):
             return None
         operands = [given[name] for name in names]
-        is_checked = argument(call, "check_finite") and not sk.asarray(operands[0]).mesh.dry_run
-        if is_checked and not all(np.isfinite(x).all() for x in operands):
-            raise ValueError("array must not contain infs or NaNs")
+        _check_finite(call, operands)
         return function(*operands)
 
     return spread
+
+
+def _check_finite(call: Call, operands: list[Any]) -> None:
+    is_checked = argument(call, "check_finite") and not sk.asarray(operands[0]).mesh.dry_run
+    if is_checked and not all(np.isfinite(x).all() for x in operands):
+        raise ValueError("array must not contain infs or NaNs")
+
+
+def _cholesky(call: Call, a: Any) -> Any:
+    return np.linalg.cholesky(a, upper=not argument(call, "lower"))
+
+
+def _substituted(call: Call, a: Any, b: Any) -> Any:
+    lower, trans = bool(argument(call, "lower")), argument(call, "trans")
+    if trans not in (0, "N"):
+        a, lower = a.mT if trans in (1, "T") else a.mT.conj(), not lower
+    return large.solve(a, b, lower, bool(argument(call, "unit_diagonal")))
+
+
+def _solved(call: Call, a: Any, b: Any = None) -> Any:
+    """`solve`, or without `b`, `inv`."""
+    kind, lower = argument(call, "assume_a") or "gen", bool(argument(call, "lower"))
+    b = sk.eye(len(a), dtype=a.dtype, device=a.mesh) if b is None else b
+    if kind.endswith("triangular"):
+        lower = kind.startswith("lower")
+    if argument(call, "transposed"):
+        a, lower = a.mT, not lower
+    if kind.endswith("triangular"):
+        return large.solve(a, b, lower)
+    if kind.startswith("pos"):
+        factor = np.linalg.cholesky(a if lower else a.mT.conj())
+        return large.solve(factor.mT.conj(), large.solve(factor, b, True), False)
+    if kind.startswith(("sym", "her")):
+        half, diagonal = np.tril(a, -1) if lower else np.triu(a, 1), np.triu(np.tril(a))
+        is_plain = kind.startswith("sym")
+        a = half + (half.mT + diagonal if is_plain else half.mT.conj() + diagonal.real)
+    return large.solve(a, b) if kind.startswith(("gen", "sym", "her")) else None
 
 
 def _tall_qr(a: Any) -> Any:
@@ -89,8 +145,7 @@ def _whole_spectrum(call: Call) -> Any:
 def _norm(call: Call) -> Any:
     a, order, axis, keepdims = (argument(call, x) for x in ("a", "ord", "axis", "keepdims"))
     bound(call)
-    if argument(call, "check_finite") and not a.mesh.dry_run and not np.isfinite(a).all():
-        raise ValueError("array must not contain infs or NaNs")
+    _check_finite(call, [a])
     return np.linalg.norm(a, order, axis, keepdims)
 
 
@@ -110,16 +165,19 @@ def _cho_factor(call: Call) -> Any:
 
 
 TABLE: dict[str, Handler] = {
-    **each("cholesky det inv lu pinvh polar", Matrices("a")),
+    **each("lu pinvh polar", Matrices("a")),
     **each("coshm cosm expm sinhm sinm tanhm tanm", Matrices("A")),
     **each("eigh eigvalsh", _whole_spectrum),
     "cho_factor": _cho_factor,
     "cho_solve": _by_factor,
+    "cholesky": Matrices("a", shared=_cholesky),
+    "det": Matrices("a", shared=lambda call, a: np.linalg.det(a)),
+    "inv": Matrices("a", shared=_solved),
     "norm": _norm,
     "pinv": Matrices("a"),
     "qr": Matrices("a", spread=_if_only(_tall_qr, "a", mode="economic")),
-    "solve": Matrices("a b", spread=_if_only(np.linalg.solve, "a", "b")),
-    "solve_triangular": Matrices("a b"),
+    "solve": Matrices("a b", spread=_if_only(np.linalg.solve, "a", "b"), shared=_solved),
+    "solve_triangular": Matrices("a b", shared=_substituted),
     "svd": Matrices("a", spread=_if_only(_thin_svd, "a", full_matrices=False)),
     "svdvals": Matrices("a", spread=_if_only(np.linalg.svdvals, "a")),
 }

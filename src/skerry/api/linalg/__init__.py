@@ -1,5 +1,6 @@
 """Linear algebra. Small matrices are each handled whole, with their batch split. A matrix far
-longer than it is wide, either way up, is factorised where it lies. A large square one is refused.
+longer than it is wide, either way up, is factorised where it lies. So is a large square one, for
+`cholesky`, `solve`, `inv` and determinants.
 """
 
 from numpy.linalg import LinAlgError as LinAlgError

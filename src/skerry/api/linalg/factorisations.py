@@ -9,6 +9,7 @@ from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import eye, triu
 from skerry.api.functions.manipulation import stack
+from skerry.api.linalg import large
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
 from skerry.ops import tall
@@ -45,6 +46,8 @@ class SVDResult(NamedTuple):
 def cholesky(x: Array, /, *, upper: bool = False) -> Array:
     """It waits, so that the call itself raises if a matrix is not positive definite."""
     n, x = side(x), as_array(x)
+    if large.is_shared(x):
+        return large.cholesky(x, upper)
     is_large = x.ndim > 2 and x.nbytes > x._program.policy.large  # and so should not be stored
     (factor,) = each(np.linalg.cholesky, [x], [(n, n)], is_tried=is_large, upper=upper)
     return factor if is_large else waited_for(factor)
@@ -53,12 +56,16 @@ def cholesky(x: Array, /, *, upper: bool = False) -> Array:
 @operation
 def det(x: Array, /) -> Array:
     side(x)
+    if large.is_shared(x):
+        return large.det(as_array(x))
     return each(np.linalg.det, [x], [()])[0]
 
 
 @operation
 def slogdet(x: Array, /) -> SlogdetResult:
     side(x)
+    if large.is_shared(x):
+        return SlogdetResult(*large.slogdet(as_array(x)))
     return SlogdetResult(*each(np.linalg.slogdet, [x], [(), ()]))
 
 

@@ -91,8 +91,9 @@ def each(
         m, n = values[0].shape[-2:]
         raise PlanError(
             f"{function.__name__} needs each {m} by {n} matrix, and its results, whole on one "
-            f"worker. Only qr, svd(full_matrices=False), svdvals, pinv and lstsq of a matrix much "
-            f"longer than it is wide can be spread over several. {error}"
+            f"worker. Only cholesky, solve, inv, det and slogdet of a single matrix, and qr, "
+            f"svd(full_matrices=False), svdvals, pinv and lstsq of one much longer than it is "
+            f"wide, can be spread over several. {error}"
         ) from None
     cores = (2,) * len(values)
     return [batch_result(x, matrices, cores, len(shape)) for x, shape in zip(made, shapes)]

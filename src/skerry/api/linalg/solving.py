@@ -9,8 +9,9 @@ from skerry.api import memory_order
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.applying import apply_gufunc
-from skerry.api.functions.creation import empty, zeros
+from skerry.api.functions.creation import empty, eye, zeros
 from skerry.api.functions.elementwise import isfinite, where
+from skerry.api.linalg import large
 from skerry.api.linalg.factorisations import TallQR, is_long, svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
@@ -24,6 +25,8 @@ _ROUNDING = 1e-14  # of a tree of QRs, relative to the largest singular value
 def inv(x: Array, /) -> Array:
     """A singular matrix raises at once if it is alone or a `try` expects it, and else at a read."""
     n = side(x)
+    if large.is_shared(x):
+        return large.solve(x, eye(n, dtype=inexact(as_array(x)).dtype))
     (inverse,) = each(np.linalg.inv, [x], [(n, n)])
     return waited_for(inverse) if inverse.ndim == 2 else inverse
 
@@ -35,6 +38,8 @@ def solve(x1: Array, x2: Array, /) -> Array:
     columns = b[:, None] if b.ndim == 1 else b
     if sides(columns)[0] != n:
         raise ValueError(f"solve: a matrix of side {n} does not match shape {b.shape}")
+    if large.is_shared(x1):
+        return large.solve(x1, b)
     is_single, is_large = np.ndim(x1) == 2, b.nbytes > b._program.policy.large // 64
     if is_single and is_large:  # the matrix is tried alone, so that the solution need not be stored
         trial = zeros((n, 1), np.result_type(inexact(as_array(x1)), inexact(b)))

@@ -45,6 +45,15 @@ CASES = [
         lambda xp, x: (np.linalg.pinv(x + 9 * np.eye(2, 8)), np.linalg.matrix_rank(x)),
         [(2, 8)],
     ),
+    finite(
+        "large cholesky", lambda xp, a: np.linalg.cholesky(a / 9 + 99 * np.eye(4)), [(4, 4)], ["f8"]
+    ),
+    finite(
+        "large solve",
+        lambda xp, a, b: np.linalg.solve(a + 99 * np.eye(4)[::-1], b),
+        [(4, 4), (4, 2)],
+    ),
+    finite("large slogdet", lambda xp, a: np.linalg.slogdet(a + 99 * np.eye(4)[::-1]), [(4, 4)]),
     finite("many solves", lambda xp, a, b: np.linalg.solve(a + 9 * np.eye(2), b), [(2, 2), (2, 9)]),
     finite(
         "norms", lambda xp, x: [np.linalg.norm(x, p, (2, 0)) for p in (None, 1, "nuc")], [(2, 3, 4)]

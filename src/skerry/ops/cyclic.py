@@ -1,0 +1,156 @@
+"""A matrix whose blocks are dealt round a grid of workers, like cards.
+
+Elimination finishes with the leading rows and columns first. Workers that hold one stretch each
+would fall idle in turn, while dealt blocks keep them all busy to the end.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.layout import Dim, Layout
+from skerry.ops.group import Group
+from skerry.worker import memory
+from skerry.worker.context import Worker
+from skerry.worker.lazy import Local, read
+from skerry.worker.spill import spill
+
+Indices = Sequence[np.ndarray]  # for each member of a group, which rows or columns it holds
+
+
+class Side(Group):
+    """The workers among which the rows are dealt, or the columns."""
+
+    def __init__(self, worker: Worker, dim: Dim, block: int) -> None:
+        super().__init__(worker, dim.axes)
+        self.block, every = block, np.arange(dim.size)
+        self.stretches = np.split(every, dim.cuts[1:-1])
+        owners = every // block % self.size
+        self.dealt = [every[owners == member] for member in range(self.size)]
+        self.mine = self.dealt[self.member]
+
+    def owner(self, index: int) -> int:
+        return index // self.block % self.size
+
+    def before(self, index: int) -> int:
+        """How many of this worker's come before an index of the whole matrix."""
+        return int(self.mine.searchsorted(index))
+
+    def between(self, start: int, stop: int) -> slice:
+        return slice(self.before(start), self.before(stop))
+
+    def onwards(self, start: int) -> Indices:
+        return [held[held.searchsorted(start) :] for held in self.dealt]
+
+    def broadcast(self, data: np.ndarray, root: int) -> np.ndarray:
+        """The root's `data`, down a binomial tree. That of the others gives only its shape."""
+        place = (self.member - root) % self.size
+        if self.size == 1:
+            return data
+        if place:
+            data, parent = np.empty(data.shape, data.dtype), place - (1 << place.bit_length() - 1)
+            self.transfer((), [((parent + root) % self.size, data)])
+        data = np.ascontiguousarray(data)
+        children = (place + (1 << k) for k in range(place.bit_length(), self.size.bit_length()))
+        self.transfer([((k + root) % self.size, data) for k in children if k < self.size], ())
+        return data
+
+    def move(self, x: np.ndarray, old: Indices, out: np.ndarray, new: Indices, axis: int) -> None:
+        """Fill the lines of `out` with those of the members' `x` that have the same indices."""
+        sends, receives, places = [], [], []
+        for peer in range(self.size):
+            given = _common(old[self.member], new[peer])[0]
+            wanted = _common(old[peer], new[self.member])[1]
+            part, place = x[_lines(given, axis)], _lines(wanted, axis)
+            if peer == self.member:
+                out[place] = part
+                continue
+            shape = (len(wanted), out.shape[1]) if axis == 0 else (len(out), len(wanted))
+            sends.append((peer, np.ascontiguousarray(part)))
+            receives.append((peer, np.empty(shape, x.dtype)))
+            places.append(place)
+        self.transfer(sends, receives)
+        for place, (_, part) in zip(places, receives, strict=True):
+            out[place] = part
+
+
+class Dealt:
+    """One worker's blocks of a matrix, side by side in `local`. Every worker makes the same calls.
+
+    `layout` is how the matrix lies before and after. With an `order`, row k is its row `order[k]`.
+    """
+
+    def __init__(
+        self, worker: Worker, x: Local, layout: Layout, block: int, dtype: np.dtype, order: Any = None
+    ) -> None:
+        self.worker, self.block, self.height = worker, block, layout.shape[0]
+        self.rows, self.columns = rows, columns = [Side(worker, dim, block) for dim in layout.dims]
+        self.local = memory.empty((len(rows.mine), len(columns.mine)), dtype)
+        dealt = rows.dealt if order is None else [order[held] for held in rows.dealt]
+        self._copy(x, rows.stretches, columns.stretches, self.local, dealt, columns.dealt)
+
+    def collected(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+        """This worker's shard, in the layout that the matrix came in."""
+        out, rows, columns = memory.empty(shape, dtype), self.rows, self.columns
+        self._copy(self.local, rows.dealt, columns.dealt, out, rows.stretches, columns.stretches)
+        return out
+
+    def steps(self) -> list[tuple[int, int]]:
+        """Where each block of the diagonal starts and stops."""
+        return [(k, min(k + self.block, self.height)) for k in range(0, self.height, self.block)]
+
+    def panel(self, rows: slice, start: int, stop: int) -> np.ndarray:
+        """Some of this worker's rows of one block of columns, from the worker that has them."""
+        root, part = self.columns.owner(start), self.local[rows, self.columns.between(start, stop)]
+        if root != self.columns.member:
+            part = np.empty((len(part), stop - start), part.dtype)
+        return self.columns.broadcast(part, root)
+
+    def announce(self, data: np.ndarray, start: int) -> np.ndarray:
+        """A few numbers, from the worker that has this place of the diagonal to all."""
+        with self.worker.uncounted():
+            if self.columns.owner(start) == self.columns.member:
+                data = self.rows.broadcast(data, self.rows.owner(start))
+            return self.columns.broadcast(data, self.columns.owner(start))
+
+    def holds(self, start: int) -> bool:
+        return all(side.owner(start) == side.member for side in (self.rows, self.columns))
+
+    def is_wanted(self) -> bool:
+        """Once it is cancelled, only the transfers must go on."""
+        self.worker.cancellation_point()
+        return not self.worker.is_cancelled()
+
+    def _copy(
+        self,
+        x: Local,
+        rows: Indices,
+        columns: Indices,
+        out: np.ndarray,
+        new_rows: Indices,
+        new_columns: Indices,
+    ) -> None:
+        """A strip at a time: along the grid's rows, and then along its columns."""
+        for strip in self._strips(max(map(len, rows))):
+            spill.trim()
+            own = slice(*strip.indices(x.shape[0])[:2])
+            part = np.asarray(read(x, (own, slice(0, x.shape[1]))))
+            if self.columns.size > 1:
+                given, part = part, np.empty((len(part), out.shape[1]), x.dtype)
+                self.columns.move(given, columns, part, new_columns, 1)
+            self.rows.move(part, [held[strip] for held in rows], out, new_rows, 0)
+
+    def _strips(self, length: int) -> Iterator[slice]:
+        step = max(1, self.block // min(4, self.rows.size))
+        return (slice(k, k + step) for k in range(0, length, step))
+
+
+def _common(a: np.ndarray, b: np.ndarray) -> Sequence[np.ndarray]:
+    return np.intersect1d(a, b, assume_unique=True, return_indices=True)[1:]
+
+
+def _lines(places: np.ndarray, axis: int) -> tuple[Any, ...]:
+    """An index, which is a slice if it can be."""
+    is_run = len(places) and (np.diff(places) == 1).all()
+    return (*[slice(None)] * axis, slice(places[0], places[-1] + 1) if is_run else places)
