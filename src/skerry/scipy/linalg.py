@@ -54,7 +54,7 @@ class Matrices(Lines):
         if any(b.shape[-2:][0] != len(a) for b in operands):
             raise ValueError(f"shapes of a {a.shape} and b {operands[1].shape} are incompatible")
         samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
-        dtype = trial(call, samples).dtype  # SciPy also checks the options
+        dtype = call.having(samples)().dtype  # SciPy also checks the options
         _check_finite(call, operands)
         return self.shared(call, *(x.astype(dtype, copy=False) for x in operands))
 
