@@ -4,6 +4,7 @@ Elimination finishes with the leading rows and columns first. Workers that hold 
 would fall idle in turn, while dealt blocks keep them all busy to the end.
 """
 
+import itertools
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -15,6 +16,9 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local, read
 from skerry.worker.spill import spill
+
+_RUN = 512  # elements
+_LINES = 64  # that are copied at once, so that a transposed copy stays in the cache
 
 Indices = Sequence[np.ndarray]  # for each member of a group, which rows or columns it holds
 
@@ -59,20 +63,22 @@ class Side(Group):
     def move(self, x: np.ndarray, old: Indices, out: np.ndarray, new: Indices, axis: int) -> None:
         """Fill the lines of `out` with those of the members' `x` that have the same indices."""
         sends, receives, places = [], [], []
+
+        def room(count: int) -> np.ndarray:
+            return np.empty((count, out.shape[1]) if axis == 0 else (len(out), count), x.dtype)
+
         for peer in range(self.size):
-            given = _common(old[self.member], new[peer])[0]
-            wanted = _common(old[peer], new[self.member])[1]
-            part, place = x[_lines(given, axis)], _lines(wanted, axis)
+            given, wanted = _common(old[self.member], new[peer])
             if peer == self.member:
-                out[place] = part
+                _copy_lines(x, given, out, wanted, axis)
                 continue
-            shape = (len(wanted), out.shape[1]) if axis == 0 else (len(out), len(wanted))
-            sends.append((peer, np.ascontiguousarray(part)))
-            receives.append((peer, np.empty(shape, x.dtype)))
-            places.append(place)
+            sends.append((peer, part := room(len(given))))
+            _copy_lines(x, given, part, np.arange(len(given)), axis)
+            places.append(_common(old[peer], new[self.member])[1])
+            receives.append((peer, room(len(places[-1]))))
         self.transfer(sends, receives)
-        for place, (_, part) in zip(places, receives, strict=True):
-            out[place] = part
+        for wanted, (_, part) in zip(places, receives, strict=True):
+            _copy_lines(part, np.arange(len(wanted)), out, wanted, axis)
 
 
 class Dealt:
@@ -147,10 +153,20 @@ class Dealt:
 
 
 def _common(a: np.ndarray, b: np.ndarray) -> Sequence[np.ndarray]:
+    """Where the indices that both have lie in each."""
+    if not (len(a) and len(b)):
+        return a[:0], b[:0]
     return np.intersect1d(a, b, assume_unique=True, return_indices=True)[1:]
 
 
-def _lines(places: np.ndarray, axis: int) -> tuple[Any, ...]:
-    """An index, which is a slice if it can be."""
-    is_run = len(places) and (np.diff(places) == 1).all()
-    return (*[slice(None)] * axis, slice(places[0], places[-1] + 1) if is_run else places)
+def _copy_lines(x: np.ndarray, old: np.ndarray, out: np.ndarray, new: np.ndarray, axis: int) -> None:
+    """Runs of neighbouring lines go as slices, unless they are too small to be worth a call each."""
+    x, out = (x.T, out.T) if axis else (x, out)
+    (ends,) = np.nonzero((np.diff(old) != 1) | (np.diff(new) != 1))
+    if len(old) * x.shape[1] < _RUN * (len(ends) + 1):
+        out[new] = x[old]
+        return
+    for start, stop in itertools.pairwise([0, *(ends + 1).tolist(), len(old)]):
+        for k in range(start, stop, _LINES):
+            count = min(_LINES, stop - k)
+            out[new[k] : new[k] + count] = x[old[k] : old[k] + count]

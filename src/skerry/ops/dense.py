@@ -6,6 +6,7 @@ One worker decides each pivot and each failure, and tells the rest, so they neve
 """
 
 import math
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -19,6 +20,7 @@ from skerry.ops.cyclic import Dealt
 from skerry.ops.dense_blocks import eliminate, substitute, subtract_product
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
+from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.copying import assign
 from skerry.worker.lazy import Local, stored
@@ -99,8 +101,6 @@ def _run(
     held = sum(math.prod(map(dealt, layout.dims)) for layout in layouts)
     widest = max(n, *(max(dealt(x.dims[1]), x.dims[1].longest) for x in layouts))
     scratch = (held + _PANELS * block * widest) * dtype.itemsize
-    if kind is Solve:  # the factors are freed before the result is made
-        scratch -= min(results[0].shard_bytes, layouts[0].size // (down * across) * dtype.itemsize)
     triangle, sides = n * (n + block) // 2, sum(x.size for x in layouts[1:])
     moved = 4 * n * n + triangle * (down + 3 * across - 2) + sides * (2 * down + 2)
     task = kind(tuple(layouts), block, dtype, results[0].dtype, **options)
@@ -121,7 +121,7 @@ class Check(Kernel):
 
 
 @dataclass(frozen=True)
-class Elimination:
+class Elimination(ABC):
     """What the tasks share. The last of the `layouts` is also that of a matrix that they give."""
 
     layouts: tuple[Layout, ...]
@@ -129,6 +129,13 @@ class Elimination:
     working: np.dtype
     dtype: np.dtype
     trims = True
+
+    def __call__(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
+        with np.errstate(all="ignore"), memory.recycling():
+            return self.run(worker, shards)
+
+    @abstractmethod
+    def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]: ...
 
     def deal(self, worker: Worker, shards: list[Local], slot: int, order: Any = None) -> Dealt:
         return Dealt(worker, shards[slot], self.layouts[slot], self.block, self.working, order)
@@ -139,8 +146,7 @@ class Elimination:
 
 
 class Cholesky(Elimination):
-    @np.errstate(all="ignore")
-    def __call__(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
+    def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
         a = self.deal(worker, shards, 0)
         return self.results(a, not all(_cholesky_step(a, *step) for step in a.steps()))
 
@@ -150,8 +156,7 @@ class Solve(Elimination):
     lower: bool | None
     unit: bool
 
-    @np.errstate(all="ignore")
-    def __call__(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
+    def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
         a = self.deal(worker, shards, 0)
         order = _lu(a)[0] if self.lower is None else None
         is_singular = not (self.unit or _diagonal(a).all())
@@ -164,8 +169,7 @@ class Solve(Elimination):
 
 
 class Slogdet(Elimination):
-    @np.errstate(all="ignore")
-    def __call__(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
+    def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
         a = self.deal(worker, shards, 0)
         swaps, diagonal = _lu(a)[1], _diagonal(a)
         signs = np.sign(diagonal) if diagonal.dtype.kind == "c" else np.where(diagonal < 0, -1, 1)
@@ -219,14 +223,12 @@ def _pivot(a: Dealt, start: int, stop: int) -> tuple[np.ndarray, np.ndarray]:
     part = a.local[rows.before(start) :, a.columns.between(start, stop)]
     has_part = a.columns.owner(start) == a.columns.member
     whole = [order[: len(order) * (k == rows.owner(start))].copy() for k in range(rows.size)]
-    panel = np.empty((len(order) * a.holds(start), width), part.dtype)
+    panel = np.empty((width, len(order) * a.holds(start)), part.dtype)  # transposed
     if has_part:
-        rows.move(part, rows.onwards(start), panel, whole, 0)
+        rows.move(part.T, rows.onwards(start), panel, whole, 1)
     pairs = np.full((2, 2 * width), -1)
     if a.holds(start):
-        eliminate(turned := _copy(panel.T).T, order, 0, width)
-        assign(panel, turned)
-        del turned
+        eliminate(panel.T, order, 0, width)
         (changed,) = np.nonzero(order != whole[rows.member])
         pairs[:, : len(changed)] = start + changed, order[changed]
     pairs = a.announce(pairs, start)
@@ -234,13 +236,13 @@ def _pivot(a: Dealt, start: int, stop: int) -> tuple[np.ndarray, np.ndarray]:
     owners = moved // a.block % rows.size
     old, new = ([x[owners == k] for k in range(rows.size)] for x in (moved, sources))
     places = rows.mine.searchsorted(old[rows.member])
-    step = max(a.block, 2**17 // width)  # columns, so that the copies stay in the cache
+    step = max(a.block, 2**19 // width)  # columns, so that the copies stay small
     for k in range(0, a.local.shape[1] if len(moved) else 0, step):
         given = a.local[places, k : k + step]
         rows.move(given, old, taken := np.empty_like(given), new, 0)
         a.local[places, k : k + step] = taken
     if has_part:
-        rows.move(panel, whole, part, rows.onwards(start), 0)
+        rows.move(panel, whole, part.T, rows.onwards(start), 1)
     return moved, sources
 
 
