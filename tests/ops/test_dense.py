@@ -1,5 +1,9 @@
 """One matrix that all the workers factorise together. Here any of over 64 bytes counts as large."""
 
+import os
+import signal
+import threading
+
 import numpy as np
 import pytest
 import scipy.linalg
@@ -122,3 +126,17 @@ def test_fifty_thousand_square_takes_a_few_shards(name):
         a = sk.random.default_rng(0).random((50_000, 50_000))
         getattr(np.linalg, name)(*[a, a[0]][: 1 + (name == "solve")]).persist()
         assert a.nbytes / 512 < mesh._program.ledger.peak < 8 * a.nbytes / 512
+
+
+@pytest.mark.long
+def test_a_worker_that_dies_in_the_middle_changes_no_bit():
+    with sk.Mesh(2) as mesh:
+        a = sk.random.default_rng(0).random((3000, 3000)).persist()
+        first = np.linalg.inv(a).to_numpy()
+        pid = mesh.workers[1].pid
+        killer = threading.Timer(0.3, os.kill, (pid, signal.SIGKILL))
+        killer.start()
+        again = np.linalg.inv(a).to_numpy()
+        killer.join()
+        assert mesh.workers[1].pid != pid
+        assert again.tobytes() == first.tobytes()

@@ -88,7 +88,13 @@ class Dealt:
     """
 
     def __init__(
-        self, worker: Worker, x: Local, layout: Layout, block: int, dtype: np.dtype, order: Any = None
+        self,
+        worker: Worker,
+        x: Local,
+        layout: Layout,
+        block: int,
+        dtype: np.dtype,
+        order: Any = None,
     ) -> None:
         self.worker, self.block, self.height = worker, block, layout.shape[0]
         self.rows, self.columns = rows, columns = [Side(worker, dim, block) for dim in layout.dims]
@@ -159,8 +165,10 @@ def _common(a: np.ndarray, b: np.ndarray) -> Sequence[np.ndarray]:
     return np.intersect1d(a, b, assume_unique=True, return_indices=True)[1:]
 
 
-def _copy_lines(x: np.ndarray, old: np.ndarray, out: np.ndarray, new: np.ndarray, axis: int) -> None:
-    """Runs of neighbouring lines go as slices, unless they are too small to be worth a call each."""
+def _copy_lines(
+    x: np.ndarray, old: np.ndarray, out: np.ndarray, new: np.ndarray, axis: int
+) -> None:
+    """Runs of neighbouring lines go as slices, unless they are too small to pay for a call."""
     x, out = (x.T, out.T) if axis else (x, out)
     (ends,) = np.nonzero((np.diff(old) != 1) | (np.diff(new) != 1))
     if len(old) * x.shape[1] < _RUN * (len(ends) + 1):
