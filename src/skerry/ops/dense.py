@@ -16,7 +16,7 @@ from numpy.linalg import LinAlgError
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
-from skerry.ops.cyclic import Dealt, Side
+from skerry.ops.cyclic import Dealt
 from skerry.ops.dense_blocks import eliminate, substitute, subtract_product
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
@@ -27,7 +27,6 @@ from skerry.worker.lazy import Local, stored
 
 _THINNEST, _THICKEST = 32, 256  # a block's side. Thicker ones leave more work to one worker
 _TURNS = 8  # blocks that each worker should get along a side
-_HELPERS = 8  # that share the substitution in one block of rows
 _PANELS = 4  # that a worker holds at once, with those in flight
 
 
@@ -103,8 +102,7 @@ def _run(
     widest = max(n, *(max(dealt(x.dims[1]), x.dims[1].longest) for x in layouts))
     scratch = (held + _PANELS * block * widest) * dtype.itemsize
     triangle, sides = n * (n + block) // 2, sum(x.size for x in layouts[1:])
-    moved = 4 * n * n + triangle * (down + 3 * across - 2) + sides * (2 * down + 4)
-    moved += triangle + 3 * n * block * down * across  # shares of rows, and the diagonal blocks
+    moved = 4 * n * n + triangle * (down + 3 * across - 2) + sides * (2 * down + 2)
     task = kind(tuple(layouts), block, dtype, results[0].dtype, **options)
     slots = [plan.align(slot, layout) for slot, layout in enumerate(layouts)]
     return plan.task(task, slots, *results, moved=moved * dtype.itemsize, scratch=scratch)
@@ -229,7 +227,7 @@ def _pivot(a: Dealt, start: int, stop: int) -> tuple[np.ndarray, np.ndarray]:
     if has_part:
         rows.move(part.T, rows.onwards(start), panel, whole, 1)
     pairs = np.full((2, 2 * width), -1)
-    if a.holds(start):
+    if a.holds(start) and a.is_wanted():
         eliminate(panel.T, order, 0, width)
         (changed,) = np.nonzero(order != whole[rows.member])
         pairs[:, : len(changed)] = start + changed, order[changed]
@@ -272,24 +270,12 @@ def _substitution_step(
     panel, rest = t.panel(rows, start, stop), b.local[rows, columns]
     split = count if lower else len(panel) - count
     own, others = (slice(split), slice(split, None))[:: 1 if lower else -1]
-    corner = panel[own] if count else np.empty((stop - start, stop - start), rest.dtype)
     solved = rest[own] if count else np.empty((stop - start, rest.shape[1]), rest.dtype)
-    _substitute_together(t.rows, root, corner, solved, lower, unit)
+    if count and solved.size and t.is_wanted():
+        substitute(panel[own], solved, lower, unit)
+    solved = t.rows.broadcast(solved, root)
     if t.is_wanted():
         subtract_product(rest[others], panel[others], solved)
-
-
-def _substitute_together(
-    group: Side, root: int, t: np.ndarray, b: np.ndarray, lower: bool, unit: bool
-) -> None:
-    """The root has `t` and `b`. Members solve for a share of the columns each, and all get all."""
-    every = np.arange(b.shape[1])
-    shares = np.array_split(every, max(1, min(group.size, _HELPERS, len(every) // group.block)))
-    shares += [every[:0]] * (group.size - len(shares))
-    share = np.empty((len(b), len(shares[group.member])), b.dtype)
-    group.move(b, [every if k == root else every[:0] for k in range(group.size)], share, shares, 1)
-    substitute(group.broadcast(t, root), share, lower, unit)
-    group.move(share, shares, b, [every] * group.size, 1)
 
 
 def _diagonal(a: Dealt) -> np.ndarray:

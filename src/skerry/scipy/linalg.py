@@ -119,7 +119,7 @@ def _solved(call: Call, a: Any, b: Any = None) -> Any:
     if kind.endswith("triangular"):
         return large.solve(a, b, lower)
     if kind.startswith("pos"):
-        factor = np.linalg.cholesky(a if lower else a.mT.conj())
+        factor = large.cholesky(a if lower else a.mT.conj(), upper=False)
         return large.solve(factor.mT.conj(), large.solve(factor, b, True), False)
     if kind.startswith(("sym", "her")):
         half, diagonal = np.tril(a, -1) if lower else np.triu(a, 1), np.triu(np.tril(a))
