@@ -130,7 +130,7 @@ def test_fifty_thousand_square_takes_a_few_shards(name):
 
 @pytest.mark.long
 def test_a_worker_that_dies_in_the_middle_changes_no_bit():
-    with sk.Mesh(2) as mesh:
+    with sk.Mesh(2, on_failure="recover") as mesh:
         a = sk.random.default_rng(0).random((3000, 3000)).persist()
         first = np.linalg.inv(a).to_numpy()
         pid = mesh.workers[1].pid
@@ -138,5 +138,5 @@ def test_a_worker_that_dies_in_the_middle_changes_no_bit():
         killer.start()
         again = np.linalg.inv(a).to_numpy()
         killer.join()
-        assert mesh.workers[1].pid != pid
+        assert mesh.recoveries == 1
         assert again.tobytes() == first.tobytes()

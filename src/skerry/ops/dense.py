@@ -41,7 +41,10 @@ def square_cholesky(operands: Operands, policy: Policy) -> Plan:
 @rule
 def square_solve(operands: Operands, policy: Policy, lower: bool | None, unit: bool) -> Plan:
     """solve, inv and solve_triangular of a large matrix: the solution, and a scalar that raises if
-    there is none. `lower` is None unless the matrix is triangular."""
+    there is none.
+
+    `lower` is None unless the matrix is triangular.
+    """
     (a, b), plan = operands, Draft("solve", operands, policy)
     grid, dtype = _grid(a.layout), np.result_type(a.dtype, b.dtype)
     right = _balanced(grid.mesh, b.shape, [dim.axes for dim in grid.dims])
