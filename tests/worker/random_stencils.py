@@ -27,9 +27,9 @@ class Loop:
         self.dims = rng.sample(pool, mesh_axes) if rng.random() < 0.9 else [pool[0]] * mesh_axes
         self._axes = [*longest, *self.dims] * 3 + [*range(ndim)]
         self._seed, self._dtypes = seed, rng.choice(["ddd", "ddd", "fff", "dfd", "dfh", "ffd"])
-        self.is_exact = True  # It has no sums, so it must have NumPy's bits.
-        self.body = [self._statement() for _ in range(rng.randint(1, 3))]
-        self.body += [self._analysis()] * (rng.random() < 0.6)
+        self.is_exact = True  # If it has no sums, it must have NumPy's bits.
+        self.body = [self._statement() for _ in range(rng.choice([1, 1, 2, 3]))]
+        self.body += [self._analysis()] if rng.random() < 0.7 else []
         reads = rng.choice([[""], ["float(s.x.max())"], ["s.wait()"], ["", "float(s.y.min())"]])
         self.between = [
             self._change() if rng.random() < 0.25 else rng.choice(reads) for _ in range(TURNS)
@@ -39,6 +39,7 @@ class Loop:
         return "\n".join([f"{self.shape} {self.dims} {self._dtypes}", *self.body, *self.between])
 
     def run(self, upload: Callable, wait: Callable, event: Callable = lambda *_: None) -> list:
+        """An `event`, such as a cancellation, is given the turn and the fields after each."""
         rng = np.random.default_rng(self._seed)
         x, y, c = (upload((8 * rng.random(self.shape)).astype(t), self.dims) for t in self._dtypes)
         side = min(self.shape[0], 24)
@@ -54,12 +55,12 @@ class Loop:
             exec(between, {"np": np, "s": s})
         return [s.x, s.y, s.c, *s.kept]
 
-    def _index(self, axis: int, side: str, others: str = ":") -> str:
-        return f"[{', '.join(side if d == axis else others for d in range(len(self.shape)))}]"
+    def _index(self, axis: int, side: str) -> str:
+        return f"[{', '.join(side if d == axis else ':' for d in range(len(self.shape)))}]"
 
     def _shifted(self, x: str) -> str:
         rng = self._rng
-        axis = rng.choice(self._axes)
+        axis, other = rng.choice(self._axes), rng.randrange(len(self.shape))
         k = min(rng.choice([1, 1, 1, 1, 2, 3, 8]), self.shape[axis] - 1)
         widths = [(k, k) if d == axis else (0, 0) for d in range(len(self.shape))]
         mode = rng.choice(["edge", "wrap", "constant", "reflect"])
@@ -72,7 +73,12 @@ class Loop:
                 f"np.concatenate([{x}{tail}, {x}{end}], {axis})",
                 f"np.concatenate([{x}{start}, {x}{head}], {axis})",
                 f"np.pad({x}, {widths}, '{mode}'){self._index(axis, f'{2 * k}:')}",
-                f"np.diff({x}, axis={axis}, append={x}{start})",
+                f"np.diff({x}, axis={axis}, append={x}{start})" if x != "s.mask" else x,
+                f"np.roll({x}.T, {k}, {-1 - axis}).T",
+                f"np.flip(np.roll(np.flip({x}, {other}), {k}, {axis}), {other})",
+                f"np.roll({x}.reshape(-1, {self.shape[-1]}), {k}, 1).reshape({self.shape})",
+                f"np.roll({x}{self._index(other, ':1')}, {k}, {axis})",
+                f"np.roll(np.maximum.accumulate({x}, {other}), {k}, {axis})",
             ]
         )
 
@@ -86,7 +92,7 @@ class Loop:
                 f"np.where(s.mask, {a} * 0.5, {own}) + {b} * 0.25",
                 f"np.where({self._shifted('s.mask')}, {a}, {own}) - {b} / 4",
                 f"np.maximum({a}, {own}) - np.sqrt(abs({b}) * 1.0 + {own} * {own}) / 2",
-                f"{own} / 2 + ({a}.astype('f4') - {b}.astype('f4')) / 4" if self.is_exact else a,
+                f"{own} / 2 + ({a}.astype('f4') - {b}.astype('f4')) / 4",
             ]
         )
 
@@ -118,7 +124,7 @@ class Loop:
         product = "m + (s.w @ (s.x - m).reshape(len(s.w), -1)).reshape(s.x.shape)"
         inexact = [
             f"s.x = s.x - ((s.x - s.y) ** 2).mean({axis}, keepdims=True) / (9 + s.x.max() ** 2)",
-            f"s.x = s.x / (1 + s.x.std()); s.kept += s.x.sum({axis}), (s.x * s.c).mean(), s.y.max()",
+            f"s.x = s.x / (1 + s.x.std()); s.kept += s.x.sum({axis}), (s.x * s.c).mean()",
             *[f"m = s.x.mean(0, keepdims=True); s.x = {product} + s.x.max() / 8"]
             * (3 * (self.shape[0] <= 24)),
         ]
