@@ -16,7 +16,7 @@ None of it changes a plan or a bit. It is one late pass, `passes/bundling.py`, w
   needs one. All that are ready then run in lockstep, and a peer's messages go as one. Each is a generator of
   rounds, so any monoids, dtypes and axes mix. Faults and the origins of audits stay with each result.
 - **A wider tree.** The order of folding has a fan-in of 8. One rank can take 64 terms and fold them with the same
-  brackets, so a mesh axis takes one level. That is done while the terms fit in 1 MiB. Beyond it the root's link
+  brackets, so a mesh axis takes one level. That is done on axes [of up to 64](readings/halos-and-bundles.md), while the terms fit in 1 MiB. Beyond that the root's link
   would cost more than the rounds do, by estimate: 20 ms against 5 for the Gram matrix at 64x64.
 - **Forwarding.** All that one rank has for another is a parcel, and it crosses one axis at a time. A long axis is
   cut by its divisors. The sizes are products of small tables, so nobody sends them, empty messages are left out,

@@ -14,7 +14,9 @@ import pytest
 import skerry as sk
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Task
+from skerry.system.threads import in_background
 from skerry.worker.context import State, Worker
+from skerry.worker.stages import fetching as fetching_module
 from tests.driver.passes.support import steps, watching
 from tests.support.loops import compiled_loops, threads
 
@@ -159,6 +161,28 @@ def test_an_error_on_one_rank_leaves_no_neighbour_waiting(mesh):
             spoilt.to_numpy()
     assert fetching
     np.testing.assert_array_equal(diffused(x).to_numpy(), diffused(data))
+
+
+def _refuse_threads(worker, _, is_on):
+    """As a limit on a user's processes does. Replies whether the worker thinks that it has one."""
+    refusal = mock.Mock(side_effect=RuntimeError("can't start new thread"))
+    fetching_module.in_background = refusal if is_on and worker.rank % 2 else in_background
+    worker.reply = worker.is_overlapping
+
+
+def test_a_rank_that_cannot_start_a_thread_takes_turns(mesh):
+    (want,), (x,) = uploaded(mesh, (12, 10, 41, 62), (2, 3))
+    task = Task(_refuse_threads, replies=True)
+    mesh._program.ask(task, (), (True,))
+    try:
+        with in_slabs(mesh, 0) as trading:
+            for _ in range(2):
+                x, want = diffused(x), diffused(want)
+                x, want = mixed(x) + x.max(), mixed(want) + want.max()
+            np.testing.assert_allclose(x.to_numpy(), want, rtol=1e-12)
+    finally:
+        flags = mesh._program.ask(task, (), (False,))
+    assert any(x.sends for x in trading) and not any(flags.values())
 
 
 def when_a_rank_waits(mesh, act):

@@ -117,7 +117,11 @@ class Trade(abc.ABC):
         if self._overlaps:
             self._prepare(form, shares)
             self._worker.is_overlapping = True
-            self._thread = in_background(self._run_behind)
+            try:
+                self._thread = in_background(self._run_behind)
+            except RuntimeError:  # The user may have no more threads.
+                self._worker.is_overlapping = False
+                self.take_turns()
 
     def in_turn(self, part: range, waiting: Waiting) -> Iterator[range]:
         """A part's tiles. Each lot must have run before the next is asked for."""
