@@ -18,7 +18,7 @@ def upload(data, dims):
 
 def check(mesh, seed):
     """Gives the paths that the loop has taken."""
-    loop, program, runs, seen = Loop(seed, mesh.ndim), mesh._program, [], []
+    loop, program, runs = Loop(seed, mesh.ndim), mesh._program, []
     policy = program.policy._replace(tile=1024, floor=64, long_axis=2)
     error = mesh.stats().bytes_moved - program.ledger.moved
     for is_compiled, cores in [(True, 1 + seed % 3), (False, 1)][: 1 if loop.is_exact else 2]:
