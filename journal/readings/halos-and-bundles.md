@@ -19,6 +19,7 @@ All of it ran on one computer. No wrong answer, loss or hang was found.
 | Moves, sorts and scans of 13 dtypes, with forwarding forced, on 12, 2x2, 2x3 and 2x2x2, with MPI, spill and cancellations | 1,091 | NumPy's values |
 
 Most of the loops hid a halo, over a third kept one, and about a seventh sent one ahead. The workers counted wide tiles, sweeps and shared parts as well.
+With no threshold lowered, wide tiles are rare: none of those 32 had any. The main job has them on planes of 540x540, and so did a stencil in float32, which had NumPy's bits.
 Between two uses of a halo the loops write to its source, to a view of it, through a mask and by `out=`.
 
 They met 175 cancellations, 83 interrupts, 77 short pauses, 24 killed workers, 59 errors in a function or a power, and 63 caps on the size of a spill file. Those
