@@ -55,6 +55,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Sliding windows that are never stored](sliding-windows.md)
 - [Reducing by group](reducing-by-group.md)
 - [Factorising tall and wide matrices](tall-matrices.md)
+- [Factorising one large square matrix](large-square-matrices.md)
 - [Random arrays that no mesh can change](random-numbers.md)
 - [Scans and sorts of a merged dimension](merged-scans.md)
 - [Sparse operators are placed once](sparse-operators.md)

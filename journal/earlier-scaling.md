@@ -155,3 +155,33 @@ in touch, by its own clock, which is up to a second before the fault. The aim wa
 | Power cut, with the kernel back at once | 1.2 | 1.2 | |
 | A machine that relays for 32 others is paused | 17.0 | 17.1 | As it was woken |
 | A machine is cut off | 17.4 | 17.4 | 18.3 |
+
+## The same shard on 16 and 64 machines
+
+`benchmarks/full_size.py` does a whole sitting unattended. It times the bare disks and bare TCP, makes the inputs, runs and checks
+the job, and runs it again with a machine destroyed. These were on the same kind of two-core machines.
+
+    python benchmarks/full_size.py --cluster HEAD --mesh 8x8 --spares 4 --memory-limit "7 GiB" --scratch DIR
+
+| Seconds | 16 machines, before stages were compiled whole | 64 machines, after | 64 machines, at `03e70f8` | 16 machines, with the present scheduler |
+|---|---|---|---|---|
+| Start a fresh mesh | 6 | 7 | 7 | 3 |
+| Load and `run` | 111 | 88 | 82 | 71 |
+| Save the results | 66 | 73 | 68 | 91 |
+| **From start to save** | **183** | **167** | **156** | **165** |
+| The same, with a machine destroyed halfway | | 251 | 246 | |
+| The same, with one destroyed 107 s in, during the save | | | | 322 |
+| Computing, for the median rank and the one with most | 72, 82 | 34, 45 | 37, 48 | 38, 41 |
+| Waiting | 29, 34 | 41, 48 | 33, 40 | 22, 29 |
+| Reading | 11, 13 | 13, 18 | 11, 15 | 10, 13 |
+| Writing | 44, 64 | 50, 69 | 47, 63 | 63, 87 |
+| The floor for reading: the bare disk, from its host's cache | 1, 3 | 2, 4 | | 1, 4 |
+| The floor for writing: two copies to the bare disk, or one over bare TCP | 37, 41 | 30, 70 | | 74, 90 |
+
+The columns are of different code, so they do not show how the job scales. The last is `7369db9` with second copies spread evenly, on a network that was
+half as fast. Its save went at the pace of the slowest bare link. [The journal](seating.md) says what was tried on the tails,
+and why [a lost machine](mending.md) costs 1.5 times, or 1.95 during the save, where the aim was 1.25.
+
+In the sittings of all but the third column, four patches of the final ensemble and every cycle's surface heat were within 4.2e-15 of
+`benchmarks/reference_weights.py`. That works out the weights by another method, shares no code with the library, and takes nothing from the run.
+Every run on 64 machines, disturbed or not, gave one checksum, which covers every bit and its position. So did the last column's two runs.
