@@ -1,7 +1,7 @@
 # Which machine gets which ranks, and where the time goes
 
 **Problem.** The main job took 797 s at 3 TB, and 198 s with the same shard on 16 machines. Nobody had measured why.
-[The scaling page](../docs/scaling.md#the-same-shard-on-16-and-64-machines) now has each rank's seconds on 16 and 64 machines, beside the floors.
+[Another entry](earlier-scaling.md#the-same-shard-on-16-and-64-machines) now has each rank's seconds on 16 and 64 machines, beside the floors.
 All figures here are single runs on 64 two-core virtual machines, whose traffic goes through tunnels.
 
 ## Ranks go where their chunks are

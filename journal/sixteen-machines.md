@@ -53,7 +53,7 @@ That puts a save's floor at 19 s for the median machine, and 35 for the slowest.
 ## A wrong guess
 
 A fifth of the worker's time in `run` is in the kernel, and its main thread takes about 32,000 faults a cycle. I guessed that the pool of freed buffers let go too soon, and let it keep 600 MiB more, for ten idle seconds.
-Neither the faults nor the time changed (the last row). So about 130 MB a cycle, which is the halo's size, is allocated in small pages outside the pool.
+Neither the faults nor the time changed (the last row). So something of about 130 MB a cycle seems to be touched in small pages, outside the pool.
 
 ## What is next
 
