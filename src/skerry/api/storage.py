@@ -8,6 +8,7 @@ import numpy as np
 from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, program_among, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
+from skerry.api.time_array import ticks_of, time_dtype, with_dtype
 from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
@@ -23,24 +24,33 @@ def save(x: Array | Mapping[str, Array], name: str) -> None:
     items = (x, *x.values()) if isinstance(x, Mapping) else (x,)
     for item in items:
         _refuse_labels(item)  # here, since an operation is given only a DataArray's data
+    if isinstance(x, Mapping) and None in x:
+        raise TypeError("the keys of a saved dict must be strings; got None")
+    given: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
+    arrays = {_plain(label): _bare(array) for label, array in given.items()}
+    times = {label: dtype for label, array in arrays.items() if (dtype := time_dtype(array))}
     place = saving.Place()
     try:
         if (program := program_among(items)) and isinstance(name, str):
             place.keep(program, _plain(name))  # before the lock, which a recovery holds
-        _save(x, name, place)
+        _save({label: ticks_of(array) for label, array in arrays.items()}, name, times, place)
     finally:
         place.settle()
 
 
 @operation
-def _save(x: Array | Mapping[str, Array], name: str, place: saving.Place) -> None:
-    if isinstance(x, Mapping) and None in x:
-        raise TypeError("the keys of a saved dict must be strings; got None")
-    arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
-    values = {_plain(label): value_of(array) for label, array in arrays.items()}
+def _save(arrays: dict[Any, Any], name: str, times: saving.Times, place: saving.Place) -> None:
+    values = {label: value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), _plain(name), values, place)
+    saving.save(running(), _plain(name), values, times, place)
+
+
+def _bare(x: Any) -> Any:
+    """The array in one of xarray's, and times in this machine's byte order."""
+    x = x.data if hasattr(type(x), "dims") else x
+    dtype = time_dtype(x)
+    return x.astype(dtype.newbyteorder("=")) if dtype and not dtype.isnative else x
 
 
 def _refuse_labels(x: Any) -> None:
@@ -81,7 +91,8 @@ def load(
         return layout_for(shape, dtype, asked)
 
     name = _plain(name)
-    arrays = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
+    loaded = saving.load(running(), name, choose)
+    arrays = {label: with_dtype(Array(value), dtype) for label, (value, dtype) in loaded.items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
     return cast(Loaded, arrays.get(None, arrays))

@@ -40,6 +40,7 @@ from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
 
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
+Times = Mapping[Label, np.dtype]  # of the values that are the ticks of dates or durations
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
 _MOST_BLOCKS = 256  # that a shard may span, and still be worth finding a home for
@@ -107,7 +108,9 @@ class Place:
         return self._stamp
 
 
-def save(program: Program, name: str, values: Mapping[Label, Value], place: Place) -> None:
+def save(
+    program: Program, name: str, values: Mapping[Label, Value], times: Times, place: Place
+) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
     dry_run.check_write(program)
@@ -116,7 +119,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value], place: Plac
         for labels in batches(specs):
             for slab in _slabs(batch := [values[label] for label in labels]):
                 program.tell(*_aligned(batch, slab))
-        _imagined.setdefault(program, {})[name] = specs
+        _imagined.setdefault(program, {})[name] = _with_times(specs, times)
         dry_run.end_write(program)
         return
     store = store_of(program)
@@ -133,7 +136,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value], place: Plac
 
     def attempt(pinned: bool) -> list[Source]:
         place.settle()
-        version = _commit(program, name, values, stamps, place.stamp)
+        version = _commit(program, name, values, stamps, place.stamp, times)
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
@@ -189,6 +192,7 @@ def _commit(
     values: Mapping[Label, Value],
     stamps: list[str] | None = None,
     place: Callable[[], str] = str,
+    times: Times | None = None,
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
@@ -197,15 +201,19 @@ def _commit(
             if any(reply.failures for reply in replies):
                 return
 
-    specs = {label: _reduced(value) for label, value in values.items()}
+    specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store = store_of(program)
         return store.save(name, specs, _machines(program), write, _check(program), stamps, place)
 
 
-def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
+def _with_times(specs: Mapping[Label, Spec], times: Times) -> dict[Label, Spec]:
+    return {label: x._replace(dtype=times.get(label, x.dtype)) for label, x in specs.items()}
+
+
+def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value, np.dtype]]:
     """The version is found and pinned now. The workers read it in the background, and again
-    whenever they have had to drop it."""
+    whenever they have had to drop it. Each value comes with the dtype that it was saved as."""
     if specs := _imagined.get(program, {}).get(name):
         return _restore_all(program, {label: _imagine(x) for label, x in specs.items()}, choose)
     store, machines, check = store_of(program), _machines(program), _check(program)
@@ -229,11 +237,17 @@ def _restore_all(
     sources: Mapping[Label, reading.Source],
     choose: Choose,
     pin: Pin | None = None,
-) -> dict[Label, Value]:
+) -> dict[Label, tuple[Value, np.dtype]]:
     def layout(label: Label, saved: Saved) -> Layout:
         return cuts.restored(saved, choose(label, saved.shape, np.dtype(saved.dtype)))
 
-    return {k: _restore(program, k, x, layout(k, x.saved), pin) for k, x in sources.items()}
+    return {
+        k: (
+            _restore(program, k, x, layout(k, x.saved), pin),
+            np.dtype(x.saved.times or x.saved.dtype),
+        )
+        for k, x in sources.items()
+    }
 
 
 def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:

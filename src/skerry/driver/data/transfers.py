@@ -25,7 +25,7 @@ from skerry.driver.program.graph import Value
 from skerry.driver.program.program import Program
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
-from skerry.layout.tiles import Box, extent, inside, tiles
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing, points, views
 from skerry.ops.creation import pick, stretches
@@ -39,6 +39,7 @@ from skerry.worker.shards import CHECK
 _UPLOAD = Upload()
 _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
 _IN_FLIGHT = 64 * MiB
+_CARRIED = 8 * MiB  # at a time, from one mesh to another
 _COPIERS = 4  # threads
 _Turn = list[tuple[list[int], Box, np.ndarray]]  # a tile for each shard, and the ranks that hold it
 _WIDE_ROW, _MOST_ROWS = 512 * KiB, 1024
@@ -56,6 +57,44 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     else:
         value = _filled(spec, data, program)
     return operations.redistribute(value, layout)
+
+
+def upload_by_tiles(
+    program: Program, read: Callable[[Box], np.ndarray], dtype: np.dtype, layout: Layout
+) -> Value:
+    """Like `upload`, for another mesh's array. `read` gives a box of that."""
+    spec = Spec(layout.with_partial(()), dtype)
+    if program.session and spec.nbytes <= _CARRIED:
+        return upload(program, read(tuple(slice(0, size) for size in spec.shape)), layout)
+    failures: list[MeshError] = []
+
+    def fill() -> Value:
+        (value,) = program.emit(Allocate((spec,)))
+        program.compute([value])
+        holders = _holders(spec.layout)
+        for box in tiles(spec.shape, _CARRIED // dtype.itemsize) if program.session else ():
+            try:
+                tile = read(box)
+            except MeshError as error:  # It must not be taken for a failure of this mesh.
+                failures.append(error)
+                raise _SourceFailed from None
+            payloads: list[Payload] = [
+                (ranks, (relative(part, own), np.ascontiguousarray(tile[relative(part, box)])))
+                for own, ranks in holders
+                if (part := intersect(own, box))
+            ]
+            program.wait()  # The workers took in the last tile while this one was being read.
+            program.tell(_UPLOAD, [value], payloads=payloads)
+        return value
+
+    with contextlib.suppress(_SourceFailed):
+        value = program.checkpoints.receiving(fill) if program.checkpoints else fill()
+        return operations.redistribute(value, layout)
+    raise failures.pop()
+
+
+class _SourceFailed(Exception):
+    pass
 
 
 def apply_to_data(rule: Rule, operands: Sequence[Value | np.ndarray], *params: Hashable) -> Value:
@@ -252,14 +291,17 @@ def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
     return value
 
 
-def _fill(value: Value, data: np.ndarray) -> None:
+def _holders(layout: Layout) -> list[tuple[Box, list[int]]]:
+    """Each different shard's box, and the ranks that hold it."""
     holders: dict[tuple[tuple[int, int], ...], list[int]] = {}
-    for rank in range(math.prod(value.layout.mesh)):
-        holders.setdefault(tuple((s.start, s.stop) for s in value.layout.box(rank)), []).append(
-            rank
-        )
+    for rank in range(math.prod(layout.mesh)):
+        holders.setdefault(tuple((s.start, s.stop) for s in layout.box(rank)), []).append(rank)
+    return [(layout.box(ranks[0]), ranks) for ranks in holders.values()]
+
+
+def _fill(value: Value, data: np.ndarray) -> None:
     limit = _tile_size(value.spec)
-    shards = [(ranks, data[tuple(slice(*s) for s in box)]) for box, ranks in holders.items()]
+    shards = [(ranks, data[box]) for box, ranks in _holders(value.layout)]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
     mailboxes = _mailboxes(value.spec)
 

@@ -66,10 +66,7 @@ _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
 _log = logging.getLogger("skerry")
 _on_move = hooks.on_move.get
-TWO_MESHES = (
-    "these arrays belong to two different meshes; bring one over with "
-    "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
-)
+TWO_MESHES = "these arrays belong to two different meshes; bring one over with x.to_device(mesh)"
 
 
 class _Running(threading.local):

@@ -79,6 +79,19 @@ class CheckpointPolicy:
 
         return self.restartable(attempt)
 
+    def receiving(self, fill: Callable[[], Value]) -> Value:
+        """`fill()`, whose data the driver never has whole. So its copy is taken from the workers."""
+
+        def attempt() -> Value:
+            value = fill()
+            self._program.wait()
+            self.lineage.cut(value.node, None)
+            if self._copy_persisted(value.node):
+                self.only_copies.pin([value.node])
+            return value
+
+        return self.restartable(attempt)
+
     def check_room_to_persist(self, node: Node) -> None:
         """Refuse before a large file is read, if it is plain that no copy of it could be kept."""
         if is_small(node.spec):

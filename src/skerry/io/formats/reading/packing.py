@@ -118,3 +118,8 @@ def _unpacked_dtype(stored: np.dtype, factor: Any, offset: Any) -> np.dtype:
         wide_integers = stored.kind != "f" and stored.itemsize == 4
         single = single and offset.dtype == np.float32 and not wide_integers
     return np.dtype(np.float32 if single else np.float64)
+
+
+def ticks(times: np.ndarray) -> np.ndarray:
+    """Dates or durations, as a mesh holds them."""
+    return times.astype(np.int64)

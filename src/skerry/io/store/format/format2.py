@@ -12,7 +12,8 @@ from skerry.io.store.format.schema import FORMAT, ITEM_SIZES, Digest, TooNew, ch
 from skerry.units import MiB
 
 PART = 4 * MiB  # A manifest is sent and kept in parts, so that no message limits its length.
-_FEATURES = {"sharding": "inner", "blosc": "codec"}  # each with the field of an array that uses it
+# Each has the field of an array that uses it.
+_FEATURES = {"sharding": "inner", "blosc": "codec", "times": "times"}
 
 
 class _Array(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -30,6 +31,7 @@ class _Array(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     inner: tuple[int, ...] | None = None
     codec: Any = None
     sizes: tuple[int, ...] = ()
+    times: str | None = None
 
 
 class _Head(msgspec.Struct):
@@ -52,7 +54,7 @@ def encode(store: str, folder: str, copies: int, arrays: Mapping[str | None, Sav
     def entry(label: str | None, x: Saved) -> _Array:
         homes = tuple(tuple(numbers[disk] for disk in homes) for homes in x.homes)
         member = x.folder.rpartition("/")[2]
-        later = x.marks, x.cuts, x.inner, x.codec, x.sizes
+        later = x.marks, x.cuts, x.inner, x.codec, x.sizes, x.times
         return _Array(label, member, x.shape, x.dtype, x.chunk, x.block, homes, *later)
 
     entries = [entry(label, saved) for label, saved in arrays.items()]
@@ -77,7 +79,7 @@ def decode(text: bytes, folder: str) -> dict[str | None, Saved]:
 def _saved(x: _Array, folder: str, disks: Sequence[str]) -> Saved:
     homes = [[disks[number] for number in homes] for homes in x.homes]
     array = f"{folder}/{x.member}", x.shape, x.dtype, ITEM_SIZES.get(x.dtype, 0)
-    later = x.marks, x.cuts, x.inner, x.codec, x.sizes
+    later = x.marks, x.cuts, x.inner, x.codec, x.sizes, x.times
     check_array(saved := msgspec.convert((*array, x.chunk, x.block, homes, *later), Saved))
     if len(saved.marks) < math.prod(saved.grid):  # So its length bounds the cost of its repair.
         raise ValueError("some chunks have no mark")

@@ -42,6 +42,8 @@ class Grid(NamedTuple):
         """With no homes yet. An array of one chunk for each worker is not worth compressing."""
         dtype, is_large = spec.dtype, math.prod(self.block) > 1 or self.chunk != self.inner
         saved = Saved(folder, spec.shape, dtype.name, dtype.itemsize, self.chunk, self.block, ())
+        if dtype.kind in "mM":
+            saved = saved._replace(dtype="int64", times=dtype.name)
         return saved._replace(inner=self.inner, codec=BLOSC if is_large else None)
 
 

@@ -45,6 +45,7 @@ class Saved(NamedTuple):
     inner: _Sides | None = None
     codec: tuple[str, int, int] | None = None
     sizes: tuple[_Size, ...] = ()  # of the files, in C order
+    times: str | None = None  # as "datetime64[s]", if the elements are the ticks of that dtype
 
     def with_recorded_cuts(self) -> "Saved":
         """Format 1 has the cuts after the first block's homes. Senseless ones are left out."""

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from typing import Annotated, Any
 
 import msgspec
@@ -17,6 +18,7 @@ ITEM_SIZES = {"bool": 1} | {
     for kind in kinds.split()
     for size in sizes
 }
+_TIMES = re.compile(r"(datetime64|timedelta64)(?:\[([1-9]\d{0,8})?([YMWDh]|[munpfa]?s|m)\])?")
 
 
 class TooNew(ValueError):
@@ -66,6 +68,8 @@ class Record(msgspec.Struct, forbid_unknown_fields=True):
 def check_array(saved: Saved) -> None:
     if ITEM_SIZES.get(saved.dtype) != saved.itemsize:
         raise ValueError(f"no array is saved with the dtype {saved.dtype[:40]!r}")
+    if saved.times is not None and not (saved.dtype == "int64" and _TIMES.fullmatch(saved.times)):
+        raise ValueError(f"no array is saved with the dtype {saved.times[:40]!r}")
     if math.prod(filter(None, saved.shape)) * saved.itemsize > _LARGEST_ARRAY:
         raise ValueError("an array is larger than any can be")
     sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
@@ -106,4 +110,12 @@ def is_header_of(saved: Saved | None, header: Any) -> bool:
         described = tuple(shape), tuple(chunk), fields["data_type"]
     except (ValueError, LookupError, TypeError, RecursionError):
         return False
-    return described == (saved.shape, saved.chunk, saved.dtype)
+    return described == (saved.shape, saved.chunk, _data_type(saved))
+
+
+def _data_type(saved: Saved) -> Any:
+    """As Zarr's metadata has it."""
+    if not (times := _TIMES.fullmatch(saved.times or "")):
+        return saved.dtype
+    settings = {"unit": times[3] or "generic", "scale_factor": int(times[2] or 1)}
+    return {"name": f"numpy.{times[1]}", "configuration": settings}

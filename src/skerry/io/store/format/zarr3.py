@@ -40,7 +40,7 @@ def _metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[st
         group.create_array(
             member,
             shape=saved.shape,
-            dtype=saved.dtype,
+            dtype=saved.times or saved.dtype,
             chunks=saved.grain,
             shards=None if saved.inner is None else saved.chunk,
             chunk_key_encoding={"name": "default", "separator": "."},
