@@ -12,13 +12,14 @@ from collections.abc import Collection
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.system import watchdog
+from skerry.system import traffic, watchdog
 from skerry.system.linux import ProcessTree, Semaphore, is_dumping_core, stat_of, waits_to_print
 from skerry.system.watchdog import TICK, Watchdog
-from skerry.units import GiB, MiB, format_bytes
+from skerry.units import GiB, KiB, MiB, format_bytes
 from skerry.worker.context import Slot, State
 
 _FASTEST = 8 * GiB  # a second: more than one core can fill
+_TRANSFER = 4 * KiB  # on one connection. Less might be only pings, which a stuck worker may answer
 _SOONEST = 0.02  # seconds between looks at memory
 _SLACK, _EACH = 1.05, 64 * MiB  # a job at its `memory_limit` also has buffers, and Python's own
 
@@ -35,6 +36,7 @@ class WorkerMonitor:
         self.passed_on = 0  # the last batch that it has been sent
         self._seen = (0, 0, 0)
         self._delegated: int | None = None  # the work of its subprocesses, while it does none
+        self._traffic: dict[int, int] | None = None  # when it was last seen to get on
         self._watchdog = Watchdog(deadline, slack=TICK)
         self._before, self._lately = (time.monotonic(), 0.0, 0.0, 0), 0.0
 
@@ -46,9 +48,10 @@ class WorkerMonitor:
         self._seen, state, stopped = seen, board[Slot.STATE], run_state in "Tt"
         running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
         if running or stopped or advanced or state != State.WORKING:
-            self._delegated = None
+            self._delegated = self._traffic = None
         else:
             running = self._subprocesses_run(processes) or waits_to_print(self.pid)
+            running = running or self._transfers(processes)
         if state == State.WORKING and (running or advanced):
             self.bell.release()
         has_no_work = state == State.IDLE and board[Slot.BATCH] >= self.passed_on
@@ -65,6 +68,14 @@ class WorkerMonitor:
         children = [_from_kernel(pid) for pid in processes.descendants(self.pid)]
         before, self._delegated = self._delegated, sum(work for _, work, _ in children)
         return before not in (None, self._delegated) or any(child[0] == "R" for child in children)
+
+    def _transfers(self, processes: ProcessTree) -> bool:
+        """Whether a download or an upload is getting on, however slowly."""
+        before, now = self._traffic, traffic.of([self.pid, *processes.descendants(self.pid)])
+        has_moved = before is not None and any(now[x] - before.get(x, 0) >= _TRANSFER for x in now)
+        if before is None or has_moved:
+            self._traffic = now
+        return has_moved
 
     def _reading(self, stopped: bool, memory: int) -> Reading:
         board, now = self.board.tolist(), time.monotonic()

@@ -193,7 +193,12 @@ class SlurmJob:
         options = "--parsable", "--no-requeue", "--output=/dev/null", f"--comment={mark}"
         command = "sbatch", *options, *script.arguments
         text, environment = f"{script.text}# {mark}\n", commands.environment()
-        sent = subprocess.run(command, input=text, capture_output=True, text=True, env=environment)
+        run = partial(subprocess.run, capture_output=True, text=True, env=environment)
+        began = time.monotonic()
+        while _is_queue_full(sent := run(command, input=text)):
+            self._state = Waiting("Slurm's queue is full, so the job will be submitted again")
+            if self._released.wait(_pause_since(began)):
+                return Ended("the mesh was closed")
         if not sent.returncode and (number := re.search(r"^\d+", sent.stdout, re.MULTILINE)):
             self._id = number[0]
             return None
@@ -233,7 +238,7 @@ class SlurmJob:
                 if status.state not in _QUEUED and not is_in_prolog:
                     return status
                 self._state = Waiting(_why_it_waits(self._id, status))
-            pause = min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
+            pause = _pause_since(began)
         return None
 
     def _open_log(self, script: Script) -> TextIO | None:
@@ -368,6 +373,17 @@ def _through_own_link_only(path: str, flags: int) -> int:
     if os.lstat(path).st_uid not in (0, _NOBODY, os.geteuid()):
         raise PermissionError(f"{path} is another person's link. Give the job another 'output'")
     return os.open(path, flags, 0o666)
+
+
+def _pause_since(began: float) -> float:
+    return min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
+
+
+def _is_queue_full(sent: subprocess.CompletedProcess[str]) -> bool:
+    """Only sbatch's last line counts, since it also reports the tries that it makes by itself."""
+    last = sent.stderr.strip().rpartition("\n")[2]
+    full = "Resource temporarily unavailable", "Unable to create job record"
+    return bool(sent.returncode) and any(words in last for words in full)
 
 
 def _why_it_waits(job: str, status: JobStatus) -> str:

@@ -39,6 +39,8 @@ DECODING = *ATTRIBUTES, "units", "calendar"
 _AT_EXIT = 5.0  # seconds
 _AT_ONCE = 32  # requests for the stamps of remote files
 _STALE_CACHE = "the cache of {} has an old version of it. Clear the cache, or open it without one"
+# By default obstore gives a whole download 30 s, however steadily it arrives.
+_TIMEOUTS = {"timeout": "24h", "read_timeout": "30s"}
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -363,7 +365,9 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
         from obstore.store import from_url
 
         url = where.replace("#", "%23").replace("?", "%3F")  # they are parts of a name here
-        return ObjectStore(from_url(url, **_with_environment(url, options)), read_only=read_only)
+        given = _with_environment(url, options)
+        given["client_options"] = _TIMEOUTS | (given.get("client_options") or {})
+        return ObjectStore(from_url(url, **given), read_only=read_only)
     if "://" in where and "cache::" in where:
         # Each thread has a cache of its own, and zarr opens a URL on the thread of its loop.
         async def opened() -> Any:
