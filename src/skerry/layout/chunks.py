@@ -104,8 +104,17 @@ def edges(positions: Positions, grain: int) -> np.ndarray:
     return np.concatenate([[0], inner, [count]])
 
 
+def _count(positions: Positions, side: int, cuts: Sequence[int] = ()) -> int:
+    """The pieces into which `positions` are divided by chunks, and by `cuts` at their indices."""
+    if any(0 < cut < len(positions) for cut in cuts):
+        return len(np.union1d(edges(positions, side), cuts)) - 1
+    if isinstance(positions, range) and positions and positions.step == 1:
+        return int(number_of(positions[-1], side) - number_of(positions[0], side)) + 1
+    return len(edges(positions, side)) - 1
+
+
 def chunks_in(window: Window, grain: Sequence[int]) -> int:
-    return math.prod(len(edges(*side)) - 1 for side in zip(window, grain, strict=True))
+    return math.prod(_count(*side) for side in zip(window, grain, strict=True))
 
 
 def decoded_in(window: Window, grain: Sequence[int], layout: Layout | None = None) -> int:
@@ -113,11 +122,12 @@ def decoded_in(window: Window, grain: Sequence[int], layout: Layout | None = Non
     all workers, so a chunk counts once for each shard that has any of it."""
     total = layout.ways(layout.replicas) if layout else 1
     for d, (positions, side) in enumerate(zip(window, grain, strict=True)):
-        firsts = np.union1d(edges(positions, side), layout.dims[d].cuts if layout else 0)[:-1]
+        cuts = layout.dims[d].cuts if layout else (0,)
         if isinstance(side, Uneven):
+            firsts = np.union1d(edges(positions, side), cuts)[:-1]
             total *= int(side.decoded[number_of(np.asarray(positions)[firsts], side)].sum())
         else:
-            total *= side * len(firsts)
+            total *= side * _count(positions, side, cuts)
     return total
 
 
@@ -161,8 +171,7 @@ def visits(layout: Layout, window: Window, grain: Sequence[int]) -> float:
     """How many different shards a chunk lies in, on average. Copies of a shard count as one."""
     shards = 1.0
     for dim, positions, size in zip(layout.dims, window, grain, strict=True):
-        starts = edges(positions, size)
-        shards *= max(1, len(np.union1d(starts, dim.cuts)) - 1) / max(1, len(starts) - 1)
+        shards *= max(1, _count(positions, size, dim.cuts)) / max(1, _count(positions, size))
     return shards
 
 

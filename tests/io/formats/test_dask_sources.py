@@ -163,3 +163,28 @@ def test_its_reads_are_checked_whichever_scheduler_dask_has(mesh, store):
         dataset(VALUES.astype(int)).to_zarr(store, mode="w", encoding={"v": {"chunks": (2, 6)}})
         with pytest.raises(sk.StoreError, match="since it was opened"):
             opened.chunk(**SKERRY)
+
+
+@pytest.mark.parametrize("unchanging", [False, True])
+@pytest.mark.parametrize("dtype", ["f8", "M8[s]"])
+def test_a_dask_array_keeps_its_chunks(mesh, unchanging, dtype):
+    lazy = dask.array.from_array(values := VALUES.astype(dtype), ((1, 2, 2, 2, 1), (4, 2)))
+    moved = sk.asarray(lazy, unchanging=unchanging)
+    assert moved.chunks == lazy.chunks
+    assert_array_equal(moved.to_numpy(), values)
+
+
+@pytest.mark.parametrize("asked", [{}, {"dim_1": -1}, {"dim_0": 8, "dim_1": 3}])
+@pytest.mark.parametrize("unchanging", [False, True])
+def test_xarray_moves_a_dask_array_by_its_chunks(mesh, asked, unchanging):
+    lazy = xr.DataArray(dask.array.from_array(VALUES, (2, 2)))
+    moved = lazy.chunk(asked, from_array_kwargs={"unchanging": unchanging}, **SKERRY)
+    assert moved.chunks == lazy.chunk(asked).chunks
+    assert_array_equal(moved.values, VALUES)
+
+
+def test_workers_share_out_a_dask_archive_too_large_for_one():
+    lazy = xr.DataArray(dask.array.zeros((3650, 1800, 3600), chunks=(1, -1, -1)))
+    with sk.Mesh((8, 8), dry_run=True, memory_limit="2 GiB"):
+        moved = lazy.chunk(from_array_kwargs={"unchanging": True}, **SKERRY)
+        assert moved.mean("dim_0").data.persist().shape == (1800, 3600)

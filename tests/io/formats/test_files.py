@@ -493,3 +493,12 @@ def test_workers_are_sent_each_of_the_usual_variables_for_s3(s3, monkeypatch, op
         monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
         sk.to_zarr(sk.ones(9), url := f"s3://ocean/spelt-{bool(options)}", storage_options=options)
         assert sk.open_zarr(url, storage_options=options).sum() == 9
+
+
+def test_xarray_opens_a_url_of_s3_with_our_extra(s3, monkeypatch):
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    with sk.Mesh(2):
+        sk.to_zarr(sk.arange(9.0), "s3://ocean/extra", "v", dimension_names=["x"])
+        opened = xr.open_zarr("s3://ocean/extra", consolidated=False, chunked_array_type="skerry")
+        assert opened.v.sum() == 36

@@ -66,6 +66,14 @@ def _is_ours_to_chunk(args: Any, kwargs: Any) -> bool:
     return array_in((*args, *kwargs.values())) is not None or opening.is_for_a_mesh(kwargs)
 
 
+def _with_own_chunks(variable: Any, /, chunks: Any = None, *args: Any, **kwargs: Any) -> Any:
+    """xarray would ask us for one chunk along each dimension that the call leaves out."""
+    if chunks is None or isinstance(chunks, Mapping):
+        named = {dim: kwargs.pop(dim) for dim in variable.dims if not chunks and dim in kwargs}
+        chunks = {**variable.chunksizes, **(chunks or named)}
+    return (chunks, *args), kwargs
+
+
 @wraps(
     "xarray:Dataset.chunk", "xarray:Variable.chunk", always=not HAS_DASK, applies=_is_ours_to_chunk
 )
@@ -84,6 +92,8 @@ def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     if isinstance(self, xarray.Dataset) and opening.is_for_a_mesh(kwargs):
         with records.checking(opening.is_unchanging(kwargs), holders=[self]):
             return on_driver.with_scalars_kept(original(self, *args, **kwargs))
+    if isinstance(self, xarray.Variable) and is_dasks(self._data):
+        args, kwargs = _with_own_chunks(self, *args, **kwargs)
     chunked = original(self, *args, **kwargs)
     if isinstance(self, xarray.Variable) and mesh_of(self) and chunked.chunks != self.chunks:
         encoding, stale = chunked.encoding, ("chunks", "shards", "preferred_chunks")

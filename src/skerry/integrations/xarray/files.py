@@ -132,7 +132,10 @@ def source_of(data: Any, unchanging: bool) -> File | None:
         return None
     if path := path_behind(backend):
         place = xarray_layers.path_within(backend)
-        return NetcdfFile(path, place, backend.shape, backend.dtype, _chunks(backend), unchanging)
+        described = place, backend.shape, backend.dtype, _chunks(backend)
+        return NetcdfFile(
+            path, *described, unchanging, records.inspection_of(path, place, unchanging)
+        )
     if not (remote := xarray_layers.remote_file_of(backend.datastore)) or unchanging:
         return None
     if (manager := backend.datastore._manager) not in _has_version:
@@ -168,7 +171,7 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
     else:
         if file is not None:
             file.dtype, file.decoders = np.dtype(data.dtype), decoders
-            return file, (*(key or ()), ...)
+            return file, ... if _is_whole(data) else (*(key or ()), ...)
     grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, source, unchanging)
     if data.shape and isinstance(source, NetcdfFile) and source.has_index:

@@ -80,12 +80,14 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
-        asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
+        own = data.chunks if is_dasks(data) else None
+        asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype, previous_chunks=own)
         unchanging = records.use(data) or bool(kwargs.get("unchanging"))
         try:
-            grain = tuple(max(1, *own) for own in asked)
+            grain = tuple(max(1, *lengths) for lengths in own or asked)
             file, key = xarray_files.file_behind(data, grain, unchanging)
-            array = from_file(file, placements, mesh, unchanging)[key]
+            array = from_file(file, placements, mesh, unchanging)
+            array = array if key is ... else array[key]
         except NoVersion:
             name = layers.name_of(layers.innermost(data))
             array = read_at_once(layers.unscrambled(data), name, placements, mesh)

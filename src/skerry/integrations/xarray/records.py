@@ -83,6 +83,7 @@ class Scope:
     unchanging: bool = False
     is_opening: bool = False
     noted: dict[str, int] = field(default_factory=dict)  # versions from before the call, by path
+    inspections: dict[tuple[str, bool], netcdf.Inspection] = field(default_factory=dict)
     uses: dict[int, _Use] = field(default_factory=dict)
     is_wrapped: bool = True  # whether the call began after our wrappers were on
     loading_since: int = 0  # by `_clock`, while a source with no version is being read whole
@@ -264,6 +265,19 @@ def use(data: Any) -> bool:
         scope.take(data)
         scope.selected.add(id(backend))
     return False
+
+
+def inspection_of(path: str, variable: str, unchanging: bool) -> netcdf.Inspection | None:
+    """The variables of a file that is being opened share one look at it. That comes after the file
+    was described and before the opening's check, as a look for each of them would."""
+    if not (scope := current.get()) or path not in scope.noted:
+        return None
+    if (path, unchanging) not in scope.inspections:
+        call = partial(netcdf.inspect, path, variable, unchanging)
+        scope.inspections[path, unchanging] = unless_silent(
+            f"{path}:{variable}", call, lambda: None
+        )
+    return scope.inspections[path, unchanging]
 
 
 def use_all(dataset: Any) -> None:

@@ -33,6 +33,23 @@ _numbers = itertools.count(1)
 _handles: dict[int, Any] = {}  # in the sandbox
 
 
+class Inspection(NamedTuple):
+    """What all the variables of a file share, as it was found at one moment."""
+
+    sources: tuple[str, ...]
+    locations: tuple[str, ...]
+    version: int
+
+
+def inspect(path: str, variable: str, unchanging: bool) -> Inspection:
+    """Raises as making and checking that variable's `NetcdfFile` would."""
+    sources = () if unchanging else hdf5_sources.sources_of(os.path.abspath(path))
+    with opening(f"{path}:{variable}"):
+        classic.check_length(os.path.abspath(path))
+    locations = tuple(map(location_of_file, (path, *sources)))
+    return Inspection(sources, locations, _version_of(os.path.abspath(path), sources))
+
+
 class NetcdfFile(File):
     """One variable. `variable` is its path, which may lead through groups."""
 
@@ -47,22 +64,32 @@ class NetcdfFile(File):
         dtype: np.dtype,
         chunks: Any,
         unchanging: bool = False,
+        inspection: Inspection | None = None,
     ) -> None:
         self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
         self.shape, self.dtype = shape, dtype
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
         self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
         self._dataset: Any = None
-        self._sources = () if unchanging else hdf5_sources.sources_of(self.path)
+        if inspection:
+            self._sources, self.locations, self._inspected = inspection
+            self.is_inspected = True
+        else:
+            self._sources = () if unchanging else hdf5_sources.sources_of(self.path)
+            self.locations = tuple(map(location_of_file, (path, *self._sources)))
         self.paths = self.path, *self._sources
-        self.locations = tuple(map(location_of_file, (path, *self._sources)))
         self.is_relative = unchanging or bool(self._sources)
         self.has_index = isinstance(chunks, (list, tuple))
         self._number: int | None = None  # of its handle in the sandbox
 
     def check(self) -> None:
         super().check()
-        classic.check_length(self.path)
+        if not self.is_inspected:
+            classic.check_length(self.path)
+
+    def survey(self) -> np.ndarray:
+        version = self._inspected if self.is_inspected else self.stamp(())
+        return np.full((1,) * len(self.shape), version, np.uint32)
 
     def read(self, key: Key) -> np.ndarray:
         """A damaged index of chunks can crash the library, so those are read in the sandbox."""

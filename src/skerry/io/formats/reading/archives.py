@@ -94,7 +94,7 @@ class Watched(Archive):
         return file
 
     def narrowed(self, window: Window) -> Archive:
-        if not self._is_checked:
+        if not self._is_checked or self._stamps.size == 1:
             return self
         narrow = copy.copy(self)
         narrow._parts = list(map(chunks.touched, window, self._part_shape))
