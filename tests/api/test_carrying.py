@@ -58,9 +58,7 @@ def test_it_is_never_gathered_and_outlasts_its_first_mesh_and_a_lost_worker():
             peak = tracemalloc.get_traced_memory()[1]
             tracemalloc.stop()
         assert peak < moved.nbytes / 2
-        pids = sk.local_map(lambda comm: np.array([os.getpid()]), placements=[sk.Shard(0)])
-        os.kill(int(pids[0]), signal.SIGKILL)
-        del pids
+        os.kill(second.workers[0].pid, signal.SIGKILL)
         with pytest.raises(sk.MeshError):
             moved.sum().item()
         second.recover()
@@ -103,3 +101,29 @@ def test_open_zarr_gives_times(mesh, tmp_path, dtype, zarr_format):
     for opened in sk.open_zarr(tmp_path, "t"), sk.open_zarr(tmp_path)["t"]:
         np.testing.assert_array_equal(opened[::-2, 1].to_numpy(), expected[::-2, 1], strict=True)
         np.testing.assert_array_equal(opened.to_numpy(), expected, strict=True)
+
+
+@pytest.mark.parametrize("lost", ["first", "second"])
+def test_a_worker_is_lost_on_the_way(monkeypatch, lost):
+    """The second mesh recovers by itself, and the first does not."""
+    monkeypatch.setattr(transfers, "_CARRIED", 400)
+    download, reads = transfers.download, []
+
+    def fatal(value):
+        reads.append(value.shape)
+        if len(reads) == 3:
+            os.kill((first if lost == "first" else second).workers[0].pid, signal.SIGKILL)
+        return download(value)
+
+    with sk.Mesh((2,), shard_above=0, on_failure="recover") as second:
+        kept = sk.arange(5)
+        with sk.Mesh((2,), shard_above=0) as first:
+            x, pids = sk.asarray(DATA), [worker.pid for worker in second.workers]
+            monkeypatch.setattr(transfers, "download", fatal)
+            if lost == "second":
+                np.testing.assert_array_equal(x.to_device(second).to_numpy(), DATA)
+            else:
+                with pytest.raises(sk.MeshError):
+                    x.to_device(second)
+        assert kept.sum() == 10
+        assert (pids == [worker.pid for worker in second.workers]) == (lost == "first")

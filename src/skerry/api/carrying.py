@@ -12,9 +12,15 @@ from skerry.driver.mesh import Mesh
 from skerry.layout.tiles import Box
 
 
+def is_elsewhere(x: object, device: object) -> bool:
+    return isinstance(x, Array) and isinstance(device, Mesh) and device is not x.mesh
+
+
 @operation
-def carried(device: Mesh, x: Array, placements: Placements) -> Array:
+def carried(device: Mesh | None, x: Array, placements: Placements, copy: bool | None) -> Array:
     """It owes nothing to the first mesh afterwards, so that may be closed."""
+    if copy is False:
+        raise ValueError("an array cannot change mesh without a copy; leave out copy=False")
     layout = layout_for(x.shape, x.dtype, placements)
     source = _computed(x) if running().session else x
 

@@ -50,8 +50,7 @@ class WorkerMonitor:
         if running or stopped or advanced or state != State.WORKING:
             self._delegated = self._traffic = None
         else:
-            running = self._subprocesses_run(processes) or waits_to_print(self.pid)
-            running = running or self._transfers(processes)
+            running = self._waits_with_cause(processes)
         if state == State.WORKING and (running or advanced):
             self.bell.release()
         has_no_work = state == State.IDLE and board[Slot.BATCH] >= self.passed_on
@@ -62,6 +61,10 @@ class WorkerMonitor:
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
         return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))
+
+    def _waits_with_cause(self, processes: ProcessTree) -> bool:
+        is_held_up = self._subprocesses_run(processes) or waits_to_print(self.pid)
+        return is_held_up or self._transfers(processes)
 
     def _subprocesses_run(self, processes: ProcessTree) -> bool:
         """A user's function may start a model as a program of its own, and wait for it."""

@@ -12,7 +12,7 @@ from skerry.api import chunks, files, memory_order
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
-from skerry.api.carrying import carried
+from skerry.api.carrying import carried, is_elsewhere
 from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
 from skerry.api.memory_order import checked_order, set_order
@@ -48,10 +48,8 @@ def asarray(
     A Dask array is computed at once. With `unchanging=True` you vouch that whatever it reads will
     not change, and the workers then compute each part when they need it.
     """
-    if isinstance(obj, Array) and isinstance(device, Mesh) and device is not obj.mesh:
-        if copy is False:
-            raise ValueError("an array cannot change mesh without a copy; leave out copy=False")
-        return asarray(carried(device, obj, placements), dtype, order)
+    if is_elsewhere(obj, device):
+        return asarray(carried(device, obj, placements, copy), dtype, order)
     _check_device(device)
     if is_dasks(obj) and copy is not False and obj.dtype.kind in "biufc" and obj.size > 0:
         obj = files.from_dask(obj, placements, device, unchanging)

@@ -80,7 +80,7 @@ class CheckpointPolicy:
         return self.restartable(attempt)
 
     def receiving(self, fill: Callable[[], Value]) -> Value:
-        """`fill()`, whose data the driver never has whole. So its copy is taken from the workers."""
+        """`fill()`, whose data the driver never has whole. So it is copied from the workers."""
 
         def attempt() -> Value:
             value = fill()
