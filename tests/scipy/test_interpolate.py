@@ -10,7 +10,6 @@ from tests.scipy.comparing import On, compare, field, ours, same, theirs
 
 KNOTS, POINTS = np.geomspace(1, 50, 9), np.linspace(0.5, 49, 6)
 MAKERS = [
-    ("Akima1DInterpolator", {"method": "makima"}),
     ("CubicSpline", {"bc_type": "natural"}),
     ("PchipInterpolator", {"extrapolate": False}),
     ("interp1d", {"fill_value": "extrapolate"}),
@@ -89,3 +88,11 @@ def test_a_gap_spoils_what_it_does_in_scipy(mesh, kind):
     y[4, 2, 1] = np.nan
     given = "interpolate.interp1d", KNOTS, On(y), kind, 0
     same(ours(*given)(POINTS[1:]), theirs(*given)(POINTS[1:]))
+
+
+def test_akima_of_lines_of_very_different_sizes_is_scipys():
+    knots, y = np.arange(9.0), np.random.default_rng(0).random((9, 2)) * [1e-12, 1]
+    with sk.Mesh(2, shard_above=0):
+        on_mesh = sk.asarray(y, placements=(sk.Shard(1),))
+        found = np.asarray(our_interpolate.Akima1DInterpolator(knots, on_mesh)([3.5]))
+    np.testing.assert_allclose(found, interpolate.Akima1DInterpolator(knots, y)([3.5]))

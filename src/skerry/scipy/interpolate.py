@@ -40,7 +40,8 @@ from skerry.scipy._tables import (
     publish,
 )
 
-_CLASSES = "Akima1DInterpolator CubicHermiteSpline CubicSpline PchipInterpolator interp1d"
+# Not Akima's, whose slopes for one line depend on the largest of all the lines.
+_CLASSES = "CubicHermiteSpline CubicSpline PchipInterpolator interp1d"
 _FACTORIES = "make_interp_spline make_lsq_spline make_smoothing_spline"
 _TABLES = "BSpline PPoly interp1d"  # whose objects may be evaluated at points on a mesh
 _OF_ANY_LINE = "axis", "bounds_error", "extrapolate", "fill_value", "k", "t", "x"  # attributes
