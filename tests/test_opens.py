@@ -29,7 +29,8 @@ def test_the_copy_changes_nothing(tmp_path, monkeypatch):
     with open("old", "rb", buffering=0) as held, open("log", "wb", buffering=0) as log:
         opened = opened_by(call, 60)
         assert held.read() == b"1234"
-    assert (opened[str(tmp_path / "old")], opened[str(tmp_path / "new")]) == (True, False)
+    modes = [opened[str(tmp_path / name)] & os.O_ACCMODE for name in ("old", "new")]
+    assert modes == [os.O_RDONLY, os.O_WRONLY]
     assert sorted(os.listdir()) == ["log", "old"] and not Path("log").read_text()
 
 
@@ -38,4 +39,4 @@ def test_a_copy_that_waits_for_ever_is_given_up():
         Path(__file__).read_text()
         threading.Event().wait()
 
-    assert opened_by(call, 2) == {__file__: True}
+    assert opened_by(call, 2) == {__file__: os.O_RDONLY | os.O_CLOEXEC}

@@ -71,6 +71,7 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
             busy, before = sk.asarray(data), mesh.workers
             sk.load("x", placements=rows)
             assert mesh.workers == before  # they hold an array, which a move would cost
+            assert not all(are_at_home(mesh))
             del busy
             x = sk.load("x", placements=rows)
             assert all(are_at_home(mesh)) and not mesh.recoveries

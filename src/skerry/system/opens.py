@@ -17,7 +17,8 @@ import struct
 import time
 import warnings
 from collections.abc import Callable
-from typing import NamedTuple
+from pathlib import Path
+from typing import Literal, NamedTuple
 
 from skerry.system.linux import end_with_parent
 
@@ -46,10 +47,10 @@ _AT_FDCWD, _LONGEST_PATH = -100, 4096
 _libc = ctypes.CDLL(None)
 
 
-def count_of_reads() -> int:
-    """How many times this thread has called `read` or its like. Asking is one more."""
+def count_of_reads(whose: Literal["self", "thread-self"]) -> int:
+    """How often this process or thread has called `read` or its like. Asking is once more."""
     with contextlib.suppress(OSError, IndexError):
-        descriptor = os.open("/proc/thread-self/io", os.O_RDONLY)
+        descriptor = os.open(f"/proc/{whose}/io", os.O_RDONLY)
         try:
             return int(os.read(descriptor, 512).split()[5])
         finally:
@@ -57,10 +58,10 @@ def count_of_reads() -> int:
     return 0
 
 
-def opened_by(call: Callable[[], object], seconds: float) -> dict[str, bool]:
-    """Each path, and whether it was only to be read; or nothing, if the kernel will not tell.
+def opened_by(call: Callable[[], object], seconds: float) -> dict[str, int]:
+    """Each path, with the flags of all its opens; or nothing, if the kernel will not tell.
     The copy lacks our other threads and may wait for one, so it is given only so many `seconds`."""
-    opened: dict[str, bool] = {}
+    opened: dict[str, int] = {}
     if _SYSCALLS is None:
         return opened
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
@@ -86,8 +87,8 @@ def opened_by(call: Callable[[], object], seconds: float) -> dict[str, bool]:
             end = time.monotonic() + seconds
             while poller.poll(1000 * max(0, end - time.monotonic())) == [(listener, select.POLLIN)]:
                 with contextlib.suppress(FileNotFoundError):  # The call was taken back.
-                    path, is_read = _answer(listener, _SYSCALLS)
-                    opened[path] = is_read and opened.get(path, True)
+                    path, flags = _answer(listener, _SYSCALLS)
+                    opened[path] = flags | opened.get(path, 0)
                 if time.monotonic() > end:
                     break
     return opened
@@ -119,7 +120,7 @@ def _hold_opens(calls: _Syscalls) -> int:
     return int(_libc.syscall(*arguments, struct.pack("HP", len(steps), ctypes.addressof(code))))
 
 
-def _answer(listener: int, calls: _Syscalls) -> tuple[str, bool]:
+def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
     fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
     number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
     folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
@@ -132,4 +133,4 @@ def _answer(listener: int, calls: _Syscalls) -> tuple[str, bool]:
     is_read = not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)
     answer = (0, _CONTINUE) if is_read else (-errno.EROFS, 0)
     fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, 0, *answer))
-    return os.path.normpath(name), is_read
+    return str(Path(name)), flags

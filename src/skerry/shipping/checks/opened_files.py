@@ -9,10 +9,10 @@ import functools
 import os
 import stat
 import sys
+import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,7 +26,8 @@ _LARGEST_CHECKSUMMED = MiB  # A larger file is known by its size and its time.
 _PATIENCE = 2.0  # seconds that a traced block may take, beyond twice its own time
 # The kernel's own files always change. Code is compared as it is sent, and is compiled at any time.
 _NOT_DATA, _CODE = ("/proc/", "/sys/"), (".py", ".pyc", ".nbi", ".nbc")
-_opened = ContextVar[Paths | None]("opened", default=None)
+_CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
+_running: dict[int, dict[str, int]] = {}  # the flags of what each thread's block has opened
 
 
 class Opener:
@@ -38,23 +39,26 @@ class Opener:
 
     def __init__(self) -> None:
         self.paths: Paths = {}
-        self._in_python = {(0, 0)}  # such blocks' numbers of files, and of reads
+        self._in_python = {(0, 0, False)}  # such blocks' files, reads, and if another thread read
 
     def call(self, block: Callable[[], _T]) -> _T:
         _add_hook()
-        opened: Paths = {}
-        reads, began, token = count_of_reads(), time.monotonic(), _opened.set(opened)
+        opened: dict[str, int] = {}
+        since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
+        by_all, by_us = count_of_reads("self"), count_of_reads("thread-self")
+        _running[threading.get_ident()] = opened
         try:
             results = block()
         finally:
-            _opened.reset(token)
-        counts = len(opened), max(0, count_of_reads() - reads - 1)
-        _merge(self.paths, opened)
+            _running.pop(threading.get_ident(), None)
+        by_us, by_all = count_of_reads("thread-self") - by_us, count_of_reads("self") - by_all
+        counts, opened = (len(opened), max(0, by_us - 1), by_all > by_us + 2), opened.copy()
         if counts not in self._in_python:
             traced = opened_by(block, _PATIENCE + 2 * (time.monotonic() - began))
             if not any(map(_version, traced.keys() - opened.keys())):
                 self._in_python.add(counts)
-            _merge(self.paths, traced)
+            opened |= {path: flags | opened.get(path, 0) for path, flags in traced.items()}
+        _merge(self.paths, {x: _was_only_read(x, flags, since) for x, flags in opened.items()})
         return results
 
 
@@ -72,9 +76,17 @@ class OpenedFiles:
         self._versions = {x: _version(x) for x, is_read in self._paths.items() if is_read}
 
     def changed(self) -> str | None:
-        """A function that still needs a file which has gone will raise by itself."""
-        noted = self._versions.items()
-        return next((x for x, then in noted if then and _version(x) not in (then, None)), None)
+        """To come or to go is a change too, as a function may do without a file."""
+        return next((x for x, then in self._versions.items() if _version(x) != then), None)
+
+
+def _was_only_read(path: str, flags: int, since: int) -> bool:
+    """SQLite and `np.memmap` ask to write whether they will or not, so the file's time must say."""
+    if flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC):
+        return False
+    with contextlib.suppress(OSError):
+        return not (flags & os.O_RDWR and since <= os.stat(path).st_mtime_ns <= time.time_ns())
+    return True
 
 
 def _merge(paths: Paths, more: Mapping[str, bool]) -> None:
@@ -90,8 +102,7 @@ def _version(path: str) -> tuple[int, int] | None:
             return None
         if status.st_size > _LARGEST_CHECKSUMMED:
             return status.st_size, status.st_mtime_ns
-        if status.st_size:
-            return status.st_size, zlib.crc32(Path(path).read_bytes())
+        return status.st_size, zlib.crc32(Path(path).read_bytes())
     return None
 
 
@@ -101,9 +112,15 @@ def _add_hook() -> None:
 
 
 def _on_event(event: str, arguments: Sequence[Any]) -> None:
-    if event not in ("open", "os.rename") or (opened := _opened.get()) is None:
+    """A thread that is not one of the worker's own may be working for any running block."""
+    if event not in ("open", "os.rename") or not (running := _running.copy()):
+        return
+    if (us := threading.get_ident()) in running:
+        running = {us: running[us]}
+    elif threading.current_thread().name.startswith("skerry"):
         return
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
-        path = os.path.abspath(os.fsdecode(arguments[event != "open"]))
-        is_read = event == "open" and not arguments[2] & (os.O_WRONLY | os.O_RDWR)
-        _merge(opened, {path: is_read})
+        path = str(Path(os.fsdecode(arguments[event != "open"])).absolute())
+        flags = arguments[2] if event == "open" else os.O_WRONLY
+        for opened in running.values():
+            opened[path] = flags | opened.get(path, 0)
