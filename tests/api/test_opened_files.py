@@ -1,0 +1,113 @@
+"""The ways in which a function may read a file that changes between two reads of its result."""
+
+import contextlib
+import os
+import sqlite3
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pyarrow
+import pytest
+
+import skerry as sk
+
+
+def ways():
+    """Local functions, so that they are sent by value. Each has a writer and a reader."""
+
+    def write(path, number):
+        path.write_text(str(number))
+
+    def query(path, *statements):
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            return [database.execute(x).fetchone() for x in statements]
+
+    def write_table(path, number):
+        query(path, "drop table if exists t", f"create table t as select {number}")
+
+    def in_c(path):
+        return int(pyarrow.OSFile(str(path)).read())
+
+    def on_a_thread(read):
+        def call(path):
+            with ThreadPoolExecutor(1) as pool:
+                return int(pool.submit(read, path).result())
+
+        return call
+
+    def optional(path):
+        with contextlib.suppress(FileNotFoundError):
+            return int(path.read_text() or 0)
+        return 0
+
+    def write_above_a_link(path, number):
+        if not path.exists():
+            (target := path.parent / "a/b").mkdir(parents=True)
+            path.symlink_to(target)
+        write(path.parent / "a/file", number)
+
+    def once(path):
+        known = vars(sys).setdefault("_read_once", {})
+        return known[path] if path in known else known.setdefault(path, in_c(path))
+
+    return {
+        "sqlite": (write_table, lambda path: query(path, "select * from t")[0][0]),
+        "memmap": (write, lambda path: int(np.memmap(path)[0])),
+        "thread": (write, on_a_thread(Path.read_text)),
+        "thread in C": (write, on_a_thread(in_c)),
+        "comes": (lambda path, n: n == 2 and write(path, n), optional),
+        "goes": (lambda path, n: write(path, n) if n == 1 else path.unlink(), optional),
+        "was empty": (lambda path, n: write(path, n if n == 2 else ""), optional),
+        "above a link": (write_above_a_link, lambda path: optional(path / "../file")),
+        "program": (write, lambda path: int(subprocess.check_output(["cat", path]))),
+        "once in C": (write, once),
+    }
+
+
+@pytest.fixture(scope="module")
+def rows(tmp_path_factory):
+    path = tmp_path_factory.mktemp("rows") / "x"
+    with sk.Mesh(2, audit=0):
+        sk.to_zarr(sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000)), path, chunks=(100, 1000))
+        yield sk.open_zarr(path)
+
+
+def applied(function, rows):
+    return sk.apply_gufunc(
+        lambda line: line + (function() if line[0] % 1000 == 777 else 0),
+        *("(n)->(n)", rows),
+        output_dtypes=float,
+        vectorize=True,
+    )
+
+
+UNSEEN = pytest.mark.known_bug, pytest.mark.xfail(strict=True, reason="files-out-of-sight.md")
+
+
+@pytest.mark.parametrize(
+    "way", [pytest.param(x, marks=UNSEEN) if x in ("program", "once in C") else x for x in ways()]
+)
+def test_a_change_is_noticed(rows, tmp_path, way):
+    (write, read), path = ways()[way], tmp_path / "offset"
+    write(path, 1)
+    y = applied(lambda: read(path), rows)
+    assert y[777, 0] == y[777, 1]
+    write(path, 2)
+    with pytest.raises(RuntimeError, match="which has changed"):
+        y[1777].to_numpy()
+
+
+def test_a_database_that_the_function_writes_to_may_be_shared(rows, tmp_path):
+    def log():
+        with contextlib.closing(sqlite3.connect(tmp_path / "log")) as database, database:
+            database.execute("create table if not exists t(pid)")
+            database.execute("insert into t values (?)", [os.getpid()])
+        return 1
+
+    y = applied(log, rows)
+    for row in 777, 1777, 777:
+        assert y[row, 0] == row + log()
+        log()
