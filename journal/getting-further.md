@@ -24,3 +24,10 @@ Old and new took turns on a quiet machine, with the store as it was before shard
 So that was not enough. A life lasted 7 to 9 s, of which starting took 1.2, fetching some 550 small arrays one at a time about 2, and each checkpoint 1 to 2.6.
 
 The third change by itself, on a busy machine, one run each: a save beside 2,300 small live arrays took 0.28 s against 3.7. The recovery after it took 1.8 s either way.
+
+## With all three changes, sharded files, halos and bundles
+
+On two cores, not eight, at 2eae5c0a, a mesh of 2 by 3 took 39 s with no fault. With a machine killed every 9.8 s, it ended in 250 s, after 24 kills, with the same bits.
+A small test shared the cores for some 15 s of that. **That is 6.3 times its length, so the aim is missed.**
+
+A life of 9.8 s spent 2.7 on starting, about 2.4 on bringing the arrays back, and 1.1 to 1.9 on a checkpoint. So even with no work lost, these cores could not do better than about three times.

@@ -23,6 +23,7 @@ from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.finding import Finder, NodeLink
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.protocol import Machine, NodeCall, NodeStatus, Request, Waiting
+from skerry.net import tls
 from skerry.node import ray_keys
 from skerry.tools import cli
 from tests.support import faults, network
@@ -171,6 +172,16 @@ def test_in_a_half_upgraded_cluster_a_mesh_gets_machines_of_its_own_release(
             [sys.executable, "-c", code], env=os.environ | settings[earlier], text=True
         )
         assert said.strip() == earlier
+
+
+def test_a_head_with_an_earlier_protocol_is_named_as_that(tmp_path, monkeypatch):
+    first = free_ports(200)
+    head = f"127.0.0.1:{first}"
+    with node(tmp_path, first, 0, head):
+        wait_for(head, has("a"))
+        monkeypatch.setattr(tls, "_GREETING", b"skerry/9")
+        with pytest.raises(sk.MeshError, match="Upgrade Skerry to one release"):
+            sk.Mesh(1, cluster=head)
 
 
 def test_a_driver_learns_of_a_head_that_is_listed_later(tmp_path):

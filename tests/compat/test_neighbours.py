@@ -65,9 +65,12 @@ def test_each_step_changes_only_what_it_says():
 
         sk.compat.enable()
         assert {"dask", "xrft"} <= packages(changed())
+        # These are used as objects, and have no other way in.
+        from scipy import interpolate as i, stats
+        classes = stats.rv_continuous, stats.rv_discrete, i.BSpline, i.PPoly, i.interp1d
+        classes += i.CubicHermiteSpline, i.PchipInterpolator, i.Akima1DInterpolator, i.CubicSpline
         for (owner, name), old in changed().items():
-            # SciPy's distributions and interpolators are objects, and have no other way in.
-            if type(owner) is type and owner.__module__.startswith(("scipy.stats", "scipy.interp")):
+            if owner in classes and (name in ("__init__", "__call__") or name[0] != "_"):
                 continue
             if packages([(owner, name)]) <= FOUNDATIONS:
                 assert type(owner) is type(sys) and owner.__name__ != getattr(old, "__module__", "")

@@ -266,6 +266,14 @@ def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a
     assert step.rounds.phases >= 8 and step.scratch <= shard_bytes(x) / 16
 
 
+@pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
+def test_shards_that_are_small_enough_to_forward_cross_once_on_each_of_two_axes(shape):
+    with sk.Mesh(shape, dry_run=True) as mesh:
+        x = sk.random.default_rng(0).random((8192, 8192), placements=[S0] * len(shape)).persist()
+        x = x.redistribute([S1] * len(shape)).persist()
+        assert mesh.stats().bytes_moved / x.nbytes == 15 / 16 + 31 / 32
+
+
 @pytest.mark.parametrize("shape", [(7, 100_001, 7), (21, 30, 401, 21)], ids=str)
 def test_a_transpose_round_its_middle_is_right(meshes, shape):
     """Its rounds follow the middle dimensions, since its rows are short."""

@@ -13,7 +13,7 @@ import time
 from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head
+from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head, other_release
 from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place, StartPilot
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
@@ -164,7 +164,8 @@ class Node:
                 self._followers = Followers()
                 self._membership = Membership(config, self._key, None)
         elif not alive:
-            self._say(f"waiting for a head at {self._heads}")
+            why = f": {error.strerror}" if (error := other_release(answers)) else ""
+            self._say(f"waiting for a head at {self._heads}{why}")
         self._head_silent = 0.0
 
     def _ask_heads(self) -> dict[Place, NodeStatus | OSError]:

@@ -1010,6 +1010,15 @@ def first_save_under_an_empty_mount_point_is_not_hidden_by_the_mount():
 
 
 @case("wrong")
+def a_missing_mount_is_noticed_under_another_name_for_the_store():
+    os.symlink("scratch", "link")
+    for first, second in ("link/a", "scratch/a"), ("scratch/b", "link/b"):
+        with mounted():
+            save("x", field(0), first)
+        assert is_refused(save, "x", field(1), second)
+
+
+@case("wrong")
 def a_mount_that_hides_a_save_is_reported_until_its_store_is_chosen():
     for machines in 1, 2:
         store = f"scratch/{machines}"

@@ -1,6 +1,7 @@
 """From the address of a Ray cluster that the user gave to a link with a holder there."""
 
 import contextlib
+import errno
 import importlib.util
 import secrets
 import socket
@@ -85,6 +86,11 @@ def best_head(answers: dict[Place, NodeStatus | OSError]) -> tuple[Place, NodeSt
     """After a cut there may be two. The one with more followers stays, or else the first listed."""
     heads = [(p, s) for p, s in answers.items() if isinstance(s, NodeStatus) and s.term]
     return max(heads, key=lambda head: head[1].followers, default=None)
+
+
+def other_release(answers: dict[Place, NodeStatus | OSError]) -> OSError | None:
+    errors = (x for x in answers.values() if isinstance(x, OSError))
+    return next((x for x in errors if x.errno == errno.EPROTO), None)
 
 
 class Finder:
@@ -176,6 +182,8 @@ class Finder:
             if (head := best_head(answers)) and head[1].gateway:
                 if not self._may_be_outvoted(*head, answers) or waiting.expired():
                     return self._follow(*head)
+            elif not nodes and not self._last and (error := other_release(answers)):
+                raise MeshError(f"cannot use the cluster at {self.address}: {error.strerror}")
             elif not nodes and not self._last and self._is_plain_ray():
                 return None
             elif waiting.expired():

@@ -20,19 +20,31 @@ _CLEARED = 2  # old notes are looked at for each new one
 def check(root: str, identity: str, how_to_begin: str) -> None:
     """Raise if a mount has come or gone, and the store with it. `identity` is "" if none is there.
     A store that was deleted, or one that was moved whole, is on the same mount or is the same."""
-    try:
-        _, known, mount = json.loads(_note_for(root).read_text())
-    except (OSError, ValueError):
-        return
-    if known != identity and mount != (now := _mount_point(root)):
-        raise StoreError(
-            f"the store that you last used at {root} was on the file system at {mount}, but that "
-            f"path is now on the one at {now}, which has {'another' if identity else 'none'}. A "
-            f"mount is missing, or hides your saves. If this is the right place, {how_to_begin}"
-        )
+    for path in _names_of(root):
+        try:
+            _, known, mount = json.loads(_note_for(path).read_text())
+        except (OSError, ValueError):
+            continue
+        if known != identity and mount != (now := _mount_point(root)):
+            raise StoreError(
+                f"the store that you last used at {path} was on the file system at {mount}, but "
+                f"that path is now on the one at {now}, which has "
+                f"{'another' if identity else 'none'}. A mount is missing, or hides your saves. "
+                f"If this is the right place, {how_to_begin}"
+            )
 
 
 def remember(root: str, identity: str) -> None:
+    for path in _names_of(root):
+        _write_note(path, identity)
+
+
+def _names_of(root: str) -> list[str]:
+    """A link may lead to it, as ~/scratch often does, or may itself be on the missing mount."""
+    return sorted({root, os.path.realpath(root)})
+
+
+def _write_note(root: str, identity: str) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
         text, note = json.dumps([root, identity, _mount_point(root)]), _note_for(root)

@@ -1,0 +1,26 @@
+# A file that another program reads, or that C code reads only once
+
+Kind: wrong. State: open.
+
+Found in [the reading of opened files](../readings/files-mounts-and-pilots.md).
+
+## How it shows
+
+Row 777 of an unstored result is read, the function's file is changed, and row 1,777 comes from the new file. It takes a file that no audited block depends on, and one of these:
+
+- The function starts a program, which reads the file.
+- The function reads it in C at its first call only, and keeps what it read. Two workers can then keep two versions.
+- The script's machine cannot see the file, as on a worker's own disk. This one is from the code, and was not run.
+
+## Cause
+
+The copy that traces a block may start no program, or it could change files by it. It is forked after the block, so it finds what the block has cached and opens nothing.
+Versions are taken by the driver.
+
+## Options
+
+Forking before each block would show the second, at the cost of a fork for every block of every function. `persist()` on the result makes all three right.
+
+## Tests
+
+`test_a_change_is_noticed[program]` and `[once in C]`, in `tests/api/test_opened_files.py`.
