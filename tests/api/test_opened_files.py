@@ -93,6 +93,8 @@ UNSEEN = pytest.mark.known_bug, pytest.mark.xfail(strict=True, reason="files-out
 def test_a_change_is_noticed(rows, tmp_path, way):
     (write, read), path = ways()[way], tmp_path / "offset"
     write(path, 1)
+    warm = applied(lambda: pyarrow.OSFile and ThreadPoolExecutor and 0, rows)
+    warm.persist()  # An import reads files, which would have any block traced.
     y = applied(lambda: read(path), rows)
     assert y[777, 0] == y[777, 1]
     write(path, 2)

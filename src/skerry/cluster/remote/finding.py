@@ -182,9 +182,7 @@ class Finder:
             if (head := best_head(answers)) and head[1].gateway:
                 if not self._may_be_outvoted(*head, answers) or waiting.expired():
                     return self._follow(*head)
-            elif not nodes and not self._last and (error := other_release(answers)):
-                raise MeshError(f"cannot use the cluster at {self.address}: {error.strerror}")
-            elif not nodes and not self._last and self._is_plain_ray():
+            elif not nodes and not self._last and self._is_plain_ray(answers):
                 return None
             elif waiting.expired():
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
@@ -221,7 +219,10 @@ class Finder:
         )
         return not all(_is_among(node, loyal) for node in undecided)
 
-    def _is_plain_ray(self) -> bool:
+    def _is_plain_ray(self, answers: dict[Place, NodeStatus | OSError]) -> bool:
+        """Asked when no node has answered. It raises if they are of another release."""
+        if error := other_release(answers):
+            raise MeshError(f"cannot use the cluster at {self.address}: {error.strerror}")
         if self.address == AUTO or len(self._places) > 1:
             return self.address == AUTO
         return probes.all_answer(self._places, _ANSWER) and not _is_a_node(self._places[0])
