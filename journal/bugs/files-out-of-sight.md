@@ -2,7 +2,7 @@
 
 Kind: wrong. State: open.
 
-Found in [the reading of opened files](../readings/files-mounts-and-pilots.md).
+Found by a tester, in [the reading of opened files](../readings/files-mounts-and-pilots.md).
 
 ## How it shows
 
@@ -23,4 +23,4 @@ Forking before each block would show the second, at the cost of a fork for every
 
 ## Tests
 
-`test_a_change_is_noticed[program]` and `[once in C]`, in `tests/api/test_opened_files.py`.
+`file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_has_one_version`, in `tests/api/cases_shipping.py`.

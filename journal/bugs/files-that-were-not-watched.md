@@ -2,7 +2,7 @@
 
 Kind: wrong. State: fixed.
 
-Found in [the reading of opened files](../readings/files-mounts-and-pilots.md), after [the first fix](functions-file-between-reads.md).
+Found by a tester, in [the reading of opened files](../readings/files-mounts-and-pilots.md), after [the first fix](functions-file-between-reads.md).
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Kind: wrong. State: fixed.
 
-Found in [the reading of mounts](../readings/files-mounts-and-pilots.md), after [the first fix](first-save-under-a-mount-point.md).
+Found by a tester, in [the reading of mounts](../readings/files-mounts-and-pilots.md), after [the first fix](first-save-under-a-mount-point.md).
 
 ## How it showed
 

@@ -773,5 +773,44 @@ def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
         assert (found := y[1500].to_numpy()[0]) == 1501, found
 
 
+def rows_have_one_version(read):
+    """Two far rows need the file, which changes between their reads. Neither is audited."""
+    with sk.Mesh(2, audit=0), contextlib.suppress(RuntimeError):
+        rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000))
+        sk.to_zarr(rows, "x", chunks=(100, 1000))
+        Path("offset").write_text("1")
+        y = sk.apply_gufunc(
+            lambda line: line + (int(read()) if line[0] % 1000 == 777 else 0),
+            *("(n)->(n)", sk.open_zarr("x")),
+            output_dtypes=float,
+            vectorize=True,
+        )
+        assert y[777, 0] == 778
+        Path("offset").write_text("2")
+        return y[1777, 0].item() == 1778
+    return True
+
+
+@known_bug
+@case("wrong")
+def file_that_another_program_reads_has_one_version():
+    """Cause: the copy that traces a block may start no program."""
+    assert rows_have_one_version(lambda: subprocess.check_output(["cat", "offset"]))
+
+
+@known_bug
+@case("wrong")
+def file_that_is_read_once_in_c_has_one_version():
+    """Cause: the copy is made after the block, and so finds what that has kept."""
+    import pyarrow
+
+    def read():
+        if not hasattr(sys, "offset"):
+            sys.offset = pyarrow.OSFile("offset").read()
+        return sys.offset
+
+    assert rows_have_one_version(read)
+
+
 if __name__ == "__main__":
     main()

@@ -3,8 +3,6 @@
 import contextlib
 import os
 import sqlite3
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -49,10 +47,6 @@ def ways():
             path.symlink_to(target)
         write(path.parent / "a/file", number)
 
-    def once(path):
-        known = vars(sys).setdefault("_read_once", {})
-        return known[path] if path in known else known.setdefault(path, in_c(path))
-
     return {
         "sqlite": (write_table, lambda path: query(path, "select * from t")[0][0]),
         "memmap": (write, lambda path: int(np.memmap(path)[0])),
@@ -62,8 +56,6 @@ def ways():
         "goes": (lambda path, n: write(path, n) if n == 1 else path.unlink(), optional),
         "was empty": (lambda path, n: write(path, n if n == 2 else ""), optional),
         "above a link": (write_above_a_link, lambda path: optional(path / "../file")),
-        "program": (write, lambda path: int(subprocess.check_output(["cat", path]))),
-        "once in C": (write, once),
     }
 
 
@@ -84,17 +76,12 @@ def applied(function, rows):
     )
 
 
-UNSEEN = pytest.mark.known_bug, pytest.mark.xfail(strict=True, reason="files-out-of-sight.md")
-
-
-@pytest.mark.parametrize(
-    "way", [pytest.param(x, marks=UNSEEN) if x in ("program", "once in C") else x for x in ways()]
-)
+@pytest.mark.parametrize("way", list(ways()))
 def test_a_change_is_noticed(rows, tmp_path, way):
     (write, read), path = ways()[way], tmp_path / "offset"
     write(path, 1)
     warm = applied(lambda: pyarrow.OSFile and ThreadPoolExecutor and 0, rows)
-    warm.persist()  # An import reads files, which would have any block traced.
+    assert warm[777, 0] == 777  # An import reads files, which would have any block traced.
     y = applied(lambda: read(path), rows)
     assert y[777, 0] == y[777, 1]
     write(path, 2)
