@@ -28,6 +28,7 @@ The third change by itself, on a busy machine, one run each: a save beside 2,300
 ## With all three changes, sharded files, halos and bundles
 
 On two cores, not eight, at 2eae5c0a, a mesh of 2 by 3 took 39 s with no fault. With a machine killed every 9.8 s, it ended in 250 s, after 24 kills, with the same bits.
-A small test shared the cores for some 15 s of that. **That is 6.3 times its length, so the aim is missed.**
+A small test shared the cores for some 15 s of that. At 996abee1, with the cores to itself, it took 33 s, and 256 s with 29 kills, again with those bits.
+**That is 6.3 and 7.7 times its length, so the aim is missed.**
 
 A life of 9.8 s spent 2.7 on starting, about 2.4 on bringing the arrays back, and 1.1 to 1.9 on a checkpoint. So even with no work lost, these cores could not do better than about three times.
