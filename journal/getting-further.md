@@ -32,3 +32,8 @@ A small test shared the cores for some 15 s of that. At 996abee1, with the cores
 **That is 6.3 and 7.7 times its length, so the aim is missed.**
 
 A life of 9.8 s spent 2.7 on starting, about 2.4 on bringing the arrays back, and 1.1 to 1.9 on a checkpoint. So even with no work lost, these cores could not do better than about three times.
+
+## Moves between allocations
+
+A check under Slurm saw a chain of 95 s take 174 s, with four moves between jobs, after two faults. Reading the code for that showed that each move forgot the work since the last fault,
+so checkpoints never grew rarer again. That work now counts. Whether this was the cause of the slow chain was not measured.

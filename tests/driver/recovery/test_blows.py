@@ -199,6 +199,14 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
     assert mesh.recoveries == 1 and steps < 30 < turns * 10
 
 
+def test_work_before_a_move_counts_towards_the_uptime():
+    moved, stayed = intervals.Uptimes(), intervals.Uptimes()
+    for uptimes in moved, stayed, moved, stayed:
+        uptimes.note(2)
+    moved.note_release(50)
+    assert moved.interval(1, 10) == stayed.interval(1, 60) > stayed.interval(1, 10)
+
+
 def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
     """The first workers do 5 s of work. All later ones are killed after 3 s."""
 

@@ -14,9 +14,15 @@ class Uptimes:
 
     def __init__(self) -> None:
         self._seconds: deque[float] = deque(maxlen=_REMEMBERED)
+        self._spared = 0.0  # the work of those that have been released since the last fault
 
     def note(self, worked: float) -> None:
-        self._seconds.append(worked)
+        self._seconds.append(self._spared + worked)
+        self._spared = 0.0
+
+    def note_release(self, worked: float) -> None:
+        """A move to another allocation is no fault, so the uptime goes on."""
+        self._spared += worked
 
     @property
     def are_known(self) -> bool:
@@ -26,5 +32,6 @@ class Uptimes:
     def interval(self, cost: float, worked: float) -> float:
         """Young's, which makes the least of the time spent and the work that is lost. It is cut
         short so that a checkpoint ends before the next fault. `worked` is since the last one."""
-        mean = (sum(self._seconds) + worked) / len(self._seconds) if self.are_known else MEAN_UPTIME
+        total = sum(self._seconds) + self._spared + worked
+        mean = total / len(self._seconds) if self.are_known else MEAN_UPTIME
         return min(math.sqrt(2 * cost * mean), max(cost, mean / 3))

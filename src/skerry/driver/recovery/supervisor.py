@@ -300,6 +300,8 @@ class Supervisor:
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
             self.uptimes.note(lost.worked)
+        else:
+            self.uptimes.note_release(lost.worked)
         self._carried = self._counted
         while True:
             lost.close()
