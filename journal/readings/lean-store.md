@@ -25,11 +25,13 @@ Suspected, and not so: that Blosc's threads could make a second encoding differ 
 | The grids of 14,136 random layouts, with shards of up to 30 GB | Every chunk and file was within the documented sizes |
 | 2.3 GB on two workers, in 57 files; loaded on three with a limit of 128 MiB; saved over and removed while it was being read | Right. A worker grew by 31 MiB in that load, and by about 105 MiB in a save that spilled |
 | Stores of one and of three disks that 1df7273, 212931b, deade01c and this code each saved 150 MB in. One disk was then emptied and repaired | All loaded and verified |
-| A server killed (twice), paused for 2, 4 and 12 s, or slowed, in a save of 474 MiB and in its load | Right, with two copies. Three of the saves had open drafts at that moment; the longest took 10.3 s |
+| Twelve saves of 474 MiB, and their loads, each with a server killed, paused for 2 to 12 s or slowed, or a worker killed | Right, with two copies. Nine of the saves were in mid-file; the longest took 10.3 s |
 | A disk that another program filled in mid-stream | Of three, the save succeeded. Of two, it raised, and the old version loaded |
 | 87 damaged files: a flipped bit, a bad tail, cut short, grown, zeroed, shifted, or another file. In 25, both copies | `verify` saw each. One bad copy was always mended to the same bytes. Two gave the right array or `StoreError` |
 | ext4 with blocks of 16 KiB | 12 cold loads were right; see above |
 | `make nfs`, and three saves and loads of 38 MB there | 48 passed; right |
-| Nine saves of arrays that stream from Zarr or from a save, under a limit of 96 MiB, once each beside deade01c | Each chunk was decoded once. Times were alike, but for a transpose: 4.1 s against 2.7 |
+| Nine saves of arrays that stream from Zarr or from a save, under a limit of 96 MiB, once each beside deade01c | Each chunk was decoded once. Times were alike, but for a transpose |
+
+That transpose, of 288 MiB, took 3.1 to 3.8 s against 2.1 to 2.4, in six runs of each, three at a turn. The cause was not sought.
 
 Not tried: real S3, Lustre or GPFS, a real power cut, and more than five disks.
