@@ -120,6 +120,18 @@ def test_scipys_functions_share_a_matrix_too(shared, lower):
         assert_close(linalg.solve_triangular(x / 200, b[:, 0], **options), theirs)
 
 
+@pytest.mark.parametrize("name", ["solve", "solve_triangular"])
+def test_scipy_finds_no_matrix_singular_if_there_is_nothing_to_solve(shared, name):
+    a, b = np.zeros((30, 30)), np.ones((30, 0), "f4")
+    assert_close(getattr(linalg, name)(sk.asarray(a), b), getattr(scipy.linalg, name)(a, b))
+
+
+def test_a_refusal_says_from_what_size_a_matrix_is_shared():
+    refusal = pytest.raises(sk.PlanError, match=r"single matrix of over 64\.0 MiB")
+    with sk.Mesh(2, dry_run=True, memory_limit="100 MiB"), refusal:
+        np.linalg.inv(sk.ones((2400, 2400)))
+
+
 @pytest.mark.parametrize("name", ["cholesky", "inv", "det", "solve"])
 def test_fifty_thousand_square_takes_a_few_shards(name):
     with sk.Mesh((16, 32), dry_run=True, memory_limit="400 MiB", spill=False) as mesh:
@@ -136,7 +148,9 @@ def test_a_worker_that_dies_in_the_middle_changes_no_bit():
         pid = mesh.workers[1].pid
         killer = threading.Timer(0.3, os.kill, (pid, signal.SIGKILL))
         killer.start()
-        again = np.linalg.inv(a).to_numpy()
+        again = np.linalg.inv(a)
+        assert mesh.recoveries == 1, "the worker must die within the call, not as it is fetched"
         killer.join()
-        assert mesh.recoveries == 1
-        assert again.tobytes() == first.tobytes()
+        assert mesh.workers[1].pid != pid
+        assert again.to_numpy().tobytes() == first.tobytes()
+        np.testing.assert_allclose(a[:9].to_numpy() @ first, np.eye(9, 3000), rtol=0, atol=1e-8)

@@ -56,6 +56,8 @@ class Matrices(Lines):
         samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
         dtype = call.having(samples)().dtype  # SciPy also checks the options
         _check_finite(call, operands)
+        if not operands[-1].size:  # SciPy then factorises nothing, and so finds nothing singular
+            return operands[-1].astype(dtype)
         return self.shared(call, *(x.astype(dtype, copy=False) for x in operands))
 
     def tried(self, call: Call, operands: Operands) -> list[Any]:

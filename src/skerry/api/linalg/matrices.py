@@ -15,6 +15,7 @@ from skerry.errors import PlanError
 from skerry.ops import blockwise, tall
 from skerry.ops.blockwise import WithOptions
 from skerry.plan.kernel import ShapeDtype
+from skerry.units import format_bytes
 
 # The copies of its largest matrix that NumPy and LAPACK make for each function, as measured.
 _COPIES: dict[Any, int] = {
@@ -88,12 +89,12 @@ def each(
             catching.raise_now(Array(operations.apply(blockwise.batched, values, *params)[0]))
         made = operations.apply(blockwise.batched, values, *params)
     except PlanError as error:
-        m, n = values[0].shape[-2:]
+        (m, n), least = values[0].shape[-2:], format_bytes(values[0].program.policy.large)
         raise PlanError(
             f"{function.__name__} needs each {m} by {n} matrix, and its results, whole on one "
-            f"worker. Only cholesky, solve, inv, det and slogdet of a single matrix, and qr, "
-            f"svd(full_matrices=False), svdvals, pinv and lstsq of one much longer than it is "
-            f"wide, can be spread over several. {error}"
+            f"worker. Only cholesky, solve, inv, det and slogdet of a single matrix of over "
+            f"{least}, and qr, svd(full_matrices=False), svdvals, pinv and lstsq of one much "
+            f"longer than it is wide, can be spread over several. {error}"
         ) from None
     cores = (2,) * len(values)
     return [batch_result(x, matrices, cores, len(shape)) for x, shape in zip(made, shapes)]
