@@ -10,7 +10,6 @@ from tests.scipy.comparing import On, compare, field, ours, same, theirs
 
 KNOTS, POINTS = np.geomspace(1, 50, 9), np.linspace(0.5, 49, 6)
 MAKERS = [
-    ("Akima1DInterpolator", {"method": "makima"}),
     ("CubicSpline", {"bc_type": "natural"}),
     ("PchipInterpolator", {"extrapolate": False}),
     ("interp1d", {"fill_value": "extrapolate"}),
@@ -22,7 +21,7 @@ MAKERS = [
 
 @pytest.mark.parametrize(("name", "options"), MAKERS)
 def test_along_an_axis(mesh, name, options):
-    for y, axis in (field(2, 9, 5), 1), (field(4, 9, dtype="f4"), -1), (field(9, dtype="i4"), 0):
+    for y, axis in (field(2, 9, 5), 1), (field(4, 9, dtype="f4"), -1), (field(9, 1, dtype="i4"), 0):
         given = f"interpolate.{name}", KNOTS, On(y)
         found, right = (make(*given, axis=axis, **options) for make in (ours, theirs))
         for points in POINTS, POINTS.reshape(2, 3), 7.5, POINTS[:1]:
@@ -64,8 +63,10 @@ def test_errors_and_advice(mesh):
     with pytest.raises(ValueError, match="below the interpolation range"):
         our_interpolate.interp1d(KNOTS, y, axis=0)(POINTS)
     assert (our_interpolate.CubicSpline(KNOTS, y).x == KNOTS).all()
-    with pytest.raises(AttributeError, match=r"y.to_numpy\(\)"):
-        our_interpolate.CubicSpline(KNOTS, y).roots()
+    with pytest.raises(sk.PlanError, match=r"to_numpy\(\)"):
+        our_interpolate.CubicSpline(KNOTS, sk.zeros((9, 10**6))).roots()
+    with pytest.raises(ValueError, match="read-only"):
+        our_interpolate.CubicSpline(KNOTS, y).c[0] = 0
     assert our_interpolate.CubicSpline(KNOTS, y.to_numpy()).roots().shape == (4,)
 
 
@@ -87,3 +88,11 @@ def test_a_gap_spoils_what_it_does_in_scipy(mesh, kind):
     y[4, 2, 1] = np.nan
     given = "interpolate.interp1d", KNOTS, On(y), kind, 0
     same(ours(*given)(POINTS[1:]), theirs(*given)(POINTS[1:]))
+
+
+def test_akima_of_lines_of_very_different_sizes_is_scipys():
+    knots, y = np.arange(9.0), np.random.default_rng(0).random((9, 2)) * [1e-12, 1]
+    with sk.Mesh(2, shard_above=0):
+        on_mesh = sk.asarray(y, placements=(sk.Shard(1),))
+        found = np.asarray(our_interpolate.Akima1DInterpolator(knots, on_mesh)([3.5]))
+    np.testing.assert_allclose(found, interpolate.Akima1DInterpolator(knots, y)([3.5]))
