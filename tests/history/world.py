@@ -263,6 +263,9 @@ class Crowd(StandIns):
         super().__init__(folder, seed)
         self.mesh["machines"] = self.machines
 
+    def prepare_for_audit(self):
+        self.shapes = [[2, 5], [5, 2]]  # It opens eleven meshes.
+
 
 class Servers(StandIns):
     """`skerry store serve` on machines with their own network, host name and process numbers."""
