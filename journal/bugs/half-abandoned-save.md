@@ -1,6 +1,6 @@
 # A repair that could not give a silent save up doomed it
 
-Kind: promise. State: fixed.
+Kind: promise. State: open, but only for a disk that fails within one round of messages.
 
 Found by [a check of the promises](../promise-checks.md), with seed 11102. It was there at 1df7273.
 
@@ -26,4 +26,4 @@ One more round for each save that is given up. A disk that fails between the two
 
 ## Tests
 
-`tests/io/store/test_abandoning.py`.
+`tests/io/store/test_abandoning.py`. For what is left, `tests/io/store/cases_abandoning.py`: `a_silent_save_commits_though_a_disk_fails_as_it_is_being_given_up`.
