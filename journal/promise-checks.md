@@ -841,3 +841,86 @@ The library is that of 29981ace throughout. All eight worlds and five lanes bega
   Its other three lanes had none. Seed 10213 replaces those two. Its five `unreached` were never drawn.
 
 These runs are short. They did not cut power, run the cases that are marked as known bugs, or try P11 at its size. Of P106 to P122, those whose row names only tests were not checked from outside.
+
+## The checks of sharded saves, hidden halos and forwarding
+
+A model ran these, and no person has reviewed them. It wrote none of the library but the one fix below, which another read. No seed was repeated.
+The columns are as above. Other work kept the computer's load near 70. Small tests, and the planted runs, sometimes shared these cores.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 11101 | 4f97bdd1 | `cluster`, upgraded | 3 | 705 | 52 | 18.2 | 4 | 2.0, 7.5 | None |
+| 11101 | 4f97bdd1 | `standins`, upgraded | 3 | 442 | 42 | 17.3 | 2 | 9.8, 50.8 | None |
+| 11102 | f7f5a89e | `servers`, upgraded | 2.5 | 536 | 62 | 15.1 | 2 | 4.9, 15.4 | **P47: 1** |
+| 11102 | f7f5a89e | `crowd`, upgraded | 2.5 | 198 | 29 | 1.1 | 2 | 19.9, 177.4 | None |
+| 11103 | 2480c898 | `bucket`, upgraded | 3 | 348 | 32 | 1.3 | 2 | 4.1, 25.5 | None |
+| 11104 | c5aef484 | `cluster`; three drivers, the two new episodes | 3 | 541 | 52 | 19.4 | 4 | 0.7, 3.5 | None |
+| 11105 | 36561a93 | `crowd` | 2 | 113 | 26 | 2.3 | 2 | 27.7, 216.7 | None |
+| 11106 | 36561a93 | `servers`, upgraded; three drivers, four kinds of fault | 2.5 | 579 | 29 | 0.5 | 2 | 2.7, 10.1 | None |
+| 11107 | 36561a93 | `slurm` | 2 | 586 | 14 | 15.5 | 2 | 2.8, 7.7 | **P34: 1** |
+| 11108 | abbb0e40 | `cluster`, upgraded | 2 | 517 | 45 | 16.8 | 4 | 1.7, 6.9 | None |
+| 11121 | abbb0e40 | `slurm`; one episode, no burner | 0.01 | 3 | 0 | | 1 | 0.5, 0.9 | None |
+| 11122 | deade01c | The same | 0.01 | 3 | 0 | | 1 | 0.7, 1.5 | None |
+| 11111 | 4f97bdd1 | The campaign: `local`, `mpi`, upgraded | 3 | 0 | 0 | | 2, 2 | | It did not start |
+| 11112 | 4f97bdd1 | The same, with that mended | 3 | 1,232 | 30 | 17.1 | 2, 2 | 1.8, 12.0; 1.1, 19.6 | `unreached`: 1 |
+| 11113 | f7f5a89e | The campaign: `mpi` | 2.5 | 456 | 10 | 18.5 | 2 | 0.9, 16.6 | `unreached`: 1 |
+| 11114 | c5aef484 | The campaign: `local`, upgraded | 3 | 604 | 17 | 1.9 | 2 | 1.9, 19.6 | None |
+| 11115 | 8a691bc4 | The campaign: `cluster` | 3 | 748 | 16 | 15.8 | 4 | 0.3, 1.7 | `unreached`: 1 |
+| 11116 | abbb0e40 | The campaign: `mpi` | 2.5 | 402 | 12 | 17.7 | 2 | 0.8, 21.7 | `unreached`: 1 |
+
+- **Seed 11102 found [an old bug](bugs/half-abandoned-save.md).** It is fixed but for a window of one round of messages.
+- **Seed 11107 is not explained.** A chain of 95 s of work took 174 s, where the check allows 170. Its answer was right, and no fault struck it. It began on a job that was already out of time, and moved to another job four times.
+  A driver beside it that does not recover took 127 s, with two moves. Alone and with no faults it takes 121 s, and took 123 at deade01c (11121, 11122).
+  Its mesh had recovered twice, so it planned its checkpoints for an uptime of well under a minute. That is the suspect, but we did not count them. The limit stays.
+- **Seed 11111.** The campaign's driver imported the library's insides, which had moved, so 1df7273 could not run it. It now imports those only for a random program.
+- **The `unreached`.** Seed 11113 never drew `release`. In each of the others, one kind of write was cut short by Ctrl-C and never finished.
+
+### What changed in the checks
+
+Saves had been of a few MB, which is one file for each worker. No mesh had over six workers.
+
+- A save of 100 MB is several files for each worker, of which some chunks compress and some do not.
+- `crowd` has 70 workers and ten disks.
+- Stencils are cut short whose halos are hidden, sent early or kept. We counted in the driver that each happens. **Our first array reached none but the last,** though its halos came to 4.6 MB: with five rows a worker they are not thin enough to be joined.
+  And nothing was sent early until a formula was stored between two stencils. The campaign has such a job too, so they meet MPI and cut links.
+- Three faults in a row make a replay checkpoint.
+- `test_syncs.py` reads a save and a repair under `strace`. It lets pass one thing that is not synced: the name of an array's `zarr.json`, on a disk that has none of its files.
+
+### Planted faults
+
+Each was in a copy of f7f5a89e, with one or two drivers, for about a minute, on one or two cores. Runs 11189, 11193 and 11196 were stopped once they had shown their violations.
+
+| Plant | Seed | Calls, faults | Queued, ms | Found |
+|---|---|---|---|---|
+| A worker's later files get one copy | 11191 | 215, 12 | 1.3, 9.1 | Nothing. The plant was wrong, and never acted |
+| The same, with one of the save's own checks off | 11195 | 160, 10 | 3.6, 11.3 | Nothing, for the same reason |
+| An array's later files get one copy | 11199 | 130, 13 | 5.4, 28.0 | Nothing. Both large saves were cut short |
+| The same | 11190 | 391, 13 | 2.0, 12.0 | Nothing. The save counts its files before it commits, and makes any that are missing |
+| The same, with that off too | 11189 | 321, 11 | 1.8, 12.6 | P50: 5, as files were lost |
+| The last chunk that is not tried for compression is upside down | 11192 | 179, 3 | 2.4, 6.5 | P8: 5 |
+| Repair passes over arrays that are not sharded, in an upgraded store | 11193 | 227, 10 | 1.2, 10.4 | P5: 16, P47: 74 |
+| A cancelled stage does not finish trading its halo | 11194 | 55, 18 | 2.1, 7.0 | **Nothing at first.** P15: 2, by a new rule |
+| Forwarded parcels of equal size are swapped | 11196 | 59, 5 | 12.9, 62.4 | P1: 2, P8: 1 |
+| A replay's checkpoint is taken for the step before | 11197 | 18, 7 | 2.2, 7.0 | **Nothing.** The replays had at most four steps |
+| The same, with a larger array and a new mesh | 11198 | 12, 3 | 1.3, 7.0 | P14: 2 |
+| A direct write is not synced | | | | `test_syncs.py` |
+
+The cancelled halo deadlocked its workers, which were replaced after 10 s, and every value was then right. The history had no rule against that, and now has `short_steps_stop`.
+After 11198 the episode's steps were made a fifth as long, and the plant was not tried again.
+
+### The list
+
+P123 to P129 are new. P19 and P62 keep their sentences, and are marked as weakened. P62 is broken as it is written. These are bytes moved, as shares of the array, in dry runs:
+
+| Move | 1df7273 | f7f5a89e |
+|---|---|---|
+| An all-to-all of 8 MB or of 512 MB, on 16x32 | 0.998 | 1.906 |
+| `(Shard(0), Replicate())` to all replicated, on 4x8 | 24 | 31 |
+| The same to `(Shard(1), Replicate())` | 6 | 7.75 |
+
+The brief asks only for the cheapest movement, and gives no measure, so we did not ask for these routes to go. But [the same doubling](bugs/two-hops-send-more.md) was once fixed as a bug.
+
+### Not checked
+
+A real loss of power; a worker with eight streams at once, which takes shards of 512 MiB; a worker's own copy written directly; forwarding in several rounds, or under MPI.
+The worlds `folder`, `pair` and `rivals` were not run on the real library, nor the lanes `s3`, `slurm`, `cluster-mpi`, `files` and `spill`.
