@@ -1,16 +1,31 @@
 """`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
 
 import sys
+from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from skerry.api.array import Array
 from skerry.integrations.patching import Function
-from skerry.ops.scipy_calls import Axes, Call
-from skerry.scipy._lines import Elementwise, leading
-from skerry.scipy._samples import Samples
-from skerry.scipy._tables import Handler, argument, call_of, declare, each, has_ours, publish
+from skerry.ops.scipy_calls import Axes, Call, OnBlocks
+from skerry.plan.kernel import ShapeDtype
+from skerry.scipy._lines import Elementwise, Operands, leading
+from skerry.scipy._samples import Samples, has_gaps
+from skerry.scipy._tables import (
+    Handler,
+    argument,
+    by_scipy,
+    call_of,
+    changed,
+    declare,
+    each,
+    handled,
+    has_ours,
+    publish,
+    takes,
+)
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
 _METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
@@ -48,13 +63,48 @@ def _with_orders(operands: str) -> Handler:
 def _drawing_nothing(row: Samples) -> Handler:
     def handler(call: Call) -> Any:
         if not isinstance(argument(call, "method"), (str, type(None))):
-            raise ValueError(
-                f"on a mesh, {call.__name__} cannot resample, since each block would draw the same "
-                f"numbers. Leave out method=, or resample with sk.random"
+            return by_scipy(
+                call,
+                "cannot resample, since each block would draw the same numbers. Leave out method=, "
+                "or resample with sk.random",
             )
         return row(call)
 
     return handler
+
+
+class _Trimmed(Samples):
+    """SciPy refuses data that is all outside the limits, as a block or the made-up line may be."""
+
+    def __call__(self, call: Call) -> Any:
+        x, (name, *limits) = argument(call, "a"), _limits(call)
+        is_extreme = name != "limits" and np.isfinite(limits).any()
+        if is_extreme and isinstance(x, Array) and x.dtype.kind in "biu":
+            floats = super().__call__(changed(call, a=x.astype(float)))
+            if has_gaps([floats]):  # An extreme of integers is one too, unless a line has none.
+                return floats
+        return super().__call__(call)
+
+    def tried(self, call: Call, operands: Operands) -> list[Any]:
+        return super().tried(changed(call, **{_limits(call)[0]: None}), operands)
+
+    def on_workers(self, function: OnBlocks, wanted: Sequence[ShapeDtype], call: Call) -> OnBlocks:
+        _, low, high = _limits(call)
+        within = np.clip(0, low + 1, high - 1) if high - low > 2 else (low + high) / 2
+        usual: Any = super().on_workers(function, wanted, call)
+        return replace(usual, within=float(within))
+
+
+def _limits(call: Call) -> tuple[str, float, float]:
+    """Their parameter's name, and the two of them."""
+    (name,) = (x for x in ("limits", "lowerlimit", "upperlimit") if takes(call, x))
+    given = argument(call, name)
+    pairs = {"lowerlimit": (given, None), "upperlimit": (None, given)}
+    both: Any = (None, None) if given is None else pairs.get(name, given)
+    low, high = both
+    if np.ndim(low) or np.ndim(high):
+        raise ValueError(f"on a mesh, {call.__name__} takes the same limits for every line")
+    return name, -np.inf if low is None else float(low), np.inf if high is None else float(high)
 
 
 def _alone(operands: str) -> Samples:
@@ -67,7 +117,8 @@ def _paired(operands: str) -> Samples:
 
 TABLE: dict[str, Handler] = {
     **each("gstd kurtosis kurtosistest normaltest sem skew skewtest trim_mean", _alone("a")),
-    **each("mode tmax tmean tmin tsem tstd tvar variation", _alone("a")),
+    **each("mode variation", _alone("a")),
+    **each("tmax tmean tmin tsem tstd tvar", _Trimmed("a", omits="alone")),
     **each("describe gzscore rankdata trim1 trimboth zscore", Samples("a")),
     **each("gmean hmean pmean", _paired("a weights")),
     **each("circmean circstd circvar", _alone("samples")),
@@ -107,7 +158,10 @@ TABLE: dict[str, Handler] = {
 def _evaluated(method: Function, /, *args: Any, **kwargs: Any) -> Any:
     if not has_ours(args, kwargs):
         return method(*args, **kwargs)
-    return Elementwise()(call_of(method, args, kwargs))
+    call = call_of(method, args, kwargs)
+    if method.__self__.name == "poisson_binom":  # type: ignore[attr-defined]
+        return by_scipy(call, "takes a list of probabilities, and not one for each element")
+    return handled(Elementwise(), call)
 
 
 class Distribution:
