@@ -90,6 +90,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Saving and loading at the hardware's pace](lean-store.md)
 - [A store is begun on purpose, and is known by its identity](store-identity.md)
 - [A source is read lazily only if its version was noted before it was described](file-versions.md)
+- [Another mesh, saved times, slow sites and files of many variables](carrying-and-slow-sites.md)
 - [Files on NFS](nfs.md)
 - [Cancelling a silent writer's requests in an object store](fencing.md)
 - [Never giving up the only copy](only-copies.md)
@@ -164,6 +165,12 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [A second reading of file versions](readings/sources.md)
 - [A reading of only copies, writes and checked spill, and of the pandas, SciPy and flox wrappers](readings/keeping.md)
 - [A reading of the store's identity and second format](readings/store-format-2.md)
+- [The first fresh test of `skerry.scipy`](readings/scipy-first-test.md)
+- [Testing the prices, grids and reductions ahead of moves](readings/plans-and-origins.md)
+- [A fresh test of the lean save and load](readings/lean-store.md)
+- [A reading of hidden halos, shared tiles, the faster loops and bundles](readings/halos-and-bundles.md)
+- [Opened files, mounts, pilots, and the tests that changed with them](readings/files-mounts-and-pilots.md)
+- [A fresh test of the large dense algebra](readings/dense.md)
 
 ## Bugs
 
@@ -319,6 +326,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
+- [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
+- [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
+- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Open**
+- [Minimum, maximum and rank filters near land depended on the mesh](bugs/extremes-near-land.md)
+- [Akima's slopes depend on which lines share a block](bugs/akima-depends-on-other-lines.md)
 - [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bugs/shared-handle-of-a-replaced-file.md)
 - [Damage to a diagonal as it was spilled went unnoticed](bugs/diagonal-spilled-unchecked.md)
 - [A dry run calls an impossible job free](bugs/dry-run-calls-a-job-free.md)
@@ -486,6 +499,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
+- [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
+- [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
 - [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **Partly fixed.**
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
@@ -534,6 +550,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Open, but only for a disk that fails within one round of messages**
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md). **Open.**

@@ -21,6 +21,11 @@ Versions are taken by the driver.
 
 Forking before each block would show the second, at the cost of a fork for every block of every function. `persist()` on the result makes all three right.
 
+Refusing every second read of a function that starts a program would close the first, but also refuse the usual look at one row before a write.
+
+A way that needs no file's name has not been built: have the audit repeat, at each read, the earlier blocks whose reads Python did not explain. If they all give what they gave,
+the array is what the present files would give, whoever opens them. It would cover servers too. Its cost grows with the number of reads.
+
 ## Tests
 
 `file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_has_one_version`, in `tests/api/cases_shipping.py`.

@@ -12,7 +12,7 @@ A model that had not written them tried these. It found no wrong answer, and no 
 | Random programs from seed 91,000,000 | 86 | Nothing |
 
 xarray's `coarsen` of halves gives singles on NumPy's arrays and halves on ours. Its padded sum of booleans gives objects there and doubles here.
-Neither was followed up.
+Both are as at 1df7273, and Dask gives halves too.
 
 Two tests that failed after the merges showed real faults: [an ensemble that lay in strips](../cost-model.md), and
 [a gradient that was refused with more room](../moving-less.md).
