@@ -329,7 +329,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
-- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Open**
+- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Open.**
 - [Minimum, maximum and rank filters near land depended on the mesh](bugs/extremes-near-land.md)
 - [Akima's slopes depend on which lines share a block](bugs/akima-depends-on-other-lines.md)
 - [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bugs/shared-handle-of-a-replaced-file.md)
@@ -550,7 +550,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Open, but only for a disk that fails within one round of messages**
+- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Partly fixed.**
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md). **Open.**

@@ -2,7 +2,7 @@
 
 Kind: crash. State: fixed.
 
-Found as a rare failure of `test_a_joined_store_that_has_lost_every_roster_keeps_both_saves`, in which the servers' own repair runs while the rosters are removed.
+Found by a rare failure of `test_a_joined_store_that_has_lost_every_roster_keeps_both_saves`, in which the servers' own repair runs while the rosters are removed.
 The folders that it left had the store's identity in all five records on two disks, and in none on the third.
 
 ## Cause
