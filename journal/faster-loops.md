@@ -85,3 +85,17 @@ With the shard of "medium" on 2x2 and four shared cores, three first runs in tur
 code. From a warm one they took 2.39 to 2.75, and 1.91 to 2.85. That is mostly noise, includes the other changes of the time, and is far from half.
 The two stages are under half of such a run. The rest is the driver's first planning, first touches of pages, halos and waiting.
 Compiling the two takes about as long as it did, 0.3 s, and LLVM's level 1 would save only a tenth of that.
+
+## The whole job at "medium", on 32 cores
+
+`main_job.py --size medium --mesh 4x8` on an otherwise idle EPYC, five runs of each in turn after a first. Both gave one checksum, and matched the job fused by hand.
+
+| Seconds: least, median, most | 1df7273 | d83bbff2 |
+|---|---|---|
+| Start | 0.50, 0.54, 0.63 | 0.45, 0.50, 0.54 |
+| Load | 0.35, 0.35, 0.37 | 0.38, 0.39, 0.43 |
+| `run` | 3.49, 3.58, 3.69 | 3.33, 3.57, 3.59 |
+| Save | 1.20, 1.27, 1.32 | 0.99, 1.12, 1.16 |
+| All | 5.64, 5.74, 5.91 | 5.19, 5.54, 5.62 |
+
+The aim was half. So the faster loops, the hidden halos and the fewer rounds together gain nothing in this `run`, and the load is a tenth slower.
