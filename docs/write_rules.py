@@ -1,12 +1,15 @@
 """Writes docs/rules.md from the code. Run it with `make docs`."""
 
 import contextlib
+import importlib
 import inspect
+import pkgutil
 import warnings
 from collections import defaultdict
 from pathlib import Path
 
 import skerry as sk
+from skerry import ops
 from skerry.driver import hooks
 from skerry.plan.operation import RULES
 from skerry.plan.partials import PASSES
@@ -67,6 +70,8 @@ On a 2x4 mesh. `x` is 4096 by 4096 and `(Shard(0), Shard(1))`; `tall` is 1,000,0
 
 
 def rules():
+    for module in pkgutil.walk_packages(ops.__path__, "skerry.ops."):
+        importlib.import_module(module.name)
     for name, rule in sorted(RULES.items(), key=lambda item: (item[1].__module__, item[0])):
         summary = " ".join((inspect.getdoc(rule) or "").split("\n\n")[0].split())
         yield f"| `{name}` | `{rule.__module__.removeprefix('skerry.')}` | {summary} |"
@@ -137,7 +142,7 @@ def examples():
 
 
 def page():
-    parts = functions, without_rules, rules, passes, examples  # the first loads every rule
+    parts = functions, without_rules, rules, passes, examples
     return TEMPLATE.format(**{part.__name__: "\n".join(part()) for part in parts})
 
 

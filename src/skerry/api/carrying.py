@@ -6,7 +6,6 @@ from skerry.api import chunks
 from skerry.api.array import Array
 from skerry.api.calls import operation, running
 from skerry.api.placing import Placements, layout_for
-from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.layout.tiles import Box
@@ -34,7 +33,4 @@ def carried(device: Mesh | None, x: Array, placements: Placements, copy: bool | 
 @operation
 def _computed(x: Array) -> Array:
     """Otherwise much of the work might be done again for every tile."""
-    value = operations.resolve(x._get())
-    if value.node.name is None and not value.node.step.view:
-        running().compute([value])
-    return Array(value)._as_scalar(False)
+    return Array(transfers.computed(x._get()))._as_scalar(False)

@@ -97,6 +97,14 @@ class _SourceFailed(Exception):
     pass
 
 
+def computed(value: Value) -> Value:
+    """Reduced, and stored unless it is a view."""
+    value = operations.resolve(value)
+    if value.node.name is None and not value.node.step.view:
+        value.program.compute([value])
+    return value
+
+
 def apply_to_data(rule: Rule, operands: Sequence[Value | np.ndarray], *params: Hashable) -> Value:
     """Like `operations.apply`, but each NumPy operand is uploaded where the plan wants it."""
     program = operations.program_of([x for x in operands if isinstance(x, Value)])
