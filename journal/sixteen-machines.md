@@ -46,7 +46,7 @@ That puts a save's floor at 19 s for the median machine, and 35 for the slowest.
 - **The halos are hidden, and no longer what ranks wait for.** In a trace, a rank waited 0.03 s a cycle for its halo. The forecast took 1.5 s on a fast machine and 2.2 to 4.0 on the slow one, and the analysis 1.5 and 2.3 to 2.7.
   The spectrum's product, its 5 MB reduction and the gathers took 0.4. Sealing and carrying the halo now shares the two cores with the tiles, so it counts as computing.
 - **The loops' own gain is real on these machines.** One worker alone, with 20 depths, on six of them in turn: the analysis took 0.78 to 0.89 processor seconds against 0.98 to 1.31, and the forecast 1.3 to 2.6 against 2.3 to 3.1.
-  That forecast is three times what [its loop](faster-loops.md) should cost. I did not find out why; with one worker its rolls wrap within the shard.
+  That forecast is three times what [its loop](faster-loops.md) should cost. In a dry run on one worker its result is sharded and its input replicated, and so it is not written in place. That may be why.
 - **The load is mostly the first touch of memory.** Touching 5 GiB took one core 11 to 17 s, and touching it again 0.2, since the host takes free pages back.
   The median rank read for 8 to 9 s with 8 files to a shard, and for 11 to 15 with 32. That may be a loss, or the host.
 
