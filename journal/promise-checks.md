@@ -924,3 +924,15 @@ The brief asks only for the cheapest movement, and gives no measure, so we did n
 
 A real loss of power; a worker with eight streams at once, which takes shards of 512 MiB; a worker's own copy written directly; forwarding in several rounds, or under MPI.
 The worlds `folder`, `pair` and `rivals` were not run on the real library, nor the lanes `s3`, `slurm`, `cluster-mpi`, `files` and `spill`.
+
+### Again, after the last fixes
+
+The same checks were run at a62b002b on all 32 cores, by a model that had written some of the library. The history's nine worlds ran together, upgraded from 1df7273, and then the campaign's five lanes that had been left out.
+
+| Seed | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|
+| 418823 | All nine worlds | 2.5 | 7,583 | 482 | 18.6 | 0.6 to 11.7, and 41.9 at worst | None |
+| 986190 | `s3`, `cluster-mpi`, `slurm`, `files`, `spill` | 3 | 4,312 | 84 | 20.3 | 0.8 at most, and 2.8 at worst | None |
+| 11107, repeated once | `slurm`, on two cores | 2 | 543 | 11 | 15.7 | 2.8, 7.8 | None |
+
+Work before a planned move now counts towards the uptime, which was the suspect for seed 11107. Its longest call then took 124 s. But its faults fell differently, so that does not show the cause.
