@@ -6,6 +6,7 @@ would fall idle in turn, while dealt blocks keep them all busy to the end.
 
 import itertools
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -28,7 +29,7 @@ class Side(Group):
 
     def __init__(self, worker: Worker, dim: Dim, block: int) -> None:
         super().__init__(worker, dim.axes)
-        self.block, every = block, np.arange(dim.size)
+        self.block, self.length, every = block, dim.size, np.arange(dim.size)
         self.stretches = np.split(every, dim.cuts[1:-1])
         owners = every // block % self.size
         self.dealt = [every[owners == member] for member in range(self.size)]
@@ -81,26 +82,53 @@ class Side(Group):
             _copy_lines(part, np.arange(len(wanted)), out, wanted, axis)
 
 
+class Stopped(Exception):
+    """The task has been cancelled, and every worker leaves it at this same point."""
+
+
 class Dealt:
-    """One worker's blocks of a matrix, side by side in `local`. Every worker makes the same calls.
+    """One worker's blocks of a matrix, side by side in `local`. All workers make the same calls."""
 
-    `layout` is how the matrix lies before and after. With an `order`, row k is its row `order[k]`.
-    """
+    def __init__(self, worker: Worker, rows: Side, columns: Side, local: np.ndarray) -> None:
+        self.worker, self.rows, self.columns, self.local = worker, rows, columns, local
+        self.block, self.height = rows.block, rows.length
 
-    def __init__(
-        self,
+    @classmethod
+    def of(
+        cls,
         worker: Worker,
         x: Local,
         layout: Layout,
         block: int,
         dtype: np.dtype,
         order: Any = None,
-    ) -> None:
-        self.worker, self.block, self.height = worker, block, layout.shape[0]
-        self.rows, self.columns = rows, columns = [Side(worker, dim, block) for dim in layout.dims]
-        self.local = memory.empty((len(rows.mine), len(columns.mine)), dtype)
+    ) -> "Dealt":
+        """From a shard of a matrix. With an `order`, row k is its row `order[k]`."""
+        rows, columns = (Side(worker, dim, block) for dim in layout.dims)
+        a = cls(worker, rows, columns, memory.empty((len(rows.mine), len(columns.mine)), dtype))
         dealt = rows.dealt if order is None else [order[held] for held in rows.dealt]
-        self._copy(x, rows.stretches, columns.stretches, self.local, dealt, columns.dealt)
+        a._copy(x, rows.stretches, columns.stretches, a.local, dealt, columns.dealt)
+        return a
+
+    def transposed(self) -> "Dealt":
+        return Dealt(self.worker, self.columns, self.rows, self.local.T)
+
+    def diagonal_matrix(self, rows: Side, columns: Side, diagonal: np.ndarray) -> "Dealt":
+        """A new one, of this dtype."""
+        local = memory.empty((len(rows.mine), len(columns.mine)), self.local.dtype)
+        local[...] = 0
+        made = Dealt(self.worker, rows, columns, local)
+        local[made.crossings] = diagonal[rows.mine[made.crossings[0]]]
+        return made
+
+    @cached_property
+    def crossings(self) -> tuple[np.ndarray, ...]:
+        """Where `local` has entries of the diagonal."""
+        return tuple(_common(self.rows.mine, self.columns.mine))
+
+    @cached_property
+    def everyone(self) -> Group:
+        return Group(self.worker, tuple(range(len(self.worker.mesh))))
 
     def collected(self, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
         """This worker's shard, in the layout that the matrix came in."""
@@ -108,9 +136,10 @@ class Dealt:
         self._copy(self.local, rows.dealt, columns.dealt, out, rows.stretches, columns.stretches)
         return out
 
-    def steps(self) -> list[tuple[int, int]]:
+    def steps(self, length: int | None = None) -> list[tuple[int, int]]:
         """Where each block of the diagonal starts and stops."""
-        return [(k, min(k + self.block, self.height)) for k in range(0, self.height, self.block)]
+        length = self.height if length is None else length
+        return [(k, min(k + self.block, length)) for k in range(0, length, self.block)]
 
     def panel(self, rows: slice, start: int, stop: int) -> np.ndarray:
         """Some of this worker's rows of one block of columns, from the worker that has them."""
@@ -134,6 +163,11 @@ class Dealt:
         self.worker.cancellation_point()
         return not self.worker.is_cancelled()
 
+    def stop_if_cancelled(self) -> None:
+        """For work whose transfers alone would take long."""
+        if self.everyone.all_reduce(np.array([not self.is_wanted()]), np.logical_or)[0]:
+            raise Stopped
+
     def _copy(
         self,
         x: Local,
@@ -156,6 +190,11 @@ class Dealt:
     def _strips(self, length: int) -> Iterator[slice]:
         step = max(1, self.block // min(4, self.rows.size))
         return (slice(k, k + step) for k in range(0, length, step))
+
+
+def most_dealt(dim: Dim, block: int) -> int:
+    """The most of its indices that any worker is dealt."""
+    return min(dim.size, -(-dim.size // (block * dim.parts)) * block)
 
 
 def _common(a: np.ndarray, b: np.ndarray) -> Sequence[np.ndarray]:

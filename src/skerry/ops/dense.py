@@ -9,6 +9,7 @@ import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from numpy.linalg import LinAlgError
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
-from skerry.ops.cyclic import Dealt
+from skerry.ops.cyclic import Dealt, most_dealt
 from skerry.ops.dense_blocks import eliminate, substitute, subtract_product
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
@@ -33,9 +34,9 @@ _PANELS = 4  # that a worker holds at once, with those in flight
 @rule
 def square_cholesky(operands: Operands, policy: Policy) -> Plan:
     """cholesky of a large matrix: the lower factor, and a scalar that raises if there is none."""
-    plan, grid = Draft("cholesky", operands, policy), _grid(operands[0].layout)
-    x = _run(plan, Cholesky, [grid], Spec(grid, operands[0].dtype), _scalar(grid, np.int64))
-    return plan.returning(x, _checked(plan, x + 1, "Matrix is not positive definite"))
+    plan, grid = Draft("cholesky", operands, policy), grid_for(operands[0].layout)
+    x = _run(plan, Cholesky, [grid], Spec(grid, operands[0].dtype), scalar(grid, np.int64))
+    return plan.returning(x, checked(plan, x + 1, "Matrix is not positive definite"))
 
 
 @rule
@@ -46,20 +47,20 @@ def square_solve(operands: Operands, policy: Policy, lower: bool | None, unit: b
     `lower` is None unless the matrix is triangular.
     """
     (a, b), plan = operands, Draft("solve", operands, policy)
-    grid, dtype = _grid(a.layout), np.result_type(a.dtype, b.dtype)
-    right = _balanced(grid.mesh, b.shape, [dim.axes for dim in grid.dims])
-    results = Spec(right, dtype), _scalar(grid, np.int64)
+    grid, dtype = grid_for(a.layout), np.result_type(a.dtype, b.dtype)
+    right = on_grid(grid, b.shape)
+    results = Spec(right, dtype), scalar(grid, np.int64)
     x = _run(plan, Solve, [grid, right], *results, lower=lower, unit=unit)
     usual = default_layout(grid.mesh, b.shape, dtype.itemsize, policy.shard_above)
-    return plan.returning(plan.redistribute(x, usual), _checked(plan, x + 1, "Singular matrix"))
+    return plan.returning(plan.redistribute(x, usual), checked(plan, x + 1, "Singular matrix"))
 
 
 @rule
 def square_slogdet(operands: Operands, policy: Policy) -> Plan:
     """slogdet and det of a large matrix, in double precision."""
-    plan, grid = Draft("slogdet", operands, policy), _grid(operands[0].layout)
-    sign = _scalar(grid, np.promote_types(operands[0].dtype, np.float64))
-    x = _run(plan, Slogdet, [grid], sign, _scalar(grid, np.float64))
+    plan, grid = Draft("slogdet", operands, policy), grid_for(operands[0].layout)
+    sign = scalar(grid, np.promote_types(operands[0].dtype, np.float64))
+    x = _run(plan, Slogdet, [grid], sign, scalar(grid, np.float64))
     return plan.returning(x, x + 1)
 
 
@@ -68,7 +69,7 @@ def is_shared(x: Spec, policy: Policy) -> bool:
     return len(x.shape) == 2 and x.nbytes > policy.large and math.prod(x.layout.mesh) > 1
 
 
-def _grid(layout: Layout) -> Layout:
+def grid_for(layout: Layout) -> Layout:
     """Split along every axis of the mesh, with the present cuts as far as they are even."""
     rows, columns = (dim.axes for dim in layout.dims)
     spare = [a for a in range(len(layout.mesh)) if a not in rows + columns]
@@ -77,15 +78,19 @@ def _grid(layout: Layout) -> Layout:
     return layout if is_plain and layout.largest <= 1.5 * even.largest else even
 
 
+def on_grid(grid: Layout, shape: Sequence[int]) -> Layout:
+    return _balanced(grid.mesh, shape, [dim.axes for dim in grid.dims])
+
+
 def _balanced(mesh: tuple[int, ...], shape: Sequence[int], axes: Sequence[Any]) -> Layout:
     return Layout(mesh, [Dim.balanced(*side, mesh) for side in zip(shape, axes, strict=True)])
 
 
-def _scalar(grid: Layout, dtype: Any) -> Spec:
+def scalar(grid: Layout, dtype: Any) -> Spec:
     return Spec(Layout.replicated(grid.mesh, ()), np.dtype(dtype))
 
 
-def _checked(plan: Draft, slot: int, message: str) -> int:
+def checked(plan: Draft, slot: int, message: str) -> int:
     return plan.compute(Check(message), [slot], plan.specs[slot])
 
 
@@ -97,10 +102,7 @@ def _run(
     room = max(plan.policy.large, layouts[0].largest * dtype.itemsize) // 2  # for a whole panel
     block = min(_THICKEST, n // (_TURNS * max(down, across)), room // (n * dtype.itemsize))
     block = block - block % _THINNEST or min(_THINNEST, -(-n // 4))
-
-    def dealt(dim: Dim) -> int:
-        return min(dim.size, -(-dim.size // (block * dim.parts)) * block)
-
+    dealt = partial(most_dealt, block=block)
     held = sum(math.prod(map(dealt, layout.dims)) for layout in layouts)
     widest = max(n, *(max(dealt(x.dims[1]), x.dims[1].longest) for x in layouts))
     scratch = (held + _PANELS * block * widest) * dtype.itemsize
@@ -141,7 +143,7 @@ class Elimination(ABC):
     def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]: ...
 
     def deal(self, worker: Worker, shards: list[Local], slot: int, order: Any = None) -> Dealt:
-        return Dealt(worker, shards[slot], self.layouts[slot], self.block, self.working, order)
+        return Dealt.of(worker, shards[slot], self.layouts[slot], self.block, self.working, order)
 
     def results(self, x: Dealt, has_failed: Any) -> list[np.ndarray]:
         shape = self.layouts[-1].local_shape(x.worker.rank)

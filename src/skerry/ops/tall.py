@@ -191,7 +191,7 @@ class Project(Kernel):
                 vectors[part].conj().T @ read_contiguous(b, (_among(part, rows), columns))
                 for (part,) in tiles(block.shape[:1], max(512, 2 * TILE // b.shape[1]))
             )
-            steps = _joined(vectors, scales).conj().T @ inner
+            steps = joined(_inner(vectors, vectors), scales).conj().T @ inner
             out[place] = read(b, (_among(slice(0, count), rows), columns)) - vectors[:count] @ steps
             del block, vectors  # which the next one would otherwise join
         return [triangles, out]
@@ -211,7 +211,7 @@ class Reflect(Kernel):
             count = len(given)
             vectors, scales = block[:, :count], block.diagonal().copy()
             np.fill_diagonal(vectors, 1)
-            steps = -(_joined(vectors, scales) @ (vectors[:count].conj().T @ given))
+            steps = -(joined(_inner(vectors, vectors), scales) @ (vectors[:count].conj().T @ given))
             for part in _strips(block):
                 block[part] = vectors[part] @ steps
             block[:count] += given
@@ -261,7 +261,7 @@ def _householder(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) ->
     half = columns // 2
     left, right = block[:, :half], block[:, half:]
     _householder(left, triangle[:half, :half], scales[:half])
-    steps = _joined(left, scales[:half]).conj().T @ _inner(left, right)
+    steps = joined(_inner(left, left), scales[:half]).conj().T @ _inner(left, right)
     for part in _strips(block):
         right[part] -= left[part] @ steps
     triangle[:half, half:] = right[:half]
@@ -280,9 +280,9 @@ def _inner(a: np.ndarray, b: np.ndarray) -> Any:
     return a.T @ b
 
 
-def _joined(vectors: np.ndarray, scales: np.ndarray) -> np.ndarray:
-    """The T for which the product of the reflections is I - V T V*."""
-    inverse = scales[:, None] * np.triu(_inner(vectors, vectors), 1)
+def joined(products: np.ndarray, scales: np.ndarray) -> np.ndarray:
+    """The T for which the product of the reflections is I - V T V*, given V* V."""
+    inverse = scales[:, None] * np.triu(products, 1)
     np.fill_diagonal(inverse, 1)
     if not np.isfinite(inverse).all():
         return np.full_like(inverse, np.nan)

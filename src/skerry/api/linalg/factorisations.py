@@ -72,12 +72,17 @@ def slogdet(x: Array, /) -> SlogdetResult:
 @operation
 def eigh(x: Array, /, UPLO: str = "L") -> EighResult:
     n = side(x)
+    if large.is_shared(x):
+        return EighResult(*large.eigh(as_array(x), UPLO, with_vectors=True))
     return EighResult(*each(np.linalg.eigh, [x], [(n,), (n, n)], UPLO=UPLO))
 
 
 @operation
 def eigvalsh(x: Array, /, UPLO: str = "L") -> Array:
-    return each(np.linalg.eigvalsh, [x], [(side(x),)], UPLO=UPLO)[0]
+    n = side(x)
+    if large.is_shared(x):
+        return large.eigh(as_array(x), UPLO, with_vectors=False)[0]
+    return each(np.linalg.eigvalsh, [x], [(n,)], UPLO=UPLO)[0]
 
 
 @operation
@@ -106,6 +111,8 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
     k = m if mode == "complete" else min(m, n)
     if is_long(x) and k <= n:
         factors = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
+    elif large.is_shared(x):
+        factors = large.qr(x, k, with_q=mode != "r")
     else:
         factors = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
     return factors[-1] if mode == "r" else QRResult(*factors)
@@ -122,6 +129,8 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
     x, (m, n) = as_array(x), sides(x)
     if is_long(x) and not full_matrices:
         return SVDResult(*_one_by_one(_long_svd, inexact(x)))
+    if large.is_shared(x):
+        return SVDResult(*large.svd(x, full_matrices))
     k = min(m, n)
     shapes = [(m, m), (k,), (n, n)] if full_matrices else [(m, k), (k,), (k, n)]
     return SVDResult(*each(np.linalg.svd, [x], shapes, full_matrices=full_matrices))
@@ -131,6 +140,8 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
 def svdvals(x: Array, /) -> Array:
     x, (m, n) = as_array(x), sides(x)
     if not is_long(x):
+        if large.is_shared(x):
+            return large.svdvals(x)
         return each(np.linalg.svdvals, [x], [(min(m, n),)])[0]
     x = inexact(x if m > n else x.mT)
     (short,) = _one_by_one(lambda matrix: [TallQR(matrix, with_q=False).r], x)

@@ -1,0 +1,161 @@
+"""`eigh`, `svd` and `qr` that all the workers share. Here a matrix of over 2 KiB counts as large."""
+
+import numpy as np
+import pytest
+from numpy.linalg import LinAlgError
+
+import skerry as sk
+from tests.ops.test_dense import PLACEMENTS, assert_close, random, shared
+
+__all__ = ["shared"]
+N = 150
+STEPS = np.arange(N)
+
+
+def with_spectrum(values):
+    q = np.linalg.qr(random((N, N))).Q
+    return (q * values) @ q.T
+
+
+def banded(diagonal, beside):
+    beside = np.broadcast_to(beside, N)[1:]
+    return np.diag(np.broadcast_to(diagonal, N)) + np.diag(beside, 1) + np.diag(beside, -1)
+
+
+GRADES = np.logspace(0, -100, N)
+HARD = {
+    "zero": lambda: np.zeros((N, N)),
+    "identity": lambda: np.eye(N),
+    "reversal": lambda: np.eye(N)[::-1],
+    "ones": lambda: np.ones((N, N)),
+    "diagonal": lambda: banded(STEPS % 7 - 3.0, 0),
+    "two values": lambda: with_spectrum(STEPS % 2 * 2.0 - 1),
+    "clusters": lambda: with_spectrum(STEPS % 3 + STEPS * 1e-15),
+    "looser clusters": lambda: with_spectrum(STEPS % 3 + STEPS * 1e-9),
+    "rank three": lambda: with_spectrum(1.0 * (STEPS < 3)),
+    "falling values": lambda: with_spectrum(np.logspace(0, -30, N)),
+    "graded down": lambda: with_spectrum(STEPS) * GRADES * GRADES[:, None],
+    "graded up": lambda: (with_spectrum(STEPS) * GRADES * GRADES[:, None])[::-1, ::-1],
+    "laplacian": lambda: banded(2.0, -1),
+    "no diagonal": lambda: banded(0.0, np.sqrt(STEPS * (N - STEPS))),
+    "wilkinson": lambda: banded(abs(STEPS - N / 2), 1),
+    "glued": lambda: banded(abs(STEPS % 21 - 10.0), np.where(STEPS % 21, 1, 1e-8)),
+    "weak links": lambda: banded(1.0, 1e-15),
+    "hilbert": lambda: 1 / (1 + STEPS + STEPS[:, None]),
+    "huge": lambda: with_spectrum(STEPS) * 1e300,
+    "tiny": lambda: with_spectrum(STEPS) * 1e-300,
+}
+
+
+def assert_factors(a, left, values, right, expected):
+    """LAPACK's own errors on these matrices are up to about 30 roundings."""
+    assert (left.dtype, values.dtype, right.dtype) == (a.dtype, expected.dtype, a.dtype)
+    left, values, right = (x.to_numpy().astype("c16") for x in (left, values, right))
+    k, bound, norm = len(values), 40 * np.finfo(a.dtype).eps, abs(expected).max()
+    assert abs(values - expected).max() <= bound * norm
+    assert abs(left[:, :k] * values @ right[:k] - a).max() <= bound * norm
+    for x in left, right.T:
+        assert abs(x.conj().T @ x - np.eye(x.shape[1])).max() <= bound
+
+
+def check_eigh(a, placements=None):
+    a = a / 2 + a.conj().T / 2
+    values, vectors = np.linalg.eigh(x := sk.asarray(a, placements=placements))
+    assert_factors(a, vectors, values, vectors.conj().T, np.linalg.eigh(a)[0])
+    return x, values
+
+
+def check_svd(a, placements=None, full=False):
+    u, s, vh = np.linalg.svd(x := sk.asarray(a, placements=placements), full)
+    theirs = np.linalg.svd(a, full)
+    assert (u.shape, vh.shape) == (theirs.U.shape, theirs.Vh.shape)
+    assert_factors(a, u, s, vh, theirs.S)
+    return x, s
+
+
+@pytest.mark.parametrize("check", [check_eigh, check_svd])
+@pytest.mark.parametrize("name", HARD)
+def test_a_hard_spectrum_is_as_accurate_as_lapacks(shared, name, check):
+    check(HARD[name]())
+
+
+KINDS = [*zip(["f8", "c16", "f4", "c8", "f8"], PLACEMENTS, strict=True)]
+
+
+@pytest.mark.parametrize(("dtype", "placements"), KINDS)
+def test_eigh_reads_one_triangle_wherever_it_lies(shared, dtype, placements):
+    x, values = check_eigh(a := random((67, 67), dtype), placements)
+    assert np.linalg.eigvalsh(x).to_numpy().tobytes() == values.to_numpy().tobytes()
+    a[3, 60] = a[4, 5] = np.nan
+    for matrix, triangle in (a, "L"), (a.T, "u"):
+        ours = np.linalg.eigh(sk.asarray(matrix, placements=placements), triangle)
+        for own, theirs in zip(ours, np.linalg.eigh(matrix, triangle), strict=True):
+            assert_close(abs(own), abs(theirs))
+
+
+@pytest.mark.parametrize("shape", [(41, 41), (50, 49), (23, 70), (600, 1), (2, 300)])
+@pytest.mark.parametrize(("dtype", "placements"), KINDS)
+def test_svd_and_qr_take_any_shape(shared, shape, dtype, placements):
+    a = random(shape, dtype)
+    for full in False, True:
+        x, _ = check_svd(a, placements, full)
+    assert_close(np.linalg.svdvals(x), np.linalg.svdvals(a))
+    for mode in ["complete", "reduced"] if min(shape) > 2 else ["complete"]:
+        for ours, theirs in zip(np.linalg.qr(x, mode), np.linalg.qr(a, mode), strict=True):
+            assert_close(ours, theirs)
+    assert_close(abs(np.linalg.qr(x, "r")), abs(np.linalg.qr(a, "r")))
+
+
+def test_qr_keeps_the_digits_of_each_column(shared):
+    a = random((40, 30)) * (sizes := np.logspace(250, -250, 30))
+    (q, r), theirs = np.linalg.qr(sk.asarray(a)), np.linalg.qr(a)
+    assert_close(q, theirs.Q)
+    assert_close(r / sizes, theirs.R / sizes)
+
+
+def test_what_is_built_on_them_shares_the_matrix_too(shared):
+    a, b = random((60, 9), "i8") @ random((9, 45), "i8"), random((60,))
+    x = sk.asarray(a)
+    assert int(np.linalg.matrix_rank(x)) == 9
+    assert_close(np.linalg.pinv(x), np.linalg.pinv(a))
+    assert_close(np.linalg.lstsq(x, b)[0], np.linalg.lstsq(a, b)[0])
+    assert_close(np.linalg.norm(x, 2), np.linalg.norm(a, 2))
+
+
+@pytest.mark.parametrize("name", ["eigh", "svd", "qr"])
+def test_the_bits_repeat(shared, name):
+    first, again = (getattr(np.linalg, name)(sk.asarray(random((70, 70)))) for _ in "12")
+    assert [x.to_numpy().tobytes() for x in first] == [x.to_numpy().tobytes() for x in again]
+
+
+def test_a_matrix_that_is_not_finite_gives_no_numbers(shared):
+    a = random((40, 40))
+    a[30, 20] = np.nan
+    for name in "eigh", "eigvalsh", "svd", "svdvals":
+        for x in a, sk.asarray(a):
+            with pytest.raises(LinAlgError, match="did not converge"):
+                getattr(np.linalg, name)(x)
+    r = np.linalg.qr(sk.asarray(a), "r")
+    assert_close(r[:, :21], np.linalg.qr(a, "r")[:, :21])
+    a[30, 20] = np.inf
+    assert all(np.isnan(x.to_numpy()).all() for x in np.linalg.svd(sk.asarray(a)))
+    for x in a, sk.asarray(a):
+        with pytest.raises(LinAlgError, match="did not converge"):
+            np.linalg.eigh(x)
+    with pytest.raises(ValueError, match="UPLO"):
+        np.linalg.eigh(sk.asarray(a), "X")
+
+
+@pytest.mark.parametrize(
+    ("name", "shape", "options"),
+    [
+        *((name, (50_000, 50_000), {}) for name in ["eigh", "svd", "qr"]),
+        ("svd", (3650, 720 * 1440), {"full_matrices": False}),
+    ],
+)
+def test_real_sizes_take_under_a_gibibyte(name, shape, options):
+    with sk.Mesh((16, 32), dry_run=True, memory_limit="1 GiB", spill=False) as mesh:
+        a = sk.random.default_rng(0).random(shape)
+        for factor in getattr(np.linalg, name)(a, **options):
+            factor.persist()
+        assert mesh._program.ledger.peak > 3 * a.nbytes / 512
