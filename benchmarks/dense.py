@@ -2,7 +2,8 @@
 
     python benchmarks/dense.py [SIDE [MESH [NAME ...]]]      for example: 8000 2x2 solve
 
-The two take turns, three times. Every answer is checked against LAPACK's.
+The two take turns, three times. Every answer is checked against LAPACK's. For ScaLAPACK's times,
+run peers/peer_scalapack.py on the same cores.
 """
 
 import math
@@ -19,6 +20,9 @@ CALLS = {
     "solve": lambda a, c: np.linalg.solve(a, c[0]),
     "inv": lambda a, c: np.linalg.inv(a),
     "slogdet": lambda a, c: np.linalg.slogdet(a).logabsdet,
+    "eigh": lambda a, c: np.linalg.eigh(c).eigenvalues,
+    "svd": lambda a, c: np.linalg.svd(a).S,
+    "qr": lambda a, c: np.linalg.qr(a).Q,
 }
 
 

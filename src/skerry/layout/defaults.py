@@ -64,6 +64,14 @@ def spread_over(layout: Layout, dims: Sequence[int], axes: Iterable[int]) -> Lay
     return layout
 
 
+def with_whole(layout: Layout, whole: Collection[int]) -> Layout:
+    """`layout` with these dimensions whole, and the others cut further by the axes that cut them."""
+    axes = [axis for d in whole for axis in layout.dims[d].axes]
+    dims = (Dim.whole(dim.size) if d in whole else dim for d, dim in enumerate(layout.dims))
+    others = [d for d in range(len(layout.dims)) if d not in whole]
+    return spread_over(layout.with_dims(dims), others, axes)
+
+
 def scattered(layout: Layout, axes: Collection[int]) -> Layout:
     """`layout` with its partial `axes` splitting each shard further: a reduce-scatter's result."""
     reduced = layout.with_partial(set(layout.partial) - set(axes))

@@ -123,7 +123,7 @@ class Eigh(Reduction):
     def run(self, a: Dealt) -> tuple[list[Any], Any]:
         reflections.keep_lower(a)
         if not np.isfinite(scale := _normalise(a)):
-            return [], True
+            return [], not self.results[1:]  # NumPy's `eigvalsh` raises, and its `eigh` does not
         q, diagonal, beside = reflections.tridiagonalise(a)
         vectors = [Vectors(a) for _ in self.results[1:]]
         values = Tridiagonal(a, diagonal, beside, vectors).values

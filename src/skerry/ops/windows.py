@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout, Spec
-from skerry.layout.defaults import spread
+from skerry.layout.defaults import spread, with_whole
 from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
@@ -103,12 +103,18 @@ class Rolled(NamedTuple):
 
 
 @rule
-def window_view(operands: Operands, policy: Policy, windowed: Windowed) -> Plan:
-    """sliding_window_view: a strided view of each shard and its halo. Only halos move."""
-    plan, (x,), windows = Draft("windows", operands, policy), operands, windowed.windows
+def window_view(
+    operands: Operands, policy: Policy, windowed: Windowed, placed: Layout | None = None
+) -> Plan:
+    """sliding_window_view: a strided view of each shard and its halo.
+
+    Only halos move, unless the source is first to be `placed`.
+    """
+    plan, windows = Draft("windows", operands, policy), windowed.windows
+    x = plan.specs[slot := plan.align(0, placed) if placed else 0]
     layout = trimmed(x, reach_of(windows, len(x.shape)), policy)
     dims = (*layout.dims, *(Dim.whole(length) for _, length in windows))
-    slot, result = _with_neighbours(plan, 0, layout), Spec(layout.with_dims(dims), x.dtype)
+    slot, result = _with_neighbours(plan, slot, layout), Spec(layout.with_dims(dims), x.dtype)
     slot = plan.compute(WindowView(windows), [slot], result)
     plan.asked = True  # the view is larger than any array, and takes no memory
     return plan.returning(plan.apply(arrangement, [slot], windowed.ranges, windowed.kept))
@@ -353,6 +359,15 @@ def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
         for d, n in enumerate(shape)
     )
     return moving if 5 * with_halo(moving, reach).largest < 4 * largest else staying
+
+
+def without_halos(source: Spec, view: Spec, windowed: Windowed, policy: Policy) -> Layout | None:
+    """Another even layout for the source of large windows, with whole lines along their axes."""
+    if view.nbytes <= max(policy.large, source.nbytes) or source.layout.partial:
+        return None
+    old, along = source.layout, {axis for axis, _ in windowed.windows}
+    new = with_whole(old, along)
+    return new if new is not old and 2 * new.largest <= 3 * old.largest else None
 
 
 def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.linalg import large
+from skerry.api.linalg.matrices import adjoint
 from skerry.integrations.wrapping import sk
 from skerry.ops.scipy_calls import Axes, Call, leaves, rebuilt
 from skerry.scipy._lines import Lines, Operands, arrays_among, trial
@@ -30,8 +31,9 @@ class Matrices(Lines):
     advice: str = "For a larger matrix, see what sk.linalg has"
     # For one matrix, `sk.linalg`'s function, if it can do what the call asks, or else None.
     spread: Callable[[Call], Any] = lambda call: None
-    # The same for a square matrix that the workers share. It is also given the operands.
+    # The same for a matrix that the workers share. It is also given the operands.
     shared: Callable[..., Any] | None = None
+    is_square: bool = True  # or else `shared` takes any shape
 
     def __call__(self, call: Call) -> Any:
         if (result := self._if_shared(call)) is not None:
@@ -43,18 +45,22 @@ class Matrices(Lines):
         return self.over(call, {k: _at_the_end((), min(n, 2), n) for k, n in ndims.items()})
 
     def _if_shared(self, call: Call) -> Any:
-        names = self.operands.split()
+        first, *others = self.operands.split()
+        names = [first, *(name for name in others if argument(call, name) is not None)]
         a, *rest = given = [argument(call, name) for name in names]
         mesh = next((x.mesh for x in given if isinstance(x, sk.Array)), None)
         if not (self.shared and mesh and np.ndim(a) == 2 and all(map(np.ndim, rest))):
             return None
         if not large.is_shared(a := sk.asarray(a, device=mesh)):
             return None
+        if self.is_square and a.shape[0] != a.shape[1]:
+            return None
         operands = [a, *(sk.asarray(b, device=mesh) for b in rest)]
         if any(b.shape[-2:][0] != len(a) for b in operands):
             raise ValueError(f"shapes of a {a.shape} and b {operands[1].shape} are incompatible")
         samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
-        dtype = call.having(samples)().dtype  # SciPy also checks the options
+        tried = [x for _, x in leaves(call.having(samples)())]  # SciPy also checks the options
+        dtype = np.result_type(tried[0], 1j if any(x.dtype.kind == "c" for x in operands) else 1)
         _check_finite(call, operands)
         if not operands[-1].size:  # SciPy then factorises nothing, and so finds nothing singular
             return operands[-1].astype(dtype)
@@ -124,10 +130,14 @@ def _solved(call: Call, a: Any, b: Any = None) -> Any:
         factor = large.cholesky(a if lower else a.mT.conj(), upper=False)
         return large.solve(factor.mT.conj(), large.solve(factor, b, True), False)
     if kind.startswith(("sym", "her")):
-        half, diagonal = np.tril(a, -1) if lower else np.triu(a, 1), np.triu(np.tril(a))
-        is_plain = kind.startswith("sym")
-        a = half + (half.mT + diagonal if is_plain else half.mT.conj() + diagonal.real)
+        a = _mirrored(a, lower, is_plain=kind.startswith("sym"))
     return large.solve(a, b) if kind.startswith(("gen", "sym", "her")) else None
+
+
+def _mirrored(a: Any, lower: bool, is_plain: bool = False) -> Any:
+    """The Hermitian matrix, or the symmetric one, of which `a` has one triangle."""
+    half, diagonal = np.tril(a, -1) if lower else np.triu(a, 1), np.triu(np.tril(a))
+    return half + (half.mT + diagonal if is_plain else adjoint(half) + diagonal.real)
 
 
 def _tall_qr(a: Any) -> Any:
@@ -138,10 +148,41 @@ def _thin_svd(a: Any) -> Any:
     return tuple(np.linalg.svd(a, full_matrices=False))
 
 
+def _shared_qr(call: Call, a: Any) -> Any:
+    mode = argument(call, "mode")
+    if argument(call, "pivoting") or mode == "raw":
+        return None
+    if mode == "r":
+        return tuple(large.qr(a, len(a), with_q=False))
+    return tuple(np.linalg.qr(a, "reduced" if mode == "economic" else "complete"))
+
+
+def _shared_svd(call: Call, a: Any) -> Any:
+    if not argument(call, "compute_uv"):
+        return np.linalg.svdvals(a)
+    return tuple(np.linalg.svd(a, bool(argument(call, "full_matrices"))))
+
+
+def _shared_eigh(call: Call, a: Any, b: Any = None) -> Any:
+    """As in LAPACK, the factor of `b` makes a general problem a standard one."""
+    lower, kind = argument(call, "lower"), argument(call, "type")
+    is_bare = call.__name__ == "eigvalsh" or argument(call, "eigvals_only")
+    if b is None:
+        found = large.eigh(a, "L" if lower else "U", not is_bare)
+        return found[0] if is_bare else tuple(found)
+    a, factor = _mirrored(a, lower), large.cholesky(b if lower else adjoint(b), upper=False)
+    for _ in range(2):  # from each side
+        a = adjoint(large.solve(factor, a, True) if kind == 1 else adjoint(factor) @ a)
+    values, *vectors = large.eigh(a, "L", not is_bare)
+    if is_bare:
+        return values
+    return values, factor @ vectors[0] if kind == 3 else large.solve(adjoint(factor), vectors[0], False)
+
+
 def _whole_spectrum(call: Call) -> Any:
     if any(argument(call, f"subset_by_{kind}") is not None for kind in ("index", "value")):
         raise ValueError(f"on a mesh, call {call.__name__} without a subset, and slice its result")
-    return Matrices("a b")(call)
+    return Matrices("a b", shared=_shared_eigh)(call)
 
 
 def _norm(call: Call) -> Any:
@@ -177,10 +218,10 @@ TABLE: dict[str, Handler] = {
     "inv": Matrices("a", shared=_solved),
     "norm": _norm,
     "pinv": Matrices("a"),
-    "qr": Matrices("a", spread=_if_only(_tall_qr, "a", mode="economic")),
+    "qr": Matrices("a", spread=_if_only(_tall_qr, "a", mode="economic"), shared=_shared_qr, is_square=False),
     "solve": Matrices("a b", spread=_if_only(np.linalg.solve, "a", "b"), shared=_solved),
     "solve_triangular": Matrices("a b", shared=_substituted),
-    "svd": Matrices("a", spread=_if_only(_thin_svd, "a", full_matrices=False)),
+    "svd": Matrices("a", spread=_if_only(_thin_svd, "a", full_matrices=False), shared=_shared_svd, is_square=False),
     "svdvals": Matrices("a", spread=_if_only(np.linalg.svdvals, "a")),
 }
 publish(__name__, TABLE)

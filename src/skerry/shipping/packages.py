@@ -11,10 +11,10 @@ from skerry.shipping.pickling.owners import attributes_of, package_of
 # change a result.
 TESTED = frozenset(
     """
-    cf_xarray cftime climpred dask datashader distributed flox fsspec gsw h5netcdf h5py icechunk
-    joblib matplotlib metpy netCDF4 numba numbagg numcodecs numpy obstore pandas pint pint_xarray
-    pyproj scipy skerry skimage sklearn sparse statsmodels xarray xarray_regrid xclim xeofs xgcm
-    xrft xskillscore zarr
+    cf_xarray cftime climpred dask datashader distributed flox fsspec gcm_filters gsw h5netcdf h5py
+    icechunk joblib matplotlib metpy netCDF4 numba numbagg numcodecs numpy obstore pandas pint
+    pint_xarray pyproj scipy skerry skimage sklearn sparse statsmodels xarray xarray_regrid xclim
+    xeofs xgcm xrft xskillscore zarr
     """.split()  # noqa: SIM905
 )
 # The tested packages require these. A test compares the list with their metadata.

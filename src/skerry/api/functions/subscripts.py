@@ -14,8 +14,11 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.data.repeated import repeated
 from skerry.driver.program.graph import Value
+from skerry.layout import Spec
 from skerry.ops import indexing, masks, placing
-from skerry.ops.indexing import check_bounds
+from skerry.ops.indexing import ascending_cuts, check_bounds
+from skerry.plan import Plan
+from skerry.plan.engine import plan_for
 
 Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
 
@@ -353,6 +356,12 @@ def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> V
             chosen = list(known)
             if simple and np.array_equal(known[0], np.arange(len(known[0]))):
                 return x
+
+    def planned(source: Spec) -> Plan:
+        specs, cuts = (source, *transfers.specs_of(chosen)), ascending_cuts(source, dims, chosen)
+        return plan_for(indexing.gather, specs, x.program.policy, dims, place, cuts, False)
+
+    (x,) = operations.made_for(planned, [x])
     return (simple and repeated(x, place, known[0])) or transfers.take(x, dims, chosen, place)
 
 

@@ -145,7 +145,7 @@ def svdvals(x: Array, /) -> Array:
         return each(np.linalg.svdvals, [x], [(min(m, n),)])[0]
     x = inexact(x if m > n else x.mT)
     (short,) = _one_by_one(lambda matrix: [TallQR(matrix, with_q=False).r], x)
-    return each(np.linalg.svdvals, [short], [(min(m, n),)], np.finfo(x.dtype).dtype)[0]
+    return svdvals(short).astype(np.finfo(x.dtype).dtype, copy=False)
 
 
 def is_long(x: Array) -> bool:
@@ -196,8 +196,8 @@ def _long_svd(x: Array) -> list[Array]:
     if x.shape[0] < x.shape[1]:
         u, s, vh = _long_svd(x.T)
         return [vh.T, s, u.T]
-    tree, n = TallQR(x, with_q=True), x.shape[1]
-    u, s, vh = each(np.linalg.svd, [tree.r], [(n, n), (n,), (n, n)])
+    tree = TallQR(x, with_q=True)
+    u, s, vh = svd(tree.r)
     s, vh = s.astype(np.finfo(x.dtype).dtype, copy=False), vh.astype(x.dtype, copy=False)
     return [tree.q_times(u), s, vh]
 

@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from skerry.driver.program.deferred import Deferred
     from skerry.driver.program.program import Program
     from skerry.ops.origins import Origin
+    from skerry.plan.plans import Plan
 
 _NUMBERS = frozenset({bool, int, float, complex, np.float64})
 _COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike any other
@@ -90,7 +91,7 @@ class Value:
 
     __slots__ = (
         *("__weakref__", "_drop", "deferred", "is_transposed"),
-        *("node", "origin", "program", "spec"),
+        *("node", "origin", "other_way", "program", "spec"),
     )
 
     def __init__(self, program: "Program", node: Node) -> None:
@@ -100,6 +101,8 @@ class Value:
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
         self.origin: Origin | None = None  # where its elements lay, if a large move made it
+        # A source, a plan that makes these elements of it in another layout, and the price.
+        self.other_way: tuple[Value, Plan, int] | None = None
         # Whether the program made it by moving another's last dimension, stored since or not.
         self.is_transposed = node.step.transposes
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import re
+import sys
 from collections.abc import Iterator, Sequence
 from concurrent.futures import CancelledError
 from inspect import unwrap
@@ -28,6 +29,8 @@ from skerry.units import MiB, format_bytes
 _MOST_READ = 64 * MiB
 _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
+# Other packages' functions that treat each line by itself, whatever block they are given.
+_OF_LINES = [("xclim.core.utils", "calc_perc")]
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
@@ -116,6 +119,9 @@ def _is_interpolation(func: Any) -> bool:
 def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
     """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
     if sees_one_place(functools.partial(func, **kwargs), signature):
+        return True
+    bare = func.func if type(func) is functools.partial and not func.args else func
+    if any(bare is getattr(sys.modules.get(module), name, None) for module, name in _OF_LINES):
         return True
     if not (_is_interpolation(func) and isinstance(x, Array)):
         return False

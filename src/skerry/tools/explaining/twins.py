@@ -106,7 +106,7 @@ class Twins:
         program = self.program(real.program)
         twin = Value(program, copy_to(program, real.node, self._nodes))
         self._values[real] = weakref.ref(twin)
-        twin.origin = real.origin
+        twin.origin, twin.other_way = real.origin, self._part(real.other_way)
         if real.deferred:
             twin.deferred = copy.copy(real.deferred)
             vars(twin.deferred).update({k: self._part(x) for k, x in vars(real.deferred).items()})
