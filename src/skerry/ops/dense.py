@@ -73,16 +73,16 @@ def grid_for(layout: Layout) -> Layout:
     """Split along every axis of the mesh, with the present cuts as far as they are even."""
     rows, columns = (dim.axes for dim in layout.dims)
     spare = [a for a in range(len(layout.mesh)) if a not in rows + columns]
-    even = _balanced(layout.mesh, layout.shape, [rows, (*columns, *spare)])
+    even = balanced(layout.mesh, layout.shape, [rows, (*columns, *spare)])
     is_plain = not spare and all(dim.plain for dim in layout.dims)
     return layout if is_plain and layout.largest <= 1.5 * even.largest else even
 
 
 def on_grid(grid: Layout, shape: Sequence[int]) -> Layout:
-    return _balanced(grid.mesh, shape, [dim.axes for dim in grid.dims])
+    return balanced(grid.mesh, shape, [dim.axes for dim in grid.dims])
 
 
-def _balanced(mesh: tuple[int, ...], shape: Sequence[int], axes: Sequence[Any]) -> Layout:
+def balanced(mesh: tuple[int, ...], shape: Sequence[int], axes: Sequence[Any]) -> Layout:
     return Layout(mesh, [Dim.balanced(*side, mesh) for side in zip(shape, axes, strict=True)])
 
 

@@ -5,6 +5,7 @@ back. As in NumPy, the work is in double precision.
 """
 
 import contextlib
+import itertools
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
@@ -17,7 +18,7 @@ from skerry.layout import Dim, Layout, Spec
 from skerry.ops import reflections
 from skerry.ops.bands import Bidiagonal, Tridiagonal, Vectors
 from skerry.ops.cyclic import Dealt, Side, Stopped, most_dealt
-from skerry.ops.dense import checked, grid_for, on_grid, scalar
+from skerry.ops.dense import balanced, checked, grid_for, on_grid, scalar
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -32,7 +33,7 @@ _PANELS = 6  # that a worker holds at once, with those in flight
 def shared_eigh(operands: Operands, policy: Policy, with_vectors: bool) -> Plan:
     """eigh and eigvalsh of a large matrix, from its lower triangle: the values, any vectors, and a
     scalar that raises if there are none."""
-    plan, grid = Draft("eigh", operands, policy), grid_for(operands[0].layout)
+    plan, grid = Draft("eigh", operands, policy), _squarest(grid_for(operands[0].layout))
     shapes = [grid.shape[:1], grid.shape][: 1 + with_vectors]
     *results, flag = _run(plan, Eigh, grid, shapes, squares=2 * with_vectors)
     return plan.returning(*results, checked(plan, flag, "Eigenvalues did not converge"))
@@ -55,6 +56,16 @@ def shared_qr(operands: Operands, policy: Policy, inner: int, with_q: bool) -> P
     plan, grid = Draft("qr", operands, policy), grid_for(operands[0].layout)
     shapes = [(inner, grid.shape[1]), (grid.shape[0], inner)][: 1 + with_q]
     return plan.returning(*_run(plan, Qr, grid, shapes, squares=0)[:-1])
+
+
+def _squarest(grid: Layout) -> Layout:
+    """A column of `eigh` takes four sums down the grid and one across, so it is the wider way up."""
+    axes, workers = range(len(grid.mesh)), math.prod(grid.mesh)
+    splits = (rows for k in axes for rows in itertools.combinations(axes, k))
+    allowed = (rows for rows in (grid.dims[0].axes, *splits) if grid.ways(rows) ** 2 <= workers)
+    if (rows := max(allowed, key=grid.ways)) == grid.dims[0].axes:
+        return grid
+    return balanced(grid.mesh, grid.shape, [rows, [a for a in axes if a not in rows]])
 
 
 def _run(
