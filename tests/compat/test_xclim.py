@@ -5,6 +5,7 @@ import fcntl
 import numpy as np
 import xarray as xr
 
+import skerry as sk
 from tests.compat.support import check, examples, field
 
 # xclim compiles gufuncs as it is first imported. If two processes do so at once, Numba can cache a
@@ -76,3 +77,13 @@ def by_blocks(ds):
 )
 def test_xclim(mesh, downloads, example):
     check(lambda on: example(weather(on)), downloads)
+
+
+def test_daily_percentiles_of_thirty_years_move_no_window(tmp_path):
+    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", past_writes=True) as mesh:
+        x = sk.random.default_rng(0).random((10957, 720, 1440), placements=[sk.Shard(0)] * 2)
+        days = {"time": xr.date_range("1990", periods=len(x))}
+        sst = xr.DataArray(sk.rechunk(x.persist(), (1, -1, -1)), days, ["time", "lat", "lon"])
+        sk.to_zarr(percentile_doy(sst, window=11, per=90).data, tmp_path / "threshold")
+        cost = mesh.stats()
+    assert cost.bytes_moved < 1.3 * x.nbytes and not cost.bytes_spilled

@@ -152,7 +152,7 @@ def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
     def attempt(limit, placements):
         with sk.Mesh((4, 8), dry_run=True, memory_limit=limit, spill=False):
             a = sk.random.random((12_000, 12_000)).redistribute(placements)
-            sk.linalg.eigvalsh(a).persist()
+            sk.linalg.eigvals(a).persist()
 
     with pytest.raises(sk.PlanError, match=r"redistribute the operands to Replicate.*1\.07 GiB"):
         attempt("64 GiB", (S0, S1))

@@ -146,8 +146,10 @@ class Array(Handle, Methods):
             raise PlanError(
                 f"something tried to turn an array of {format_bytes(self.nbytes)} into a NumPy "
                 f"array, and the limit for that is {format_bytes(_IMPLICIT_READ)}. Use the sk "
-                f"function instead, or call to_numpy() to gather it on purpose. If it was a "
-                f"package that expects Dask's arrays, call sk.compat.enable() first"
+                f"function instead, or skerry.scipy's. If there is none, run it on the workers "
+                f"with sk.apply_gufunc or sk.map_overlap, or call to_numpy() to gather it on "
+                f"purpose. If it was a package that expects Dask's arrays, call "
+                f"sk.compat.enable() first"
             )
         if dtype is not None and self._is_scalar and _is_assigning(caller()):
             refuse_overflow(self, np.dtype(dtype))

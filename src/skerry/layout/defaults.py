@@ -64,12 +64,13 @@ def spread_over(layout: Layout, dims: Sequence[int], axes: Iterable[int]) -> Lay
     return layout
 
 
-def with_whole(layout: Layout, whole: Collection[int]) -> Layout:
-    """`layout` with these dimensions whole, and the others cut further by the axes that cut them."""
+def with_whole(layout: Layout, whole: Collection[int]) -> Layout | None:
+    """`layout` with these dimensions whole, if the others can take their axes about as evenly."""
     axes = [axis for d in whole for axis in layout.dims[d].axes]
     dims = (Dim.whole(dim.size) if d in whole else dim for d, dim in enumerate(layout.dims))
     others = [d for d in range(len(layout.dims)) if d not in whole]
-    return spread_over(layout.with_dims(dims), others, axes)
+    new = spread_over(layout.with_dims(dims), others, axes)
+    return new if axes and 2 * new.largest <= 3 * layout.largest else None
 
 
 def scattered(layout: Layout, axes: Collection[int]) -> Layout:

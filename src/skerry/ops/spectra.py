@@ -82,7 +82,7 @@ def _run(
         for shape in shapes
     ]
     block = min(_THICKEST, *(dim.longest // _TURNS for dim in grid.dims))
-    block = block - block % _THINNEST or min(_THINNEST, -(-n // 4))
+    block = block - block % _THINNEST or min(_THINNEST, -(-max(grid.shape) // 4))
     layouts = [grid, *(x.layout for x in results if len(x.shape) == 2)]
     dealt = [
         [most_dealt(dim, block) for dim in layout.dims]

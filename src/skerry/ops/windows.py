@@ -366,8 +366,10 @@ def without_halos(source: Spec, view: Spec, windowed: Windowed, policy: Policy) 
     if view.nbytes <= max(policy.large, source.nbytes) or source.layout.partial:
         return None
     old, along = source.layout, {axis for axis, _ in windowed.windows}
-    new = with_whole(old, along)
-    return new if new is not old and 2 * new.largest <= 3 * old.largest else None
+    if not any(old.dims[d].axes for d in along):
+        return None
+    cropped = {d for d, n in enumerate(old.shape) if windowed.ranges[d] != range(n)}
+    return with_whole(old, along | cropped) or with_whole(old, along)
 
 
 def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:

@@ -28,7 +28,9 @@ class Matrices(Lines):
     form: Callable[[Axes, int, int], Axes] = _at_the_end
     longest: int = 2**27
     workspace: int = 48
-    advice: str = "For a larger matrix, see what sk.linalg has"
+    advice: str = (
+        "Build it from sk.linalg's solve, qr, svd or eigh, which take a matrix of any size"
+    )
     # For one matrix, `sk.linalg`'s function, if it can do what the call asks, or else None.
     spread: Callable[[Call], Any] = lambda call: None
     # The same for a matrix that the workers share. It is also given the operands.
@@ -176,7 +178,9 @@ def _shared_eigh(call: Call, a: Any, b: Any = None) -> Any:
     values, *vectors = large.eigh(a, "L", not is_bare)
     if is_bare:
         return values
-    return values, factor @ vectors[0] if kind == 3 else large.solve(adjoint(factor), vectors[0], False)
+    return values, factor @ vectors[0] if kind == 3 else large.solve(
+        adjoint(factor), vectors[0], False
+    )
 
 
 def _whole_spectrum(call: Call) -> Any:
@@ -218,10 +222,17 @@ TABLE: dict[str, Handler] = {
     "inv": Matrices("a", shared=_solved),
     "norm": _norm,
     "pinv": Matrices("a"),
-    "qr": Matrices("a", spread=_if_only(_tall_qr, "a", mode="economic"), shared=_shared_qr, is_square=False),
+    "qr": Matrices(
+        "a", spread=_if_only(_tall_qr, "a", mode="economic"), shared=_shared_qr, is_square=False
+    ),
     "solve": Matrices("a b", spread=_if_only(np.linalg.solve, "a", "b"), shared=_solved),
     "solve_triangular": Matrices("a b", shared=_substituted),
-    "svd": Matrices("a", spread=_if_only(_thin_svd, "a", full_matrices=False), shared=_shared_svd, is_square=False),
+    "svd": Matrices(
+        "a",
+        spread=_if_only(_thin_svd, "a", full_matrices=False),
+        shared=_shared_svd,
+        is_square=False,
+    ),
     "svdvals": Matrices("a", spread=_if_only(np.linalg.svdvals, "a")),
 }
 publish(__name__, TABLE)

@@ -57,7 +57,7 @@ def test_a_dry_run_of_terabytes(line, shape, shards, share):
         assert stats.bytes_moved / x.nbytes <= share
 
 
-@pytest.mark.parametrize("name", ["svd", "eigh", "qr"])
+@pytest.mark.parametrize("name", ["eig", "eigvals"])
 def test_a_large_square_factorisation_is_refused(name):
     with sk.Mesh((16, 32), dry_run=True), pytest.raises(sk.PlanError, match="whole on one worker"):
         getattr(np.linalg, name)(sk.ones((50_000, 50_000)))

@@ -65,7 +65,7 @@ WAYS = {
     "sort": {"sort by buckets", "labels"},
     "quantiles": {"quantiles by selection", "labels"},
     "look_up": {"look up by asking", "labels"},
-    "gather": {"gather from a copy", "gather"},
+    "gather": {"gather from a copy", "gather from whole lines", "gather"},
     "scatter": {"scatter into copies", "scatter"},
     "group_reduction": {"groups where they start", "touched groups", "labels"},
 }

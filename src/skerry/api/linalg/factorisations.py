@@ -1,6 +1,7 @@
 """Factorisations."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal, NamedTuple, overload
 
 import numpy as np
@@ -12,6 +13,7 @@ from skerry.api.functions.manipulation import stack
 from skerry.api.linalg import large
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
+from skerry.errors import PlanError
 from skerry.ops import tall
 from skerry.ops.blockwise import WithOptions, lines
 
@@ -111,8 +113,9 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
     k = m if mode == "complete" else min(m, n)
     if is_long(x) and k <= n:
         factors = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
-    elif large.is_shared(x):
-        factors = large.qr(x, k, with_q=mode != "r")
+    elif large.is_shared(x, is_full=k > n):
+        with _or_thinner("mode='reduced'", k > n):
+            factors = large.qr(x, k, with_q=mode != "r")
     else:
         factors = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
     return factors[-1] if mode == "r" else QRResult(*factors)
@@ -129,8 +132,9 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
     x, (m, n) = as_array(x), sides(x)
     if is_long(x) and not full_matrices:
         return SVDResult(*_one_by_one(_long_svd, inexact(x)))
-    if large.is_shared(x):
-        return SVDResult(*large.svd(x, full_matrices))
+    if large.is_shared(x, full_matrices):
+        with _or_thinner("full_matrices=False", full_matrices and m != n):
+            return SVDResult(*large.svd(x, full_matrices))
     k = min(m, n)
     shapes = [(m, m), (k,), (n, n)] if full_matrices else [(m, k), (k,), (k, n)]
     return SVDResult(*each(np.linalg.svd, [x], shapes, full_matrices=full_matrices))
@@ -164,6 +168,19 @@ class TallQR:
         """Q @ x for a square `x`. The result takes the place of the reflections."""
         operands, self._reflections = [x._get(), *self._reflections], []
         return Array(operations.apply(tall.q_times, operands)[0])
+
+
+@contextlib.contextmanager
+def _or_thinner(option: str, would_help: bool) -> Iterator[None]:
+    try:
+        yield
+    except PlanError as error:
+        if not would_help:
+            raise
+        raise PlanError(
+            f"one factor would be a square of the longer side. For a thin one, pass "
+            f"{option}. {error}"
+        ) from None
 
 
 def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Sequence[Array]:

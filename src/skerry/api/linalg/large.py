@@ -1,7 +1,5 @@
 """One large matrix, which all the workers factorise together."""
 
-import contextlib
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -12,14 +10,16 @@ from skerry.api.functions.manipulation import moveaxis
 from skerry.api.linalg.matrices import adjoint, inexact
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.errors import PlanError
+from skerry.layout import Layout, Spec
 from skerry.ops import dense, spectra
 from skerry.plan.operation import Rule
 
 
-def is_shared(x: Any) -> bool:
+def is_shared(x: Any, is_full: bool = False) -> bool:
+    """If it `is_full`, one of its factors is to be a square of its longer side."""
     x = as_array(x)
-    return dense.is_shared(x._spec, x._program.policy)
+    shape = (max(x.shape),) * x.ndim if is_full and x.size else x.shape
+    return dense.is_shared(Spec(Layout.replicated(x.mesh.shape, shape), x.dtype), x._program.policy)
 
 
 def cholesky(x: Array, upper: bool) -> Array:
@@ -62,8 +62,7 @@ def svd(x: Array, full_matrices: bool) -> list[Array]:
     if x.shape[0] < x.shape[1]:
         u, s, vh = svd(x.T, full_matrices)
         return [Array(vh.T._get()), s, Array(u.T._get())]
-    with _thinner("full_matrices=False", full_matrices and x.shape[0] > x.shape[1]):
-        s, u, vh = _unless_it_fails(spectra.shared_svd, [x], x.shape[not full_matrices])
+    s, u, vh = _unless_it_fails(spectra.shared_svd, [x], x.shape[not full_matrices])
     return [u, s, vh]
 
 
@@ -72,21 +71,8 @@ def svdvals(x: Array) -> Array:
 
 
 def qr(x: Array, inner: int, with_q: bool) -> list[Array]:
-    with _thinner("mode='reduced'", inner > x.shape[1]):
-        factors = operations.apply(spectra.shared_qr, [inexact(x)._get()], inner, with_q)
+    factors = operations.apply(spectra.shared_qr, [inexact(x)._get()], inner, with_q)
     return [*map(Array, reversed(factors))]
-
-
-@contextlib.contextmanager
-def _thinner(option: str, would_help: bool) -> Iterator[None]:
-    try:
-        yield
-    except PlanError as error:
-        if not would_help:
-            raise
-        raise PlanError(
-            f"one factor would be a square of the longer side. Pass {option} for a thin one. {error}"
-        ) from None
 
 
 def _unless_it_fails(rule: Rule, operands: list[Array], *params: Any) -> list[Array]:

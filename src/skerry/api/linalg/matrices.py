@@ -90,11 +90,14 @@ def each(
         made = operations.apply(blockwise.batched, values, *params)
     except PlanError as error:
         (m, n), least = values[0].shape[-2:], format_bytes(values[0].program.policy.large)
+        advice = f"Two or more workers share a single matrix of over {least}"
+        if function in (np.linalg.eig, np.linalg.eigvals):
+            advice = "If it is Hermitian use eigh, or for a few modes skerry.scipy's eigs"
+        elif len(values[0].shape) > 2:
+            advice += ", so give such matrices one at a time"
         raise PlanError(
             f"{function.__name__} needs each {m} by {n} matrix, and its results, whole on one "
-            f"worker. Only cholesky, solve, inv, det and slogdet of a single matrix of over "
-            f"{least}, and qr, svd(full_matrices=False), svdvals, pinv and lstsq of one much "
-            f"longer than it is wide, can be spread over several. {error}"
+            f"worker. {advice}. {error}"
         ) from None
     cores = (2,) * len(values)
     return [batch_result(x, matrices, cores, len(shape)) for x, shape in zip(made, shapes)]

@@ -77,6 +77,15 @@ CASES = [
         [M, V],
         NUMBERS,
     ),
+    Case(
+        "windows with whole lines",
+        lambda xp, x: sliding_window_view(x, 3, 0)[[3, 0, 2, 1, 0]],
+        [(6, 6)],
+        exact=True,
+    ),
+    Case(
+        "rows wanted often", lambda xp, x: x[np.arange(8).reshape(4, 2) % 3], [(3, 36)], exact=True
+    ),
     Case("windows", lambda xp, x: sliding_window_view(x, (2, 3, 2), (0, 1, 1)), [M], exact=True),
     Case("like windows", like_windows, [M], REAL),
     Case("long windows", rolling("sum", 13, 0), [L]),

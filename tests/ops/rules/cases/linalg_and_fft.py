@@ -13,14 +13,24 @@ def adjoint(x):
     return x.mT.conj()
 
 
-def qr(xp, x):
-    q, r = np.linalg.qr(x)
+def qr(xp, x, mode="reduced"):
+    q, r = np.linalg.qr(x, mode)
     return q @ r, adjoint(q) @ q, np.tril(r, -1)
 
 
 def svd(xp, x):
     u, s, vh = np.linalg.svd(x, full_matrices=False)
     return (u * s[..., None, :]) @ vh, s, adjoint(u) @ u, vh @ adjoint(vh)
+
+
+def full_svd(xp, x):
+    u, s, vh = np.linalg.svd(x)
+    return (u * s) @ vh[: len(s)], np.linalg.svdvals(x), vh @ adjoint(vh)
+
+
+def eigh(xp, x):
+    values, vectors = np.linalg.eigh(x)
+    return (vectors * values) @ adjoint(vectors), np.linalg.eigvalsh(x, "U")
 
 
 def scaled(name, **options):
@@ -54,6 +64,10 @@ CASES = [
         [(4, 4), (4, 2)],
     ),
     finite("large slogdet", lambda xp, a: np.linalg.slogdet(a + 99 * np.eye(4)[::-1]), [(4, 4)]),
+    finite("large eigh", eigh, [(5, 5)]),
+    finite("large svd", svd, [(5, 4)]),
+    finite("large full svd", full_svd, [(4, 7)]),
+    finite("large qr", lambda xp, x: (*qr(xp, x.T), *qr(xp, x, "complete")), [(5, 4)]),
     finite("many solves", lambda xp, a, b: np.linalg.solve(a + 9 * np.eye(2), b), [(2, 2), (2, 9)]),
     finite(
         "norms", lambda xp, x: [np.linalg.norm(x, p, (2, 0)) for p in (None, 1, "nuc")], [(2, 3, 4)]
