@@ -1,4 +1,4 @@
-"""`eigh`, `svd` and `qr` that all the workers share. Here a matrix of over 2 KiB counts as large."""
+"""`eigh`, `svd` and `qr` that all the workers share. Here one of over 2 KiB counts as large."""
 
 import os
 import signal

@@ -52,7 +52,8 @@ def test_persisted_windows_do_not_need_their_file(mesh, small_is_large, tmp_path
     before = np.sort(windows, axis=0).placements
     windows.persist()
     (tmp_path / "a").rename(tmp_path / "gone")
-    assert (after := np.sort(windows, axis=0)).placements == before
+    after = np.sort(windows, axis=0)
+    assert after.placements == before
     assert_matches(after, np.sort(sliding_window_view(a, 5, 0), axis=0))
 
 

@@ -64,9 +64,11 @@ def square_slogdet(operands: Operands, policy: Policy) -> Plan:
     return plan.returning(x, x + 1)
 
 
-def is_shared(x: Spec, policy: Policy) -> bool:
-    """Whether it is one matrix that is better factorised by all workers together than by each."""
-    return len(x.shape) == 2 and x.nbytes > policy.large and math.prod(x.layout.mesh) > 1
+def is_shared(x: Spec, policy: Policy, is_full: bool = False) -> bool:
+    """Whether it is one matrix that is better factorised by all workers together than by each.
+    If it `is_full`, one of its factors is to be a square of its longer side."""
+    nbytes = max(x.shape) ** 2 * x.dtype.itemsize if is_full and x.nbytes else x.nbytes
+    return len(x.shape) == 2 and nbytes > policy.large and math.prod(x.layout.mesh) > 1
 
 
 def grid_for(layout: Layout) -> Layout:
@@ -79,7 +81,9 @@ def grid_for(layout: Layout) -> Layout:
 
 
 def on_grid(grid: Layout, shape: Sequence[int]) -> Layout:
-    return balanced(grid.mesh, shape, [dim.axes for dim in grid.dims])
+    """Another matrix on the same axes. A side of the same length has the same cuts."""
+    even = balanced(grid.mesh, shape, [dim.axes for dim in grid.dims])
+    return grid.with_dims(a if a.size == b.size else b for a, b in zip(grid.dims, even.dims))
 
 
 def balanced(mesh: tuple[int, ...], shape: Sequence[int], axes: Sequence[Any]) -> Layout:

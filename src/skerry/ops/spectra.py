@@ -59,7 +59,7 @@ def shared_qr(operands: Operands, policy: Policy, inner: int, with_q: bool) -> P
 
 
 def _squarest(grid: Layout) -> Layout:
-    """A column of `eigh` takes four sums down the grid and one across, so it is the wider way up."""
+    """No taller than it is wide, since each column of `eigh` takes four sums down the grid."""
     axes, workers = range(len(grid.mesh)), math.prod(grid.mesh)
     splits = (rows for k in axes for rows in itertools.combinations(axes, k))
     allowed = (rows for rows in (grid.dims[0].axes, *splits) if grid.ways(rows) ** 2 <= workers)

@@ -10,16 +10,13 @@ from skerry.api.functions.manipulation import moveaxis
 from skerry.api.linalg.matrices import adjoint, inexact
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.layout import Layout, Spec
 from skerry.ops import dense, spectra
 from skerry.plan.operation import Rule
 
 
 def is_shared(x: Any, is_full: bool = False) -> bool:
-    """If it `is_full`, one of its factors is to be a square of its longer side."""
     x = as_array(x)
-    shape = (max(x.shape),) * x.ndim if is_full and x.size else x.shape
-    return dense.is_shared(Spec(Layout.replicated(x.mesh.shape, shape), x.dtype), x._program.policy)
+    return dense.is_shared(x._spec, x._program.policy, is_full)
 
 
 def cholesky(x: Array, upper: bool) -> Array:

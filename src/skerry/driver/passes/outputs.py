@@ -81,6 +81,10 @@ def _what_to_store(term: Term) -> Term | None:
         return term
     if base.kind is Kind.HELD or base.live or base.step.uniform:
         return None
+    source, *others = base.operands if base.exchange else [base]
+    if source.elements < base.elements < term.elements and not (others or term.seen):
+        # These are windows, whose halos are in vain if their first use needs whole lines.
+        return None if source.kind is Kind.HELD or source.live else _what_to_store(source)
     return term if base.dwarfs(term) else base
 
 
