@@ -330,7 +330,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
-- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Open.**
+- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md)
 - [Minimum, maximum and rank filters near land depended on the mesh](bugs/extremes-near-land.md)
 - [Akima's slopes depend on which lines share a block](bugs/akima-depends-on-other-lines.md)
 - [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bugs/shared-handle-of-a-replaced-file.md)

@@ -6,7 +6,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from skerry.system.opens import opened_by
+from skerry.system.opens import traced
 
 
 def test_the_copy_changes_nothing(tmp_path, monkeypatch):
@@ -18,8 +18,8 @@ def test_the_copy_changes_nothing(tmp_path, monkeypatch):
             lambda: os.remove("old"),
             lambda: os.rename("old", "moved"),
             lambda: os.mkdir("folder"),
-            lambda: subprocess.run(["touch", "touched"], check=False),
             Path("old").read_text,
+            lambda: subprocess.run(["touch", "touched"], check=False),
         ):
             with contextlib.suppress(OSError):
                 act()
@@ -27,7 +27,7 @@ def test_the_copy_changes_nothing(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("old").write_text("1234")
     with open("old", "rb", buffering=0) as held, open("log", "wb", buffering=0) as log:
-        opened = opened_by(call, 60)
+        opened = traced(call, 60).opened
         assert held.read() == b"1234"
     modes = [opened[str(tmp_path / name)] & os.O_ACCMODE for name in ("old", "new")]
     assert modes == [os.O_RDONLY, os.O_WRONLY]
@@ -39,4 +39,10 @@ def test_a_copy_that_waits_for_ever_is_given_up():
         Path(__file__).read_text()
         threading.Event().wait()
 
-    assert opened_by(call, 2) == {__file__: os.O_RDONLY | os.O_CLOEXEC}
+    assert traced(call, 2) == ({__file__: os.O_RDONLY | os.O_CLOEXEC}, False)
+
+
+def test_a_trace_is_whole_only_if_the_call_needed_nothing_that_it_cannot_follow(tmp_path):
+    assert traced(lambda: (tmp_path / "log").write_text("1") == 1, 60).is_whole
+    assert not traced(lambda: False, 60).is_whole
+    assert not traced(lambda: os.system("true") is not None, 60).is_whole

@@ -1,6 +1,6 @@
 # A file that another program reads, or that C code reads only once
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a tester, in [the reading of opened files](../readings/files-mounts-and-pilots.md).
 
@@ -26,6 +26,21 @@ Refusing every second read of a function that starts a program would close the f
 A way that needs no file's name has not been built: have the audit repeat, at each read, the earlier blocks whose reads Python did not explain. If they all give what they gave,
 the array is what the present files would give, whoever opens them. It would cover servers too. Its cost grows with the number of reads.
 
+On a closer look it would not have closed the second: a process that has kept the old file repeats its old answer.
+
+## The fix
+
+A trace now counts only if it is *whole*: the copy gave the same result, in time, and asked for no program or server. It runs a freshly unpickled function, which has kept nothing.
+Anything else, and any file that the driver cannot see, is unversioned. Once a read has depended on such a thing, a later one that reads anything is allowed only if it adds no cell,
+or computes all the earlier cells again. Otherwise it raises, and names `persist()`.
+
+The price: a function that runs another program, or writes to a database, can no longer be read in pieces unless it is stored. Two tests that did so now expect the refusal, and then follow its advice.
+Computing the whole result unasked at the second read would refuse nothing, but could turn a look at one row into hours.
+In the copy, a log leads nowhere and a change of name is skipped, so that those do not end the trace.
+
+One of the two failing cases kept the file's bytes in `sys`. That is still expected to fail, and is now counted with [the insides of a listed package](insides-of-a-listed-package.md):
+it does not need an unstored result, since two applications of the function would differ in the same way. Forking before the first block would show it, but would compile and import everything twice.
+
 ## Tests
 
-`file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_has_one_version`, in `tests/api/cases_shipping.py`.
+`file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version`, in `tests/api/cases_shipping.py`, and `tests/api/test_opened_files.py`.

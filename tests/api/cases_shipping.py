@@ -791,17 +791,22 @@ def rows_have_one_version(read):
     return True
 
 
-@known_bug
 @case("wrong")
 def file_that_another_program_reads_has_one_version():
-    """Cause: the copy that traces a block may start no program."""
     assert rows_have_one_version(lambda: subprocess.check_output(["cat", "offset"]))
 
 
+@case("wrong")
+def file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version():
+    import pyarrow
+
+    assert rows_have_one_version(functools.cache(lambda: pyarrow.OSFile("offset").read()))
+
+
 @known_bug
 @case("wrong")
-def file_that_is_read_once_in_c_has_one_version():
-    """Cause: the copy is made after the block, and so finds what that has kept."""
+def file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version():
+    """Cause: the function's fresh copy still meets the package's insides as the block left them."""
     import pyarrow
 
     def read():

@@ -277,7 +277,12 @@ def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypa
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(1):
         y = applied(modelled)
-        assert [y[k, 0].item() for k in (5, 1500, 7)] == [10, 3000, 14]
+        assert y[5, 0] == y[5, 1] == 10
+        with pytest.raises(RuntimeError, match="through another program"):
+            y[1500, 0].item()
+        os.rename("raw.zarr", "old")
+        y = applied(modelled)[::5].persist()
+        assert [y[k // 5, 0].item() for k in (5, 1500, 10)] == [10, 3000, 20]
 
 
 def test_a_change_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):

@@ -2,7 +2,11 @@
 
 import contextlib
 import os
+import socket
+import socketserver
 import sqlite3
+import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -60,11 +64,17 @@ def ways():
 
 
 @pytest.fixture(scope="module")
-def rows(tmp_path_factory):
+def archive(tmp_path_factory):
     path = tmp_path_factory.mktemp("rows") / "x"
     with sk.Mesh(2, audit=0):
         sk.to_zarr(sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000)), path, chunks=(100, 1000))
-        yield sk.open_zarr(path)
+        yield path
+
+
+@pytest.fixture
+def rows(archive):
+    """Opened afresh, as an array that is read often comes to be kept."""
+    return sk.open_zarr(archive)
 
 
 def applied(function, rows):
@@ -89,7 +99,9 @@ def test_a_change_is_noticed(rows, tmp_path, way):
         y[1777].to_numpy()
 
 
-def test_a_database_that_the_function_writes_to_may_be_shared(rows, tmp_path):
+def test_a_database_that_the_function_writes_to_may_be_shared_by_reads_of_the_same_rows(
+    rows, tmp_path
+):
     def log():
         with contextlib.closing(sqlite3.connect(tmp_path / "log")) as database, database:
             database.execute("create table if not exists t(pid)")
@@ -97,6 +109,63 @@ def test_a_database_that_the_function_writes_to_may_be_shared(rows, tmp_path):
         return 1
 
     y = applied(log, rows)
+    for _ in range(2):
+        assert y[777, 0] == 777 + log()
+    with pytest.raises(RuntimeError, match="while it changes files"):
+        y[1777].to_numpy()
+    y = applied(log, rows).persist()
     for row in 777, 1777, 777:
         assert y[row, 0] == row + log()
-        log()
+
+
+@pytest.fixture(params=["program", "server", "worker's own"])
+def unversioned(request, tmp_path):
+    """A function that gives 1, from where the script can find no version."""
+    (path := tmp_path / "one").write_text("1")
+
+    def own():
+        os.dup2(descriptor := os.open(path, os.O_RDONLY), 999)
+        os.close(descriptor)
+        return int(Path("/dev/fd/999").read_text())
+
+    def ask():
+        with socket.create_connection(address) as link:
+            return int(link.recv(1))
+
+    with socketserver.TCPServer(("127.0.0.1", 0), lambda link, *_: link.send(b"1")) as server:
+        address = server.server_address
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        ways = {"server": ask, "worker's own": own}
+        yield ways.get(request.param, lambda: int(subprocess.check_output(["cat", path])))
+        server.shutdown()
+
+
+def test_what_has_no_version_serves_only_reads_that_one_of_them_covers(rows, unversioned):
+    y = applied(unversioned, rows)
+    assert y[777, 0] == y[777, 1] == 778
+    with pytest.raises(RuntimeError, match=r"cannot know.*persist\(\)"):
+        y[1777].to_numpy()
+    assert (y - rows).sum() == 2000
+    assert y[1777, 0] == 1778
+
+
+def test_persist_lets_it_serve_any(rows, unversioned):
+    y = applied(unversioned, rows).persist()
+    assert (y[777, 0], y[1777, 0]) == (778, 1778)
+
+
+def test_a_function_that_reads_a_file_may_keep_a_log(rows, tmp_path):
+    def logged():
+        with open(tmp_path / "log", "a") as log:
+            log.write("called")
+        return int(pyarrow.OSFile(str(tmp_path / "one")).read())
+
+    (tmp_path / "one").write_text("1")
+    y = applied(logged, rows)
+    assert (y[777, 0].item(), y[1777, 0].item()) == (778, 1778)
+
+
+def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
+    doubled = pytest.importorskip("numba").njit(lambda x: 2 * x, parallel=True)
+    y = applied(lambda: doubled(np.ones(9))[0], rows)
+    assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)

@@ -1,6 +1,6 @@
 """Which files a call opens, in any language. A copy of the process makes it, and the kernel tells.
 
-The copy can open nothing for writing, change no name, start no program and connect to nothing.
+The copy can change no file and no name, start no program and connect to nothing.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ import signal
 import socket
 import stat
 import struct
+import threading
 import time
 import warnings
 from collections.abc import Callable
@@ -28,20 +29,29 @@ class _Syscalls(NamedTuple):
     seccomp: int
     openat: int
     open: tuple[int, ...]
-    # creat, truncate, execve, connect, openat2, and those that make, move or remove a name
-    refused: tuple[int, ...]
+    unfollowed: tuple[int, ...]  # connect, execve, execveat and openat2
+    # creat, truncate, those that change a name, and getppid, by which Numba refuses a copy
+    skipped: tuple[int, ...]
+
+
+class Trace(NamedTuple):
+    opened: dict[str, int]  # each path, with the flags of all its opens
+    is_whole: bool  # The call returned True, and had asked for no program or server.
 
 
 _SYSCALLS = {
     "x86_64": _Syscalls(
-        0xC000003E, 317, 257, (2,), (42, 59, 76, *range(82, 89), 258, *range(263, 267), 316, 437)
+        *(0xC000003E, 317, 257, (2,), (42, 59, 322, 437)),
+        (76, *range(82, 89), 110, 258, *range(263, 267), 316),
     ),
-    "aarch64": _Syscalls(0xC00000B7, 277, 56, (), (*range(34, 39), 45, 203, 221, 276, 437)),
+    "aarch64": _Syscalls(
+        0xC00000B7, 277, 56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)
+    ),
 }.get(platform.machine())
 _LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
-_ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.EROFS
+_ALLOW, _NOTIFY, _SKIP, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | errno.EROFS
 _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
-_RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
+_RECEIVE, _SEND, _ADD_DESCRIPTOR, _CONTINUE = 0xC0502100, 0xC0182101, 0x40182103, 1
 _NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
 _libc = ctypes.CDLL(None)
@@ -58,12 +68,12 @@ def count_of_reads(whose: Literal["self", "thread-self"]) -> int:
     return 0
 
 
-def opened_by(call: Callable[[], object], seconds: float) -> dict[str, int]:
-    """Each path, with the flags of all its opens; or nothing, if the kernel will not tell.
+def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
+    """None if the kernel will not tell.
     The copy lacks our other threads and may wait for one, so it is given only so many `seconds`."""
     opened: dict[str, int] = {}
     if _SYSCALLS is None:
-        return opened
+        return None
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         ours, theirs = map(stack.enter_context, socket.socketpair())
         with warnings.catch_warnings(action="ignore"):  # about forking with threads
@@ -73,25 +83,28 @@ def opened_by(call: Callable[[], object], seconds: float) -> dict[str, int]:
                 end_with_parent()
                 _share_no_file(but=theirs.fileno())
                 socket.send_fds(theirs, [b"."], [_hold_opens(_SYSCALLS)])
-                call()
+                # OpenMP's threads are gone, and it makes new ones only for a new thread.
+                (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
+                thread.join()
             finally:
                 os._exit(0)
         stack.callback(os.waitpid, child, 0)
         stack.callback(os.kill, child, signal.SIGKILL)
         theirs.close()
         ours.settimeout(seconds)
-        for listener in socket.recv_fds(ours, 1, 1)[1]:
-            stack.callback(os.close, listener)
-            (poller := select.poll()).register(listener, select.POLLIN)
-            poller.register(ours, select.POLLIN)  # It closes as the copy ends.
-            end = time.monotonic() + seconds
-            while poller.poll(1000 * max(0, end - time.monotonic())) == [(listener, select.POLLIN)]:
-                with contextlib.suppress(FileNotFoundError):  # The call was taken back.
-                    path, flags = _answer(listener, _SYSCALLS)
-                    opened[path] = flags | opened.get(path, 0)
-                if time.monotonic() > end:
-                    break
-    return opened
+        if not (descriptors := socket.recv_fds(ours, 1, 1)[1]):
+            return None
+        stack.callback(os.close, listener := descriptors[0])
+        (poller := select.poll()).register(listener, select.POLLIN)
+        poller.register(ours, select.POLLIN)  # It closes as the copy ends.
+        end = time.monotonic() + seconds
+        while (left := end - time.monotonic()) > 0 and (ready := poller.poll(1000 * left)):
+            if ready != [(listener, select.POLLIN)]:
+                return Trace(opened, bool(ours.recv(1)))
+            with contextlib.suppress(FileNotFoundError):  # The call was taken back.
+                path, flags = _answer(listener, _SYSCALLS)
+                opened[path] = flags | opened.get(path, 0)
+    return Trace(opened, False)
 
 
 def _share_no_file(but: int) -> None:
@@ -110,7 +123,8 @@ def _hold_opens(calls: _Syscalls) -> int:
     """Make each open wait for an answer, on the descriptor that is returned."""
     steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, calls.architecture), (_RETURN, 0, 0, _FAIL)]
     steps.append((_LOAD, 0, 0, 0))
-    for outcome, numbers in (_NOTIFY, (calls.openat, *calls.open)), (_FAIL, calls.refused):
+    held = calls.openat, *calls.open, *calls.unfollowed
+    for outcome, numbers in (_NOTIFY, held), (_SKIP, calls.skipped):
         for number in numbers:
             steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcome)
     steps.append((_RETURN, 0, 0, _ALLOW))
@@ -123,6 +137,8 @@ def _hold_opens(calls: _Syscalls) -> int:
 def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
     fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
     number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+    if code in calls.unfollowed:  # It fails when the listener closes.
+        raise OSError("the trace cannot follow this call")
     folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
     with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
         name = os.fsdecode(os.pread(memory.fileno(), _LONGEST_PATH, address).partition(b"\0")[0])
@@ -131,6 +147,10 @@ def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
         link = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
         name = os.path.join(os.readlink(f"/proc/{thread}/{link}"), name)
     is_read = not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-    answer = (0, _CONTINUE) if is_read else (-errno.EROFS, 0)
-    fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, 0, *answer))
+    answer = (0, 0, _CONTINUE) if is_read else (0, -errno.EROFS, 0)
+    if flags & os.O_WRONLY:  # A log leads nowhere, and the call goes on.
+        with open(os.devnull, "wb") as nowhere:
+            request = bytearray(struct.pack("Q4I", number, 0, nowhere.fileno(), 0, 0))
+            answer = fcntl.ioctl(listener, _ADD_DESCRIPTOR, request), 0, 0
+    fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
     return str(Path(name)), flags

@@ -19,7 +19,7 @@ from skerry.net import values
 from skerry.plan.instructions import Fault
 from skerry.plan.steps import Task
 from skerry.shipping.checks import checksums
-from skerry.shipping.checks.opened_files import Opener, Paths
+from skerry.shipping.checks.opened_files import Inputs, Opener
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
@@ -50,7 +50,7 @@ class Testimony(NamedTuple):
     samples: list[Sample]
     seconds: float  # that the function has taken
     trouble: str  # why a block could not be kept, if one could not
-    paths: Paths  # of the files that it has opened, if its result is not stored
+    inputs: Inputs  # the files that it has opened, if its result is not stored
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 
@@ -169,7 +169,7 @@ class Docket:
                 x.samples,
                 x.seconds,
                 x.trouble,
-                x.opener.paths,
+                x.opener.inputs(),
                 k in held,
                 k in self._shown,
             )

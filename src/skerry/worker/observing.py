@@ -5,7 +5,6 @@ import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -56,8 +55,10 @@ class Observer:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence, began = docket.running(self.application), time.monotonic()
-        block = partial(self.function, *blocks)
-        results = block() if _grid is None else evidence.opener.call(block)
+        if _grid is None:
+            results = self.function(*blocks)
+        else:
+            results = evidence.opener.call(self.function, blocks)
         evidence.seconds += (seconds := time.monotonic() - began)
         # A function that has caught a cancellation may have returned a stand-in.
         if docket.worker.has_abandoned or not any(x.size for x in results):

@@ -1,33 +1,47 @@
 """The files that a function has read, and their versions.
 
 A result that is not stored is computed by each read, so two reads of other elements could come
-from two versions of a file. Workers note the names, and the driver the versions.
+from two versions of a file. Workers note the names, and the driver the versions. What cannot be
+named, or has no version that the driver can see, is *unversioned*: only one read may depend on it.
 """
 
 import contextlib
 import functools
 import os
-import stat
+import pickle
 import sys
 import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple
 
-from skerry.system.opens import count_of_reads, opened_by
+import numpy as np
+
+from skerry.net import values
+from skerry.system.opens import Trace, count_of_reads, traced
 from skerry.units import MiB
 
-_T = TypeVar("_T")
+Blocks = Sequence[np.ndarray]
 Paths = dict[str, bool]  # each is only read, or not. One that is written is a log or a cache
 
 _LARGEST_CHECKSUMMED = MiB  # A larger file is known by its size and its time.
-_PATIENCE = 2.0  # seconds that a traced block may take, beyond twice its own time
+_PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own time
 # The kernel's own files always change. Code is compared as it is sent, and is compiled at any time.
 _NOT_DATA, _CODE = ("/proc/", "/sys/"), (".py", ".pyc", ".nbi", ".nbc")
+_SERVER = ""  # in place of a path
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 _running: dict[int, dict[str, int]] = {}  # the flags of what each thread's block has opened
+
+
+@values.record
+class Inputs(NamedTuple):
+    """What a function has read on one worker, beside its operands."""
+
+    paths: Paths
+    present: list[str]  # those of them that are files of data there
+    has_unnamed: bool  # It may have read more, as through another program or from a server.
 
 
 class Opener:
@@ -38,27 +52,36 @@ class Opener:
     """
 
     def __init__(self) -> None:
-        self.paths: Paths = {}
-        self._in_python = {(0, 0, False)}  # such blocks' files, reads, and if another thread read
+        self._paths: Paths = {}
+        self._has_unnamed = False
+        self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
-    def call(self, block: Callable[[], _T]) -> _T:
+    def inputs(self) -> Inputs:
+        present = [path for path, is_read in self._paths.items() if is_read and _is_data(path)]
+        return Inputs(self._paths, present, self._has_unnamed)
+
+    def call(self, function: Callable[..., Blocks], operands: Blocks) -> Blocks:
         _add_hook()
         opened: dict[str, int] = {}
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
         by_all, by_us = count_of_reads("self"), count_of_reads("thread-self")
         _running[threading.get_ident()] = opened
         try:
-            results = block()
+            results = function(*operands)
         finally:
             _running.pop(threading.get_ident(), None)
         by_us, by_all = count_of_reads("thread-self") - by_us, count_of_reads("self") - by_all
         counts, opened = (len(opened), max(0, by_us - 1), by_all > by_us + 2), opened.copy()
-        if counts not in self._in_python:
-            traced = opened_by(block, _PATIENCE + 2 * (time.monotonic() - began))
-            if not any(map(_version, traced.keys() - opened.keys())):
+        self._has_unnamed |= opened.pop(_SERVER, None) is not None
+        if any(counts[1:]) and counts not in self._in_python and not self._has_unnamed:
+            again = functools.partial(_repeats_afresh, function, operands, results)
+            trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
+            trace = trace or Trace({}, bool(opened) or not counts[1])
+            self._has_unnamed |= not trace.is_whole
+            if not any(map(_is_data, trace.opened.keys() - opened.keys())):
                 self._in_python.add(counts)
-            opened |= {path: flags | opened.get(path, 0) for path, flags in traced.items()}
-        _merge(self.paths, {x: _was_only_read(x, flags, since) for x, flags in opened.items()})
+            opened |= {path: flags | opened.get(path, 0) for path, flags in trace.opened.items()}
+        _merge(self._paths, {x: _was_only_read(x, flags, since) for x, flags in opened.items()})
         return results
 
 
@@ -69,15 +92,28 @@ class OpenedFiles:
     def __init__(self) -> None:
         self._paths: Paths = {}
         self._versions: dict[str, tuple[int, int] | None] = {}
+        self._has_unversioned = False
 
-    def note(self, of_workers: Iterable[Paths]) -> None:
-        for paths in of_workers:
-            _merge(self._paths, paths)
+    def note(self, of_workers: Sequence[Inputs]) -> None:
+        for own in of_workers:
+            _merge(self._paths, own.paths)
         self._versions = {x: _version(x) for x, is_read in self._paths.items() if is_read}
+        unseen = {path for path, version in self._versions.items() if version is None}
+        self._has_unversioned |= any(x.has_unnamed or unseen & {*x.present} for x in of_workers)
+
+    def may_mix(self, of_workers: Iterable[Inputs]) -> bool:
+        """Whether these may hold a later state of something unversioned that was read before."""
+        return self._has_unversioned and any(x.has_unnamed or x.present for x in of_workers)
 
     def changed(self) -> str | None:
         """To come or to go is a change too, as a function may do without a file."""
         return next((x for x, then in self._versions.items() if _version(x) != then), None)
+
+
+def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: Blocks) -> bool:
+    """A new copy of the function has kept nothing, so it opens what the first read only once."""
+    again = pickle.loads(pickle.dumps(function))(*operands)
+    return all(np.array_equal(*pair, equal_nan=True) for pair in zip(again, results, strict=True))
 
 
 def _was_only_read(path: str, flags: int, since: int) -> bool:
@@ -94,12 +130,16 @@ def _merge(paths: Paths, more: Mapping[str, bool]) -> None:
         paths[path] = is_read and paths.get(path, True)
 
 
+def _is_data(path: str) -> bool:
+    return not (path.startswith(_NOT_DATA) or path.endswith(_CODE)) and os.path.isfile(path)
+
+
 def _version(path: str) -> tuple[int, int] | None:
     """None if it is no file of data."""
     with contextlib.suppress(OSError):
-        status = os.stat(path)
-        if not stat.S_ISREG(status.st_mode) or path.startswith(_NOT_DATA) or path.endswith(_CODE):
+        if not _is_data(path):
             return None
+        status = os.stat(path)
         if status.st_size > _LARGEST_CHECKSUMMED:
             return status.st_size, status.st_mtime_ns
         return status.st_size, zlib.crc32(Path(path).read_bytes())
@@ -113,14 +153,15 @@ def _add_hook() -> None:
 
 def _on_event(event: str, arguments: Sequence[Any]) -> None:
     """A thread that is not one of the worker's own may be working for any running block."""
-    if event not in ("open", "os.rename") or not (running := _running.copy()):
+    if event not in ("open", "os.rename", "socket.connect") or not (running := _running.copy()):
         return
     if (us := threading.get_ident()) in running:
         running = {us: running[us]}
     elif threading.current_thread().name.startswith("skerry"):
         return
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
-        path = str(Path(os.fsdecode(arguments[event != "open"])).absolute())
+        name = None if event == "socket.connect" else arguments[event != "open"]
+        path = _SERVER if name is None else str(Path(os.fsdecode(name)).absolute())
         flags = arguments[2] if event == "open" else os.O_WRONLY
         for opened in running.values():
             opened[path] = flags | opened.get(path, 0)
