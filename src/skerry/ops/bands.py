@@ -41,7 +41,7 @@ class Vectors:
         start, middle, stop = self.places.searchsorted(cuts)
         halves = []
         for own in slice(start, middle), slice(middle, stop):
-            (used,) = self.local[cuts[0] : cuts[2], own].any(1)[chosen - cuts[0]].nonzero()
+            used = np.flatnonzero(self.local[cuts[0] : cuts[2], own].any(1).take(chosen - cuts[0]))
             halves += [(own, used, self.local[chosen[used], own])] if len(used) else []
         for (some,) in tiles(chosen.shape, 2 * self.a.block):
             if halves and self.a.is_wanted():

@@ -49,7 +49,7 @@ def det(x: Array) -> Array:
     return (sign * np.exp(log)).astype(x.dtype, copy=False)
 
 
-def eigh(x: Array, triangle: str, with_vectors: bool) -> list[Array]:
+def eigh(x: Array, triangle: Any, with_vectors: bool) -> list[Array]:
     np.linalg.eigvalsh([[1]], triangle)  # which checks the letter
     lower = x if triangle.upper() == "L" else adjoint(inexact(x))
     return _unless_it_fails(spectra.shared_eigh, [lower], with_vectors)

@@ -133,7 +133,7 @@ class Value:
         if not (self.is_transposed or self.origin):
             return self
         twin = Value(self.program, self.node)
-        twin.deferred, twin.is_transposed = self.deferred, False
+        twin.deferred, twin.other_way, twin.is_transposed = self.deferred, self.other_way, False
         return twin
 
 
