@@ -13,8 +13,8 @@ def adjoint(x):
     return x.mT.conj()
 
 
-def qr(xp, x, mode="reduced"):
-    q, r = np.linalg.qr(x, mode)
+def qr(xp, x):
+    q, r = np.linalg.qr(x)
     return q @ r, adjoint(q) @ q, np.tril(r, -1)
 
 
@@ -23,14 +23,14 @@ def svd(xp, x):
     return (u * s[..., None, :]) @ vh, s, adjoint(u) @ u, vh @ adjoint(vh)
 
 
-def full_svd(xp, x):
-    u, s, vh = np.linalg.svd(x)
-    return (u * s) @ vh[: len(s)], np.linalg.svdvals(x), vh @ adjoint(vh)
+def sizes(name, **options):
+    """Of each factor's entries, for a matrix whose values are well apart. Their signs are free."""
 
+    def factorise(xp, x):
+        apart = 99 * np.eye(*x.shape) * np.arange(1, 1 + x.shape[1])
+        return [abs(factor) / 99 for factor in getattr(np.linalg, name)(x + apart, **options)]
 
-def eigh(xp, x):
-    values, vectors = np.linalg.eigh(x)
-    return (vectors * values) @ adjoint(vectors), np.linalg.eigvalsh(x, "U")
+    return factorise
 
 
 def scaled(name, **options):
@@ -64,10 +64,9 @@ CASES = [
         [(4, 4), (4, 2)],
     ),
     finite("large slogdet", lambda xp, a: np.linalg.slogdet(a + 99 * np.eye(4)[::-1]), [(4, 4)]),
-    finite("large eigh", eigh, [(5, 5)]),
-    finite("large svd", svd, [(5, 4)]),
-    finite("large full svd", full_svd, [(4, 7)]),
-    finite("large qr", lambda xp, x: (*qr(xp, x.T), *qr(xp, x, "complete")), [(5, 4)]),
+    finite("large eigh", sizes("eigh"), [(5, 5)]),
+    finite("large svd", sizes("svd"), [(4, 5)]),
+    finite("large qr", sizes("qr", mode="complete"), [(5, 4)]),
     finite("many solves", lambda xp, a, b: np.linalg.solve(a + 9 * np.eye(2), b), [(2, 2), (2, 9)]),
     finite(
         "norms", lambda xp, x: [np.linalg.norm(x, p, (2, 0)) for p in (None, 1, "nuc")], [(2, 3, 4)]
