@@ -245,6 +245,42 @@ def test_a_whole_audit_passes_nothing_that_it_could_not_compare():
         assert noise(1).max() < 1
 
 
+def after_a_lead(function, dtype, is_added=False):
+    """It leaves the start of each line as it finds it, and a worker finds sevens there."""
+    script = os.getpid()
+
+    def partly(a):
+        out = np.empty(a.shape, dtype) if os.getpid() == script else np.full(a.shape, 7, dtype)
+        out[..., 19:] = function(a[..., 19:]) + (out[..., 19:] if is_added else 0)
+        return out
+
+    return partly
+
+
+@pytest.mark.parametrize(("made", "declared"), [("f8", "f8"), ("f8", "f4"), ("i2", "i2")])
+@pytest.mark.parametrize("length", [23, 1000])
+def test_elements_that_are_never_written_may_be_anything(mesh, monkeypatch, made, declared, length):
+    monkeypatch.setattr(mesh._program.verdicts, "audit", "all")
+    function = after_a_lead(abs, made)
+    y = sk.apply_gufunc(function, "(n)->(n)", x := rows(4, length), output_dtypes=declared)
+    np.testing.assert_array_equal(y[:, 19:], x[:, 19:])
+
+
+@pytest.mark.parametrize(
+    ("function", "is_added", "error"),
+    [
+        (scaled, False, REFUSED),
+        (lambda a: np.random.default_rng().random(a.shape), False, "cannot be audited"),
+        (abs, True, f"{REFUSED}|cannot be audited"),
+    ],
+    ids=["a setting", "random numbers", "a sum that starts from anything"],
+)
+def test_they_excuse_no_other_element(mesh, hidden, monkeypatch, function, is_added, error):
+    monkeypatch.setattr(mesh._program.verdicts, "audit", "all")
+    with pytest.raises(RuntimeError, match=error):
+        applied(after_a_lead(function, float, is_added), 1 + rows(4, 1000)).to_numpy()
+
+
 @pytest.mark.parametrize("change", ["folder", "variable", "option"])
 def test_other_threads_never_meet_what_a_function_was_applied_with(
     mesh, monkeypatch, tmp_path, change

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 from scipy import interpolate
 
 import skerry as sk
@@ -96,3 +97,31 @@ def test_akima_of_lines_of_very_different_sizes_is_scipys():
         on_mesh = sk.asarray(y, placements=(sk.Shard(1),))
         found = np.asarray(our_interpolate.Akima1DInterpolator(knots, on_mesh)([3.5]))
     np.testing.assert_allclose(found, interpolate.Akima1DInterpolator(knots, y)([3.5]))
+
+
+@pytest.mark.parametrize(("count", "ndim"), [(1, 1), (2, 2), (2, 3), (3, 3), (3, 4)])
+@pytest.mark.parametrize("dtype", ["f8", "f4"])
+def test_scattered_points_have_scipys_bits(mesh, count, ndim, dtype):
+    values, places = field(*[9] * ndim, dtype=dtype), 1 + 40 * field(50, count)
+    found = our_interpolate.interpn([KNOTS] * count, sk.asarray(values), places)
+    np.testing.assert_array_equal(found, interpolate.interpn([KNOTS] * count, values, places))
+
+
+def test_settings_may_have_coordinates_on_the_mesh(mesh):
+    def labelled(values):
+        x = xr.DataArray(values)
+        return x.assign_coords(depth=(x.dims, sk.asarray(values)))
+
+    def deeper(window, by):
+        return window.sum() + float(by.depth)
+
+    y, at = field(9, 4), [0.5, 7, 60]
+    options = {"axis": 0, "bounds_error": False}
+    ends = labelled(1.0), labelled(2.0)
+    made = our_interpolate.interp1d(labelled(KNOTS), sk.asarray(y), fill_value=ends, **options)
+    same(made(at), interpolate.interp1d(KNOTS, y, fill_value=(1, 2), **options)(at))
+    found = sk.scipy.ndimage.generic_filter(
+        sk.asarray(y), deeper, 1, extra_keywords={"by": ends[1]}
+    )
+    assert isinstance(found, sk.Array)
+    same(found, y + 2)

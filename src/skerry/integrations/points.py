@@ -1,6 +1,7 @@
 """A gridded field between its nodes, at scattered points that the script holds.
 
-Only the corners of each point's cell are fetched. They are weighed as SciPy's `interpn` does.
+Only the corners of each point's cell are fetched. They are weighed and added in the order of
+SciPy's `interpn`, which gives its bits.
 """
 
 import itertools
@@ -45,8 +46,11 @@ def interpolated(
     if method == "nearest":
         total = values.squeeze(axis)
     else:
-        weights = np.stack([math.prod(weight for _, weight in corner) for corner in corners])
-        total = (values * weights.reshape(len(corners), *column)).sum(axis)
+        # SciPy multiplies the weights together first, except in its loop for one map of doubles.
+        is_map, total = x.ndim == len(grid) == 2 and x.dtype in (float, complex), 0.0
+        for k, corner in enumerate(corners):
+            value, weights = values[(*before, k)], [own.reshape(column) for _, own in corner]
+            total = total + math.prod(weights if is_map else [math.prod(weights)], start=value)
     outside = [(at < nodes.min()) | (at > nodes.max()) for nodes, at in zip(grid, points)]
     result = sk.astype(total, dtype)
     for lost, value in (outside if fill is not None else [], fill), (np.isnan(points), np.nan):

@@ -102,10 +102,16 @@ def call_of(function: Any, args: Any, kwargs: Any) -> Call:
 
 
 def _bare(x: Any) -> Any:
-    return x.data if hasattr(type(x), "dims") and isinstance(x.data, Array) else x
+    data = getattr(x, "data", None) if hasattr(type(x), "dims") else None
+    return data if isinstance(data, (Array, np.ndarray)) else x
 
 
 def read(x: Any) -> Any:
+    """With nothing left on a mesh. xarray's objects may have only their coordinates there."""
+    if hasattr(type(x), "dims") and hasattr(x, "compute"):
+        return x.compute()
+    if type(x) is dict:
+        return {key: read(value) for key, value in x.items()}
     if type(x) in (list, tuple):
         return type(x)(map(read, x))
     return np.asarray(x)[()] if isinstance(x, Array) else x

@@ -1,8 +1,10 @@
 """A write through a store that caches builds on what is stored, and is seen through it."""
 
 import os
+import threading
 
 import dask.array
+import fsspec
 import numpy as np
 import pytest
 import xarray as xr
@@ -12,9 +14,24 @@ from zarr.experimental.cache_store import CacheStore
 from zarr.storage import LocalStore, MemoryStore, WrapperStore
 
 import skerry as sk
+from skerry.io.formats.zarr import stores
 from tests.io.formats.test_publishing import objects  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+@pytest.fixture(autouse=True)
+def safe_caches(monkeypatch):
+    """Zarr reads on several threads, among which fsspec's caches lose entries and give out files
+    that are half copied. These tests' own reads would meet that."""
+    lock = threading.RLock()
+    for kind in map(fsspec.get_filesystem_class, ["simplecache", "filecache"]):
+
+        def opened(self, *args, original=kind._open, **kwargs):
+            with lock:
+                return original(self, *args, **kwargs)
+
+        monkeypatch.setattr(kind, "_open", opened)
 
 
 def days(start, stop, to=np.asarray):
@@ -202,3 +219,24 @@ def test_appends_through_two_of_fsspecs_caches_all_stay(mesh, tmp_path):
             f"filecache::simplecache::file://{tmp_path}", **options
         )
     xr.testing.assert_equal(stored(tmp_path), days(0, 6))
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_our_own_reads_enter_fsspecs_caches_one_at_a_time(mesh, tmp_path, monkeypatch, cache):
+    kind, entered, together = fsspec.get_filesystem_class(cache), [], threading.Event()
+
+    def watched(self, *args, original=kind._open, **kwargs):
+        entered.append(None)
+        try:
+            together.set() if len(entered) > 1 else together.wait(0.02)
+            return original(self, *args, **kwargs)
+        finally:
+            entered.pop()
+
+    days(0, 4).to_zarr(tmp_path, zarr_format=2, encoding={"time": {"chunks": (1,)}})
+    array = zarr.open_array(url := f"{cache}::file://{tmp_path}", path="v", mode="r")
+    monkeypatch.setattr(kind, "_open", watched)
+    assert_array_equal(sk.open_zarr(url, "v"), days(0, 4).v)
+    assert not together.is_set()
+    stores.check_cached_labels(array)
+    assert not together.is_set()

@@ -12,6 +12,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from tests.io.formats.test_caches import safe_caches  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 

@@ -20,6 +20,7 @@ import numpy as np
 from skerry.layout.tiles import tiles
 from skerry.shipping import snapshots
 from skerry.shipping.capture import is_as_captured
+from skerry.shipping.checks import unwritten
 from skerry.shipping.pickling.namespaces import is_beside_threads
 
 Blocks = Sequence[np.ndarray]
@@ -75,6 +76,7 @@ def difference(function: Function, operands: Blocks, theirs: Blocks) -> str | No
                 return None
             # That call may have loaded another library with threads.
             stack.enter_context(_thread_pools(len(sys.modules)).limit(limits=1))
+            function = _completed(function, operands, theirs)
             return _unexplained(function, operands, _compared(function(*operands), theirs))
         except snapshots.WouldDisturb:
             raise Inconclusive(
@@ -129,6 +131,14 @@ class _Comparison:
 
 def _compared(ours: Blocks, theirs: Blocks) -> list[_Comparison]:
     return [_Comparison(*pair) for pair in zip(ours, theirs, strict=True)]
+
+
+def _completed(function: Function, operands: Blocks, theirs: Blocks) -> Function:
+    """The function, but with the worker's values for any elements that it never writes."""
+    masks = unwritten.elements(lambda: function(*operands))
+    if masks is None or [x.shape for x in masks] != [x.shape for x in theirs]:
+        return function
+    return lambda *blocks: list(map(np.where, masks, theirs, function(*blocks)))
 
 
 def _unexplained(function: Function, operands: Blocks, results: list[_Comparison]) -> str | None:

@@ -5,6 +5,7 @@ give it old lengths and old chunks, and has the cache forget what it holds. We c
 anybody else's cache; see `Tree.refuse_a_cache`.
 """
 
+import asyncio
 import contextlib
 import copy
 import operator
@@ -89,6 +90,19 @@ class _FsspecBypass(WrapperStore[Any]):
         path = cache._strip_protocol(f"{self._cached.path}/{key}")
         with contextlib.suppress(FileNotFoundError):
             os.remove(os.path.join(cache.storage[-1], cache.hash_name(path)))
+
+
+class OneAtATime(WrapperStore[Any]):
+    """For asking what a cache holds. Among threads, fsspec's lose entries, and give out files that
+    are half copied."""
+
+    def __init__(self, store: Any) -> None:
+        super().__init__(store)
+        self._turn = asyncio.Lock()
+
+    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
+        async with self._turn:
+            return await self._store.get(key, prototype, byte_range)
 
 
 @contextlib.contextmanager

@@ -183,6 +183,7 @@ def open_zarr(
     if isinstance(where, (str, os.PathLike)):
         nfs.revalidate(os.path.join(os.path.expanduser(where), variable or ""))
     store = store_at(where, options, read_only=True)
+    store = portable_store(store) if is_cached_by_fsspec(store) else store  # as workers read it
     with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
         if not isinstance(where, (zarr.Array, zarr.Group)):
@@ -317,12 +318,15 @@ def check_cached_labels(array: Any) -> None:
     So new values would be given the labels of an old version."""
     import zarr
 
+    from skerry.io.formats.zarr.caches import OneAtATime
+
     if (beneath := _beneath_caches(array.store)) is None:
         return
+    store = OneAtATime(array.store)
     names = [*dimensions_of(array), *str(array.attrs.get("coordinates", "")).split()]
     for name in filter(None, names):
         try:
-            root = zarr.open_group(array.store, mode="r", zarr_format=array.metadata.zarr_format)
+            root = zarr.open_group(store, mode="r", zarr_format=array.metadata.zarr_format)
             cached: Any = root[posixpath.join(posixpath.dirname(array.path), name)]
             is_label = not cached.ndim or tuple(dimensions_of(cached)) == (name,)
             labels = np.asarray(cached[...]) if is_label else None
