@@ -40,16 +40,17 @@ def interpolated(
     points = [np.broadcast_to(at, shape).ravel() for at in points]
     cells = [_cells(nodes, at, method) for nodes, at in zip(grid, points, strict=True)]
     corners = list(itertools.product(*cells))
-    key = [np.stack([corner[d][0] for corner in corners]) for d in range(len(grid))]
+    key = [np.stack([corner[d][0] for corner in corners], 1) for d in range(len(grid))]
     before, column = (slice(None),) * axis, (len(points[0]), *[1] * (x.ndim - axis - len(grid)))
     values: Any = x[(*before, *key)]
     if method == "nearest":
-        total = values.squeeze(axis)
+        total = values.squeeze(axis + 1)
     else:
         # SciPy multiplies the weights together first, except in its loop for one map of doubles.
         is_map, total = x.ndim == len(grid) == 2 and x.dtype in (float, complex), 0.0
         for k, corner in enumerate(corners):
-            value, weights = values[(*before, k)], [own.reshape(column) for _, own in corner]
+            value = values[(*before, slice(None), k)]
+            weights = [own.reshape(column) for _, own in corner]
             total = total + math.prod(weights if is_map else [math.prod(weights)], start=value)
     outside = [(at < nodes.min()) | (at > nodes.max()) for nodes, at in zip(grid, points)]
     result = sk.astype(total, dtype)
