@@ -4,6 +4,7 @@ Only the corners of each point's cell are fetched. They are weighed and added in
 SciPy's `interpn`, which gives its bits.
 """
 
+import functools
 import itertools
 import math
 from collections.abc import Sequence
@@ -40,18 +41,19 @@ def interpolated(
     points = [np.broadcast_to(at, shape).ravel() for at in points]
     cells = [_cells(nodes, at, method) for nodes, at in zip(grid, points, strict=True)]
     corners = list(itertools.product(*cells))
-    key = [np.stack([corner[d][0] for corner in corners], 1) for d in range(len(grid))]
+    key = [np.stack([corner[d][0] for corner in corners]) for d in range(len(grid))]
     before, column = (slice(None),) * axis, (len(points[0]), *[1] * (x.ndim - axis - len(grid)))
     values: Any = x[(*before, *key)]
     if method == "nearest":
-        total = values.squeeze(axis + 1)
+        total = values.squeeze(axis)
     else:
-        # SciPy multiplies the weights together first, except in its loop for one map of doubles.
-        is_map, total = x.ndim == len(grid) == 2 and x.dtype in (float, complex), 0.0
-        for k, corner in enumerate(corners):
-            value = values[(*before, slice(None), k)]
-            weights = [own.reshape(column) for _, own in corner]
-            total = total + math.prod(weights if is_map else [math.prod(weights)], start=value)
+        factors = [[weight for _, weight in corner] for corner in corners]
+        # SciPy multiplies them together first, except in its loop for one map of doubles.
+        if not (x.ndim == len(grid) == 2 and x.dtype in (float, complex)):
+            factors = [[functools.reduce(np.multiply, own)] for own in factors]
+        for weights in zip(*factors, strict=True):
+            values = values * np.stack(weights).reshape(len(corners), *column)
+        total = sum(values[(*before, k)] for k in range(len(corners)))
     outside = [(at < nodes.min()) | (at > nodes.max()) for nodes, at in zip(grid, points)]
     result = sk.astype(total, dtype)
     for lost, value in (outside if fill is not None else [], fill), (np.isnan(points), np.nan):
