@@ -6,7 +6,6 @@ SciPy's `interpn`, which gives its bits.
 
 import functools
 import itertools
-import math
 from collections.abc import Sequence
 from typing import Any
 

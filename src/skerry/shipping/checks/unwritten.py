@@ -13,7 +13,7 @@ import numpy as np
 # As floats these are moderate, so that a number which is added to one leaves a trace.
 _FILLINGS = 0x3F, 0x40
 _M_PERTURB = -6  # of mallopt(3)
-# NumPy keeps a few small blocks that have been freed, and hands them out as they are. We fill those.
+# NumPy keeps a few small freed blocks, and hands them out as they are. We fill those.
 _CACHED_SIZES, _CACHED_OF_EACH = range(1, 1024), 7
 
 
