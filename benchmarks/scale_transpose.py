@@ -55,6 +55,21 @@ def stream(comm: Any, hosts: list[str], each: int, total: int) -> float:
     return seconds
 
 
+def transpose(mesh: sk.Mesh, shape: tuple[int, ...]) -> tuple[float, float]:
+    """Its seconds, and the most real memory that a worker needed for it, in shards."""
+    x = numbered(shape, MAPS)
+    mesh.wait()
+    shard, before = shard_bytes(x), memory(mesh, "VmRSS", reset=True)
+    began = time.perf_counter()
+    x = x.redistribute(COLUMNS, donate=True)
+    mesh.wait()
+    seconds = time.perf_counter() - began
+    peak = (shard + (memory(mesh, "VmHWM") - before).max()) / max(shard, shard_bytes(x))
+    if not is_numbered(x):
+        raise SystemExit("WRONG: the transposition moved an element to the wrong place")
+    return seconds, peak
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--cluster", help="its address; by default, 2 stand-in machines")
@@ -71,17 +86,7 @@ def main() -> None:
         (each,) = set(Counter(worker.machine for worker in mesh.workers).values())
         leaving = 8 * math.prod(shape) // mesh.size * (mesh.size - each) // mesh.size  # a worker
         for _ in range(options.repeats):
-            x = numbered(shape, MAPS)
-            mesh.wait()
-            shard, before = shard_bytes(x), memory(mesh, "VmRSS", reset=True)
-            began = time.perf_counter()
-            x = x.redistribute(COLUMNS, donate=True)
-            mesh.wait()
-            seconds = time.perf_counter() - began
-            peak = (shard + (memory(mesh, "VmHWM") - before).max()) / max(shard, shard_bytes(x))
-            if not is_numbered(x):
-                raise SystemExit("WRONG: the transposition moved an element to the wrong place")
-            del x
+            seconds, peak = transpose(mesh, shape)
             rate = each * leaving / 1e6 / seconds
             log("transposed", seconds=round(seconds, 2), mb_s=round(rate), peak=round(peak, 2))
             bare = on_each_rank(mesh, lambda comm: stream(comm, hosts, each, leaving)).max()

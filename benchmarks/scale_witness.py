@@ -1,7 +1,7 @@
-"""When a fault reached a machine, and when each machine's worker was gone, by their own clocks.
+"""When a fault reached a machine, and when each machine's workers were gone, by their own clocks.
 
-A witness is a small process beside a worker. It calls the driver twice a second, and outlives the
-worker. What it knows is also kept in the machine's temporary folder, in case it is never heard.
+A witness is a small process on each machine. It calls the driver twice a second, and outlives the
+workers. What it knows is also kept in the machine's temporary folder, in case it is never heard.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +24,7 @@ _PATIENCE = 120.0  # seconds for which it tries to say that the worker has gone
 
 
 class Witnesses:
-    """`reports` has each rank's latest: `now`, `in_touch` (until when), and `gone` or None."""
+    """`reports` has each machine's latest: `now`, `in_touch` (until when), and `gone` or None."""
 
     def __init__(self, address: str) -> None:
         self.reports: dict[int, dict[str, Any]] = {}
@@ -32,16 +32,26 @@ class Witnesses:
         self._sock.bind((address, 0))
         threading.Thread(target=self._listen, daemon=True).start()
 
-    def summons(self) -> Callable[[Any], int]:
-        """A function for each rank to run."""
+    def summons(self, workers: Sequence[Any]) -> Callable[[Any], int]:
+        """A function for each of a mesh's workers to run."""
         source, (host, port) = Path(__file__).read_text(), self._sock.getsockname()
+        machines: dict[object, list[int]] = {}
+        for rank, worker in enumerate(workers):
+            machines.setdefault(worker.machine, []).append(rank)
+        pids = {ranks[0]: [workers[rank].pid for rank in ranks] for ranks in machines.values()}
 
         def summon(comm: Any) -> int:
-            arguments = map(str, (host, port, comm.rank, os.getpid()))
+            if comm.rank not in pids:
+                return 0
+            arguments = map(str, (host, port, comm.rank, *pids[comm.rank]))
             command = [sys.executable, "-S", "-c", source, *arguments]
             return subprocess.Popen(command, start_new_session=True).pid
 
         return summon
+
+    def gone(self) -> list[float]:
+        """When each machine's last worker ended, for those that have said so."""
+        return [report["gone"] for report in list(self.reports.values()) if report["gone"]]
 
     def _listen(self) -> None:
         while True:
@@ -52,21 +62,22 @@ class Witnesses:
                 self._sock.sendto(b"noted" if report["gone"] else b"go on", sender)
 
 
-def witness(driver: tuple[str, int], rank: int, pid: int) -> None:
-    worker, sock = os.pidfd_open(pid), socket.socket(type=socket.SOCK_DGRAM)
+def witness(driver: tuple[str, int], rank: int, *pids: int) -> None:
+    workers, sock = set(map(os.pidfd_open, pids)), socket.socket(type=socket.SOCK_DGRAM)
     in_touch, gone, due = time.time(), None, 0.0
     while not gone or time.time() - gone < _PATIENCE:
-        watched = [sock] if gone else [sock, worker]
-        ready = select.select(watched, [], [], max(0.0, due - time.time()))[0]
+        ready = select.select([sock, *workers], [], [], max(0.0, due - time.time()))[0]
         now = time.time()
-        gone = now if worker in ready else gone
+        workers -= set(ready)
+        if not (workers or gone):
+            gone = due = now
         if sock in ready:
             if sock.recv(16) == b"noted":
                 return
             in_touch = now if now - in_touch < _GAP else in_touch
-        if now >= due or worker in ready:
+        if now >= due:
             report = json.dumps({"rank": rank, "now": now, "in_touch": in_touch, "gone": gone})
-            with Path(tempfile.gettempdir(), f"skerry-witness-{pid}").open("a") as file:
+            with Path(tempfile.gettempdir(), f"skerry-witness-{pids[0]}").open("a") as file:
                 print(report, file=file)
             with contextlib.suppress(OSError):
                 sock.sendto(report.encode(), driver)
