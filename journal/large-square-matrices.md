@@ -52,10 +52,25 @@ panel or larger share, and copied for about 0.6 s.
 | All the workers of a grid's column sharing a block row's substitution (62dbda5f) | 4.1 to 5.2 s, in turns with 4.0 to 5.0. The guess was a gain of 0.3 s. Taken out |
 | Columns dealt and not rows (mesh 1x3), which makes swaps local | 5.8 to 6.6 s against 5.3 to 6.4, both profiled. No gain |
 
+## Beside ScaLAPACK
+
+ScaLAPACK 2.2.0 on OpenBLAS 0.3.34 and Open MPI's shared memory, by `benchmarks/peers/peer_scalapack.py`, on the same three
+cores of a busy machine, at 8,000. Its grid of 1x3 with blocks of 128 beat 3x1, and blocks of 256. Its times leave out dealing
+the matrix and collecting the result, and ours do not. Each of ours was the first of its kind on a new mesh.
+
+| In turns | Seconds | Threaded LAPACK | ScaLAPACK | Ratios to the better (target 1.5) |
+|---|---|---|---|---|
+| `solve` | 4.26, 4.37, 4.30 | 3.29, 3.32, 3.31 | 3.10, 2.97, 3.21 | 1.37, 1.47, 1.34 |
+| `cholesky`, blocks of 256 | 2.26, 3.17, 3.11 | 2.20, 3.44, 2.46 | 1.80, 1.58, 1.72 | 1.26, 2.01, 1.81 |
+CHOL128
+
+Blocks of 128 won five of six turns against 256 for `cholesky`, by 8% on average, and were kept. In one set, a mesh's first call
+spent 1.6 processor-seconds in the kernel, and later ones 0.3 to 0.7, which suggests that it is fresh pages that slow it.
+Of 2.0 s, a worker spent 1.3 in `gemm`, 0.3 copying and 0.2 waiting.
+
 ## Not done
 
 - Looking ahead, which would hide the panels. It needs a send that does not wait for its receiver. On hundreds of workers the panels,
   at n squared times the block in all, will take longer than the products. Nothing was timed on more than three.
 - A triangular solve deals and broadcasts the whole triangle even for one vector, and `cho_solve` does so twice.
 - The working copy cannot spill, and a stack of matrices of over 1 GiB each is refused.
-- Large `eigh` and `svd`, and a comparison with ScaLAPACK.

@@ -26,7 +26,7 @@ from skerry.worker.context import Worker
 from skerry.worker.copying import assign
 from skerry.worker.lazy import Local, stored
 
-_THINNEST, _THICKEST = 32, 256  # a block's side. Thicker ones leave more work to one worker
+_THINNEST = 32  # a block's side
 _TURNS = 8  # blocks that each worker should get along a side
 _PANELS = 4  # that a worker holds at once, with those in flight
 
@@ -104,7 +104,7 @@ def _run(
     n, (down, across) = layouts[0].shape[0], (dim.parts for dim in layouts[0].dims)
     dtype = np.result_type(results[0].dtype, np.float64)
     room = max(plan.policy.large, layouts[0].largest * dtype.itemsize) // 2  # for a whole panel
-    block = min(_THICKEST, n // (_TURNS * max(down, across)), room // (n * dtype.itemsize))
+    block = min(kind.thickest, n // (_TURNS * max(down, across)), room // (n * dtype.itemsize))
     block = block - block % _THINNEST or min(_THINNEST, -(-n // 4))
     dealt = partial(most_dealt, block=block)
     held = sum(math.prod(map(dealt, layout.dims)) for layout in layouts)
@@ -138,6 +138,7 @@ class Elimination(ABC):
     working: np.dtype
     dtype: np.dtype
     trims = True
+    thickest = 256  # a block's side. Thicker ones leave more work to one worker
 
     def __call__(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
         with np.errstate(all="ignore"), memory.recycling():
@@ -155,6 +156,8 @@ class Elimination(ABC):
 
 
 class Cholesky(Elimination):
+    thickest = 128  # since a triangle is dealt less evenly than a square
+
     def run(self, worker: Worker, shards: list[Local]) -> list[np.ndarray]:
         a = self.deal(worker, shards, 0)
         return self.results(a, not all(_cholesky_step(a, *step) for step in a.steps()))

@@ -33,7 +33,7 @@ _PANELS = 6  # that a worker holds at once, with those in flight
 def shared_eigh(operands: Operands, policy: Policy, with_vectors: bool) -> Plan:
     """eigh and eigvalsh of a large matrix, from its lower triangle: the values, any vectors, and a
     scalar that raises if there are none."""
-    plan, grid = Draft("eigh", operands, policy), _squarest(grid_for(operands[0].layout))
+    plan, grid = Draft("eigh", operands, policy), _grid(operands[0].layout)
     shapes = [grid.shape[:1], grid.shape][: 1 + with_vectors]
     *results, flag = _run(plan, Eigh, grid, shapes, squares=2 * with_vectors)
     return plan.returning(*results, checked(plan, flag, "Eigenvalues did not converge"))
@@ -43,7 +43,7 @@ def shared_eigh(operands: Operands, policy: Policy, with_vectors: bool) -> Plan:
 def shared_svd(operands: Operands, policy: Policy, width: int | None) -> Plan:
     """svd, svdvals, pinv and lstsq of a large matrix that is not wide: S, then U of this `width`
     and Vh if there is one, and a scalar that raises if there are none."""
-    plan, grid = Draft("svd", operands, policy), grid_for(operands[0].layout)
+    plan, grid = Draft("svd", operands, policy), _grid(operands[0].layout)
     m, n = grid.shape
     shapes = [(n,)] if width is None else [(n,), (m, width), (n, n)]
     *results, flag = _run(plan, Svd, grid, shapes, squares=(m > n) + 3 * (width is not None))
@@ -53,13 +53,17 @@ def shared_svd(operands: Operands, policy: Policy, width: int | None) -> Plan:
 @rule
 def shared_qr(operands: Operands, policy: Policy, inner: int, with_q: bool) -> Plan:
     """qr of a large matrix that is too wide for a tree: R of `inner` rows, and then any Q."""
-    plan, grid = Draft("qr", operands, policy), grid_for(operands[0].layout)
+    plan, grid = Draft("qr", operands, policy), _grid(operands[0].layout)
     shapes = [(inner, grid.shape[1]), (grid.shape[0], inner)][: 1 + with_q]
     return plan.returning(*_run(plan, Qr, grid, shapes, squares=0)[:-1])
 
 
-def _squarest(grid: Layout) -> Layout:
-    """No taller than it is wide, since each column of `eigh` takes four sums down the grid."""
+def _grid(layout: Layout) -> Layout:
+    """Each column takes several sums down the grid. So unless the matrix is long, the grid is the
+    squarest that is no taller than it is wide."""
+    grid = grid_for(layout)
+    if max(grid.shape) > 2 * min(grid.shape):
+        return grid
     axes, workers = range(len(grid.mesh)), math.prod(grid.mesh)
     splits = (rows for k in axes for rows in itertools.combinations(axes, k))
     allowed = (rows for rows in (grid.dims[0].axes, *splits) if grid.ways(rows) ** 2 <= workers)
