@@ -26,7 +26,9 @@ from skerry.cluster.messages import (
     Cancel,
     Entered,
     Failed,
+    Fenced,
     Heartbeat,
+    Promote,
     Start,
     Stop,
     Work,
@@ -75,7 +77,9 @@ class Agent:
         self._parent: Channel | None = None
         # It is late, so that the driver blames what is cut off, and not those who then stop.
         self._parent_watchdog = Watchdog(settings.deadline, slack=3 * TICK)
-        self._transport = ""
+        self._transport, self._keeps_logs = "", False
+        # A second link to each worker, for what cannot wait until its batch has ended.
+        self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         adopt_orphans()  # so that what users' functions start can be ended with the mesh
@@ -87,6 +91,8 @@ class Agent:
         self._relay = Relay(settings.deadline, settings.machine, settings.secret, on_tick)
         for child in self._monitors:
             self._relay.adopt(child)
+        for fd in self._asides:
+            self._relay.poller.register(fd, select.EPOLLIN)
         if settings.is_alone:
             listener = listen_locally()
             address = listener.getsockname().decode()
@@ -98,7 +104,8 @@ class Agent:
             self._acceptor = acceptor([listener], credentials)
         sample = numerics.sample() if settings.instruction_set else {}
         self.info = AgentInfo(
-            settings.machine, os.getpid(), address, endpoints, settings.name, sample
+            *(settings.machine, os.getpid(), address, endpoints, settings.name, sample),
+            settings.generation,
         )
 
     def _fork_all(self, can_copy: bool) -> dict[int, Endpoint]:
@@ -122,17 +129,22 @@ class Agent:
         tcp, unix = listeners[0].getsockname(), listeners[1].getsockname().decode()
         ours, theirs = socket.socketpair()
         links[ours.detach()] = monitor
+        aside = None
+        if not settings.is_alone:
+            ours, aside = socket.socketpair()
+            ours.setblocking(False)
+            self._asides[ours.fileno()] = Channel(ours)
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         monitor.pid = os.fork()
         if not monitor.pid:
             try:
                 for fd in links:
                     os.close(fd)
-                run_rank(settings, monitor, agent_pid, theirs, listeners)
+                run_rank(settings, monitor, agent_pid, theirs, aside, listeners)
                 sys.stdout.flush()
             finally:
                 os._exit(0)
-        for sock in (theirs, *listeners):
+        for sock in filter(None, (theirs, aside, *listeners)):
             sock.close()
         return Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
 
@@ -150,8 +162,11 @@ class Agent:
                     return self.leave("the process that started its workers has ended")
                 elif fd == self._acceptor.fileno():
                     self._admit()
-                elif stop := self._from_above():
-                    return stop
+                elif fd in self._asides:
+                    self._from_aside(self._asides[fd])
+                elif self._parent and fd == self._parent.sock.fileno():
+                    if stop := self._from_above():
+                        return stop
             if failure := self._memory.look():
                 for monitor in self._monitors.values():
                     os.kill(monitor.pid, signal.SIGKILL)
@@ -185,10 +200,13 @@ class Agent:
             if isinstance(message, Start):
                 if self._transport:
                     return self.leave("it was told to start twice, which is a bug in Skerry")
-                self._transport = message.transport
+                self._transport, self._keeps_logs = message.transport, message.keeps_logs
                 if failure := self._relay.connect(message):
                     self._tell(failure)
                     return Stop(failure.reason)
+            if isinstance(message, Promote):
+                self._promote(message)
+                continue
             if isinstance(message, Cancel):
                 self._cancel(message)
             if isinstance(message, Work):
@@ -196,6 +214,21 @@ class Agent:
                     monitor.passed_on = message.number
             self._relay.broadcast(message)
         return None
+
+    def _promote(self, order: Promote) -> None:
+        self._relay.promote(order)
+        for aside in self._asides.values():
+            self._relay.send(aside, frame(order))
+        for done in self._relay.completed():
+            self._tell(done)
+
+    def _from_aside(self, aside: Channel) -> None:
+        self._relay.send(aside)
+        try:
+            for message in aside.receive(Fenced | Failed):
+                self._tell(message)
+        except OSError:  # The worker has ended, as its other link will show.
+            self._relay.poller.unregister(self._asides.pop(aside.sock.fileno()).sock)
 
     def _cancel(self, cancel: Cancel) -> None:
         self._cancelled = list(self._monitors.values())
@@ -249,8 +282,11 @@ class Agent:
             self._relay.send(child.channel, frame(Heartbeat(False)))
 
     def _tell(self, message: object) -> None:
-        if isinstance(message, Failed) and not self._grace:
-            self._grace = Watchdog(_GRACE)
+        if isinstance(message, Failed):
+            message = message._replace(about=message.about or self._settings.key)
+            # If another machine is to have a successor, these workers must still be here.
+            if message.about == self._settings.key or not self._keeps_logs:
+                self._grace = self._grace or Watchdog(_GRACE)
         if self._parent:
             self._relay.send(self._parent, frame(message))
 

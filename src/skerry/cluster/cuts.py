@@ -26,8 +26,7 @@ class Cuts:
         """`earlier` names the machines at both ends of each cut that ended an earlier start."""
         self._earlier = Counter({x.machine: earlier.count(x.name) for x in agents})
         self.ends: tuple[str, ...] = ()  # the same, for this start
-        self._agent_of = {rank: agent for agent in agents for rank in agent.workers}
-        self._names = {agent.machine: agent.name for agent in agents}
+        self.seat(agents)
         self._deadline = deadline
         self.healed = 0  # how many links have come back
         self.cause: str | None = None  # the last cut
@@ -35,6 +34,10 @@ class Cuts:
         self.held = 0.0  # seconds for which some link has been known to be silent
         self._doubt: Reading | None = None  # of the last rank that had a silent link
         self._doubt_age = 0.0
+
+    def seat(self, agents: Sequence[AgentInfo]) -> None:
+        self._agent_of = {rank: agent for agent in agents for rank in agent.workers}
+        self._names = {agent.machine: agent.name for agent in agents}
 
     def watch(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
         """Called every tick. Gives a cut that has lasted too long."""

@@ -1,8 +1,11 @@
 """What a session needs of whatever starts its agents."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
+from functools import cached_property
 
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import AgentInfo, Failed
 from skerry.errors import MeshError
 
@@ -29,6 +32,15 @@ class Launcher:
     # A start calls this at least once a second, and is ended by whatever it raises.
     look: Callable[[], object] = bool
     end_last_session: Callable[[], object] = bool  # Each session calls it, and then sets its own.
+    # These are for successors. The mesh sets the last two.
+    hosts: Hosts  # of the last start
+    memory_limit = 0  # of each worker
+    disk_of: Callable[[int | str], str | None] = staticmethod(lambda machine: None)
+
+    @cached_property
+    def counts(self) -> Counter[str]:
+        """How often each path of recovery has been taken; see `Mesh.recovery_counts`."""
+        return Counter()
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""

@@ -9,12 +9,14 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from skerry.cluster import helpers, numerics
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.launcher import Launcher
-from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
 from skerry.errors import MeshError
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
 from skerry.system.signals import held_back
+from skerry.system.threads import in_background
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -25,6 +27,9 @@ _ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
 }
 GRACE = 3.0  # seconds for an agent to end its workers
+# The stand-ins that share a lost one's ranks. On one computer more than one gains nothing, so only
+# tests raise it, to do as real spares do: see journal/successors.md.
+SHARERS = 1
 
 
 class AgentProcess(helpers.Helper):
@@ -60,6 +65,37 @@ class AgentProcess(helpers.Helper):
         return answer
 
 
+class _StandIns(Hosts):
+    def __init__(self, settings: Sequence[AgentSettings], processes: list[AgentProcess]) -> None:
+        """It adds to `processes`, which the launcher ends."""
+        super().__init__(settings)
+        self._processes = processes
+        self._by_key = {own.key: process for own, process in zip(settings, processes, strict=True)}
+
+    def dismiss(self, agent: AgentKey) -> None:
+        with self._lock:
+            if process := self._by_key.pop(agent, None):
+                in_background(helpers.end, [process], GRACE)
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+
+    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+        if in_place:
+            self.dismiss(old.key)
+        count, parts = len(old.ranks), min(SHARERS, len(old.ranks))
+        return self._split(old, generation, [(count + k) // parts for k in range(parts)])
+
+    def _launch(self, settings: AgentSettings) -> AgentInfo:
+        with self._lock:
+            if self._is_closed:
+                raise MeshError("the mesh has ended")
+            self._by_key[settings.key] = process = AgentProcess(settings)
+            self._processes.append(process)
+        return process.info(helpers.PATIENCE)
+
+
 class LocalLauncher(Launcher):
     def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [
@@ -67,6 +103,7 @@ class LocalLauncher(Launcher):
             for k in range(machines)
         ]
         self._processes: list[AgentProcess] = []
+        self.hosts: _StandIns = _StandIns([], [])
         self.instruction_set, self._cores = instruction_set, cores_for(ranks)
         self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 
@@ -87,9 +124,11 @@ class LocalLauncher(Launcher):
         for own in settings:
             with held_back():  # so that `stop` knows of every process
                 self._processes.append(AgentProcess(own, self.look))
+        self.hosts = _StandIns(settings, self._processes)
         return [process.info(helpers.PATIENCE) for process in self._processes]
 
     def stop(self) -> None:
+        self.hosts.close()
         helpers.end(self._processes, GRACE)
         self._processes = []
 

@@ -4,10 +4,15 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.net.connections import Address
+from skerry.net.logged import Choice
+from skerry.net.message_log import Tally
 from skerry.net.transport import Endpoint
 from skerry.shipping.current_folder import OpenFolder
+from skerry.worker.repeating import Note
 
 DRIVER = -1  # its place in the control tree; an agent's is its machine's number
+
+AgentKey = tuple[int, int]  # its machine's number, and its generation
 
 
 def link_name(place: int) -> str:
@@ -34,6 +39,11 @@ class AgentSettings(NamedTuple):
     hash_seed: int = 0  # the same for every agent, so that a set of strings has one order
     source: str = ""  # the driver's `numerics.SOURCE`, which the agent's must equal
     open_folders: tuple[OpenFolder, ...] = ()  # on `path`
+    generation: int = 0  # see `Endpoint`
+
+    @property
+    def key(self) -> AgentKey:
+        return self.machine, self.generation
 
     @property
     def label(self) -> str:
@@ -49,6 +59,11 @@ class AgentInfo(NamedTuple):
     workers: dict[int, Endpoint]
     name: str
     sample: dict[str, str]  # see `numerics.sample`
+    generation: int = 0
+
+    @property
+    def key(self) -> AgentKey:
+        return self.machine, self.generation
 
 
 class Start(NamedTuple):
@@ -60,6 +75,8 @@ class Start(NamedTuple):
     spill: str | None = None  # a folder, or empty for the default
     awaits_links: bool = False  # see `cuts`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
+    keeps_logs: bool = False  # see `successions`
+    disk: str | None = None  # see `Worker.disk`
 
 
 class Work(NamedTuple):
@@ -68,6 +85,13 @@ class Work(NamedTuple):
     number: int
     batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
+    epoch: int = 0  # see `History`. In epoch 0, nothing is logged
+    notes: dict[int, Note] | None = None  # by rank, if every rank has finished it already
+
+    def for_ranks(self, ranks: frozenset[int]) -> "Work":
+        payloads = [(own & ranks, data) for own, data in self.payloads]
+        notes = self.notes and {rank: self.notes[rank] for rank in ranks & self.notes.keys()}
+        return self._replace(payloads=[x for x in payloads if x[0]], notes=notes)
 
 
 class Done(NamedTuple):
@@ -75,6 +99,31 @@ class Done(NamedTuple):
 
     number: int
     replies: dict[int, bytes]  # by rank, as `net.values` encodes them. Only the driver reads them
+    notes: dict[int, Note] = {}  # noqa: RUF012  By rank, but for those that are blank.
+
+
+class Promote(NamedTuple):
+    """These workers have taken an agent's ranks. It also overtakes the work that is under way."""
+
+    old: AgentKey
+    workers: dict[int, Endpoint]
+
+
+class Fenced(NamedTuple):
+    """Each worker's answer to that: all that it will ever have had from the old workers."""
+
+    promoted: int  # the new workers' generation
+    rank: int
+    generation: int
+    tallies: dict[int, Tally]  # by the sender's rank
+    choices: list[Choice]
+
+
+class Handover(NamedTuple):
+    """All those answers, for the new workers."""
+
+    tallies: list[tuple[int, int, Tally]]  # each with its sender and its receiver
+    choices: list[Choice]
 
 
 class Cancel(NamedTuple):
@@ -126,11 +175,13 @@ class Heartbeat(NamedTuple):
 
     progress: bool  # some rank below it is computing, or has got further
     readings: tuple[Reading, ...] = ()
+    quiet: tuple[AgentKey, ...] = ()  # agents below it that have missed some heartbeats
 
     @classmethod
     def of(cls, heartbeats: Sequence["Heartbeat"]) -> "Heartbeat":
         readings = tuple(reading for beat in heartbeats for reading in beat.readings)
-        return cls(any(beat.progress for beat in heartbeats), readings)
+        quiet = tuple(key for beat in heartbeats for key in beat.quiet)
+        return cls(any(beat.progress for beat in heartbeats), readings, quiet)
 
 
 class Failed(NamedTuple):
@@ -140,6 +191,7 @@ class Failed(NamedTuple):
     lasting: bool = False  # see `MeshError.lasting`
     suspect: int | None = None  # a machine that the next generation should do without
     ends: tuple[int, ...] = ()  # if links failed: the machine that says so, then the far ends
+    about: AgentKey | None = None  # the agent whose replacement would mend it
 
 
 class Stop(NamedTuple):
@@ -148,5 +200,5 @@ class Stop(NamedTuple):
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel
-FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Promote | Handover
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Fenced

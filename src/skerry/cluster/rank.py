@@ -9,6 +9,7 @@ import re
 import signal
 import socket
 import sys
+import threading
 import traceback
 from collections.abc import Sequence
 from functools import partial
@@ -19,24 +20,39 @@ import numpy as np
 
 from skerry import booting
 from skerry.cluster.cuts import TIME_TO_DOUBT
-from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
+from skerry.cluster.messages import (
+    FROM_ABOVE,
+    AgentSettings,
+    Done,
+    Failed,
+    Fenced,
+    Handover,
+    Promote,
+    Start,
+    Stop,
+    Work,
+)
 from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
 from skerry.net import values
 from skerry.net.channel import Channel
+from skerry.net.logged import LoggedTransport
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
-from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
+from skerry.net.transport import Endpoint, LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
+from skerry.system.log_file import LogFile
+from skerry.system.threads import in_background
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
-from skerry.worker.spill import spill
+from skerry.worker.repeating import BLANK, Note, Repeater
+from skerry.worker.spill import default_folder, spill
 
 Listeners = Sequence[socket.socket]
 
@@ -48,6 +64,7 @@ def run_rank(
     monitor: WorkerMonitor,
     agent_pid: int,
     control: socket.socket,
+    aside: socket.socket | None,
     listeners: Listeners,
 ) -> None:
     """`monitor` is the agent's view of this worker, whose board and bell the two share."""
@@ -68,7 +85,7 @@ def run_rank(
         sys.stdout.reconfigure(line_buffering=True)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     try:
-        _serve(settings, monitor, channel, listeners)
+        _serve(settings, monitor, channel, aside and Channel(aside), listeners)
     except BaseException as error:
         _fail(monitor, channel, error)
 
@@ -103,7 +120,11 @@ def _report(monitor: WorkerMonitor, error: BaseException) -> Failed:
 
 
 def _serve(
-    settings: AgentSettings, monitor: WorkerMonitor, channel: Channel, listeners: Listeners
+    settings: AgentSettings,
+    monitor: WorkerMonitor,
+    channel: Channel,
+    aside: Channel | None,
+    listeners: Listeners,
 ) -> None:
     rank, board = monitor.rank, monitor.board
     while True:
@@ -121,7 +142,10 @@ def _serve(
                 worker.fail = partial(_fail, monitor, channel)
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
-                executor = Executor(worker)
+                executor, worker.disk = Executor(worker), message.disk
+                if aside and isinstance(worker.transport, LoggedTransport):
+                    repeater = Repeater(worker, logged := worker.transport)
+                    _Aside(aside, logged, monitor, settings.generation)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 if message.setup:
@@ -129,6 +153,11 @@ def _serve(
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable
                 channel.send(frame(Done(0, {rank: values.encode(room)})))
+            elif isinstance(message, Promote):  # No later batch may begin before this is known.
+                logged.promote(message.workers)
+            elif isinstance(message, Handover):
+                repeater.heard = {k: choice for by, k, choice in message.choices if by == rank}
+                logged.owe([(peer, tally) for by, peer, tally in message.tallies if by == rank])
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
                 interrupts.look_for_swallowed()
@@ -139,14 +168,56 @@ def _serve(
                 batch = pickle.loads(message.batch)
                 board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
+                notes: dict[int, Note] = {}
+                worker.repeater = repeater if message.epoch else None
+                if isinstance(worker.transport, LoggedTransport):
+                    logged.begin_batch(message.number, message.epoch)
+                if message.epoch:
+                    repeater.begin(
+                        None if message.notes is None else message.notes.get(rank, BLANK)
+                    )
                 executor.run(batch)
+                if message.epoch and (note := repeater.end(executor.names)) != BLANK:
+                    notes[rank] = note
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
-                is_silent = worker.reply is None or worker.has_abandoned
+                is_silent = (
+                    worker.reply is None or worker.has_abandoned or message.notes is not None
+                )
                 replies = {} if is_silent else {rank: values.encode(worker.reply)}
                 worker.rests += not (messages or is_readable(channel.sock, 0))
-                channel.send(frame(Done(message.number, replies)))
+                channel.send(frame(Done(message.number, replies, notes)))
                 worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large
+
+
+class _Aside:
+    """The worker's end of its second link to the agent, which a thread attends to."""
+
+    def __init__(
+        self, channel: Channel, transport: LoggedTransport, monitor: WorkerMonitor, generation: int
+    ) -> None:
+        self._channel, self._transport, self._monitor = channel, transport, monitor
+        self._generation, self._lock = generation, threading.Lock()
+        transport.sockets.on_break = self._report_break
+        in_background(self._attend)
+
+    def _attend(self) -> None:
+        with contextlib.suppress(OSError):  # The agent has ended, and so will this worker.
+            while True:
+                for order in self._channel.receive(Promote):
+                    promoted = max(x.generation for x in order.workers.values())
+                    taken = self._transport.promote(order.workers)
+                    self._tell(Fenced(promoted, self._monitor.rank, self._generation, *taken))
+
+    def _report_break(self, peer: Endpoint, error: LinkBroke) -> bool:
+        if may_wait := bool(self._transport.log):
+            report = _report(self._monitor, error)
+            self._tell(report._replace(about=(peer.machine, peer.generation)))
+        return may_wait
+
+    def _tell(self, message: Fenced | Failed) -> None:
+        with self._lock:
+            self._channel.send(frame(message))
 
 
 def _run_setup(blob: bytes) -> None:
@@ -164,10 +235,15 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
-    sockets = SocketTransport(
-        peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
+    connect = partial(
+        SocketTransport, peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )
-    sockets.polls = bool(settings.cores)
+    if start.keeps_logs:
+        sharers = len(settings.ranks if settings.name else endpoints)  # Stand-ins have one disk.
+        logged = LoggedTransport(connect, peers, worker.note_wait, partial(_log_file, sharers))
+        logged.sockets.polls = bool(settings.cores)
+        return logged
+    (sockets := connect()).polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
     mpi, code = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
@@ -176,6 +252,10 @@ def _transport(
     turns = ctypes.c_int64.from_buffer(worker.board, Slot.TURNS * worker.board.itemsize)
     transport.answer_pings(Responder(code, bell, ctypes.addressof(turns)))
     return transport
+
+
+def _log_file(sharers: int) -> LogFile:
+    return LogFile(spill.folder or default_folder(), sharers)
 
 
 def _expanded(folder: str) -> str:

@@ -9,10 +9,13 @@ from skerry.cluster.messages import (
     DRIVER,
     FROM_BELOW,
     AgentInfo,
+    AgentKey,
     Done,
     Entered,
     Failed,
+    Fenced,
     Heartbeat,
+    Promote,
     Start,
     Stop,
     Work,
@@ -21,9 +24,11 @@ from skerry.cluster.messages import (
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import connect, dial, with_process
-from skerry.net.wire import Bytes, frame
+from skerry.net.wire import Bytes, Garbled, frame
 from skerry.system.threads import in_parallel
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
+
+_QUIET = 2.5 * TICK  # seconds of silence, after which an agent is suspected
 
 
 @dataclass(eq=False)
@@ -33,11 +38,17 @@ class Child:
     name: str
     channel: Channel
     ranks: frozenset[int]
-    machine: int | None = None  # set for an agent
+    key: AgentKey | None = None  # set for an agent
     heartbeat: Heartbeat | None = None
+    finished: int = -1  # the last batch that it has answered
+    is_lost: bool = False  # and has been reported as such
+    # These are false for a successor, until it is promoted, and until it has had every batch.
+    is_counted: bool = True
+    is_in_step: bool = True
 
     def lost(self, how: str) -> Failed:
-        return Failed(f"{self.name} {how}", suspect=self.machine)
+        machine, self.is_lost = self.key[0] if self.key else None, True
+        return Failed(f"{self.name} {how}", suspect=machine, about=self.key)
 
 
 def agents_below(parent: int, start: Start) -> Sequence[AgentInfo]:
@@ -62,28 +73,52 @@ class Relay:
         self.children: dict[int, Child] = {}
         self.agents: dict[Child, Watchdog] = {}  # those of the children that send heartbeats
         self.poller = select.epoll()
-        self._done: dict[int, tuple[int, dict[int, bytes]]] = {}
+        self._done: dict[int, dict[Child, Done]] = {}
+        self._counted = 0  # children
+        self.finished = -1  # the last batch that all of those have answered
         self._writing: set[Channel] = set()
 
     def adopt(self, child: Child) -> None:
         child.channel.sock.setblocking(False)
         self.children[child.channel.sock.fileno()] = child
         self.poller.register(child.channel.sock, select.EPOLLIN)
-        if child.machine is not None:
+        self._counted += child.is_counted
+        if child.key:
             self.agents[child] = Watchdog(self._deadline, slack=TICK)
+
+    def drop(self, child: Child) -> None:
+        """Hang up on an agent, and do without its answers."""
+        with contextlib.suppress(FileNotFoundError):
+            self.forget(child)
+        del self.children[child.channel.sock.fileno()], self.agents[child]
+        self._counted -= child.is_counted
+        for answers in self._done.values():
+            answers.pop(child, None)
+        self._writing.discard(child.channel)
+        child.channel.close()
+
+    def promote(self, order: Promote, successors: Sequence[Child] = ()) -> None:
+        """Pass the order on. Batches may then be `completed`."""
+        for child in [x for x in self.agents if x.is_counted]:
+            child.ranks = child.ranks.difference(order.workers)
+            if child.key == order.old:
+                self.drop(child)
+        for child in successors:
+            child.is_counted, self._counted = True, self._counted + 1
+        self.broadcast(order)
 
     def connect(self, start: Start) -> Failed | None:
         """Adopt the agents directly below, or name one that cannot be reached."""
         below = agents_below(self._place, start)
-        for agent, outcome in zip(below, in_parallel(self._dial, below, waiting=self._on_tick)):
+        for agent, outcome in zip(below, in_parallel(self.dial, below, waiting=self._on_tick)):
             if isinstance(outcome, OSError):
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
             ranks = frozenset(_ranks_from(agent, start))
-            self.adopt(Child(describe(agent), outcome, ranks, agent.machine))
+            self.adopt(Child(describe(agent), outcome, ranks, agent.key))
         return None
 
-    def _dial(self, agent: AgentInfo) -> Channel:
+    def dial(self, agent: AgentInfo) -> Channel:
         name = link_name(agent.machine)
         if isinstance(agent.address, str):
             return dial(agent.address, with_process(agent.pid, name), self._deadline)
@@ -91,13 +126,14 @@ class Relay:
         return connect(agent.address, credentials, name, self._deadline)
 
     def broadcast(self, message: object) -> None:
+        is_work = isinstance(message, Work)
+        children = [x for x in self.children.values() if x.is_in_step or not is_work]
         if isinstance(message, Work) and message.payloads:
-            for child in self.children.values():
-                own = [(ranks & child.ranks, data) for ranks, data in message.payloads]
-                self.send(child.channel, frame(message._replace(payloads=[p for p in own if p[0]])))
+            for child in children:
+                self.send(child.channel, frame(message.for_ranks(child.ranks)))
         else:
             framed = frame(message)
-            for child in self.children.values():
+            for child in children:
                 self.send(child.channel, framed)
 
     def send(self, channel: Channel, framed: Bytes | None = None) -> None:
@@ -110,26 +146,36 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed | Entered]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Fenced]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)
         for message in child.channel.receive(FROM_BELOW):
             if isinstance(message, Done):
-                count, replies = self._done.pop(message.number, (0, {}))
-                replies.update(message.replies)
-                if count + 1 == len(self.children):
-                    yield Done(message.number, replies)
-                else:
-                    self._done[message.number] = count + 1, replies
+                # A successor skips to its epoch, all of whose earlier batches are finished.
+                if not child.finished < message.number <= max(child.finished + 1, self.finished):
+                    raise Garbled(f"it finished batch {message.number} out of turn")
+                child.finished = message.number
+                if message.number > self.finished and child.is_counted:
+                    self._done.setdefault(message.number, {})[child] = message
+                    yield from self.completed()
             elif isinstance(message, Heartbeat):
                 child.heartbeat = message
             elif isinstance(message, Stop):
                 raise ConnectionAbortedError(message.reason)
             else:
                 yield message
-        if child.machine is not None:
+        if child.key:
             self.agents[child].feed()
+
+    def completed(self) -> Iterator[Done]:
+        """The batches that every child has now answered, with nothing from replaced workers."""
+        while len(self._done.get(number := self.finished + 1, ())) == self._counted > 0:
+            self.finished, merged = number, Done(number, {}, {})
+            for child, done in self._done.pop(number).items():
+                merged.replies.update(x for x in done.replies.items() if x[0] in child.ranks)
+                merged.notes.update(x for x in done.notes.items() if x[0] in child.ranks)
+            yield merged
 
     def forget(self, child: Child) -> None:
         """Stop listening to a child that is gone. It still counts, so no batch can complete."""
@@ -141,16 +187,19 @@ class Relay:
         unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child, watchdog in self.agents.items():
             retry_in_time(child.channel.sock, self._deadline)
-            if watchdog.expired(alive=child in unread):
+            if watchdog.expired(alive=child in unread) and not child.is_lost:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
         # A long reply on a slow link is progress, though every worker is idle.
         are_streaming = [child.channel.is_streaming() for child in self.agents]
-        return Heartbeat.of([self.latest(), Heartbeat(any(are_streaming))])
+        quiet = tuple(x.key for x, dog in self.agents.items() if x.key and dog.silence > _QUIET)
+        return Heartbeat.of([self.latest(), Heartbeat(any(are_streaming), (), quiet)])
 
     def latest(self) -> Heartbeat:
-        return Heartbeat.of([child.heartbeat for child in self.agents if child.heartbeat])
+        return Heartbeat.of(
+            [x.heartbeat for x in list(self.agents) if x.heartbeat and x.is_counted]
+        )
 
     def close(self) -> None:
         for child in self.children.values():

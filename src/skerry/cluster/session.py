@@ -20,12 +20,14 @@ from skerry.cluster.messages import (
     Done,
     Entered,
     Failed,
+    Fenced,
     Reading,
     Start,
     Stop,
     Work,
 )
 from skerry.cluster.relay import Child, Relay
+from skerry.cluster.successions import Successions
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.net.wire import Garbled
@@ -89,7 +91,11 @@ class Session:
         try:
             self.agents = tuple(launcher.start(secret, deadline))
             self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
-            start = start._replace(agents=self.agents, fan_out=FAN_OUT)
+            self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(self.agents) > 1
+            start = start._replace(agents=self.agents, fan_out=FAN_OUT, keeps_logs=self.keeps_logs)
+            self.successions = Successions(
+                start, self._relay, launcher, lambda: self.worked - self.secured
+            )
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -121,6 +127,15 @@ class Session:
     def finished(self) -> int:
         """The last batch that every rank has finished."""
         return self._finished
+
+    @property
+    def recoveries(self) -> int:
+        """The faults that it has outlived."""
+        return self.cuts.healed + self.successions.recoveries
+
+    @property
+    def last_cause(self) -> str | None:
+        return self.successions.cause or self.cuts.cause
 
     @property
     def readings(self) -> Sequence[Reading]:
@@ -170,7 +185,7 @@ class Session:
             self.check()
             if self._cancelled_at is None:
                 self._sent += 1
-                self._relay.broadcast(Work(self._sent, batch, packed))
+                self._relay.broadcast(self.successions.keep(Work(self._sent, batch, packed)))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
@@ -183,7 +198,10 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
+            if cause := self.successions.pending:  # Its successor could not tell where to stop.
+                self.fail(cause.reason)
             if self.failure is None and self._cancelled_at is None:
+                self.successions.forget()  # Ranks stop at different places, which no batch records.
                 self._cancelled_at, self._entered = watchdog.now(), []
                 self._relay.broadcast(Cancel(self._sent))
                 self._sent += 1
@@ -296,38 +314,57 @@ class Session:
     def _listen(self) -> None:
         with self._listening:
             self._follow()
+            with self._lock:
+                self.successions.close()
             self._launcher.stop()
 
     def _follow(self) -> None:
-        relay, ticker = self._relay, Ticker()
+        relay, ticker, is_hurried = self._relay, Ticker(), False
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
             while self.failure is None:
-                ready = relay.poller.poll(0.05 if self._reports else ticker.remaining())
+                ready = relay.poller.poll(0.02 if is_hurried else ticker.remaining())
                 with self._lock:
                     for fd, _ in ready:
                         if fd in relay.children:
                             self._hear(relay.children[fd])
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
+                    if self.keeps_logs and self.failure is None:
+                        self._mend()
                     if self._reports:
                         self._judge()
+                    is_hurried = bool(self._reports) or self.successions.is_starting
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
+
+    def _mend(self) -> None:
+        successions = self.successions
+        self._reports = successions.unexplained(self._reports)
+        if all(report.secondhand for report in self._reports):
+            successions.advance()
+            self._reports = successions.unexplained(self._reports)
+        if not self._reports:
+            self._firsthand = None
+        if successions.agents is not self.agents:
+            self.agents = successions.agents
+            self.cuts.seat(self.agents)
+            self._progress.feed()
 
     def _hear(self, child: Child) -> None:
         try:
             for message in self._relay.hear(child):
                 if isinstance(message, Done):
-                    if message.number != self._finished + 1:
-                        raise Garbled(f"it finished batch {message.number} out of turn")
-                    self._finished, self._replies = message
+                    self._finished, self._replies, _ = message
+                    self.successions.note(message)
                     self._progress.feed()
                     self._ring()
                 elif isinstance(message, Entered):
                     self._entered.append(message.sequence)
                     if len(self._entered) == len(self.agents):
                         self._relay.broadcast(Cancel(self._sent - 1, max(self._entered)))
+                elif isinstance(message, Fenced):
+                    self.successions.hear(message)
                 else:
                     self._reports.append(message)
         except OSError as error:
@@ -342,9 +379,11 @@ class Session:
         if isinstance(news, Failed):
             self._reports.append(news)
             return
-        if cut := self.cuts.watch(news.readings, elapsed):
+        readings = self.successions.tick(news) if self.keeps_logs else news.readings
+        if cut := self.cuts.watch(readings, elapsed):
             self._reports.append(cut)
-        if self._progress.expired(news.progress or self.cuts.held > 0 or not self.busy):
+        is_held = self.cuts.held > 0 or (self.successions.pending and self.successions.is_starting)
+        if self._progress.expired(news.progress or bool(is_held) or not self.busy):
             waiting = [x for x in news.readings if x.state == State.WAITING][:4]
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
             reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
@@ -362,7 +401,10 @@ class Session:
         # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
         if cause.lasting:
             cause = self.cuts.excuse(cause, self.readings) or cause
-        self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
+        may_gain = self.successions.history and cause.ends
+        self._firsthand = self._firsthand or Watchdog(
+            _SUCCESSORS_WAIT if may_gain else _FIRSTHAND_WAIT
+        )
         if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site
             long = self._deadline / 2 + TICK

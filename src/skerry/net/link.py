@@ -32,6 +32,7 @@ class Link(abc.ABC):
         self.peer = peer
         self.sock: socket.socket | None = None
         self.connector: Connector[Opened] | None = None
+        self.is_broken = False  # and waits for its peer to be replaced
         self._outgoing: list[Any] = []  # buffers of bytes, ready for the socket
 
     def open(self, opened: Opened) -> None:
@@ -51,6 +52,11 @@ class Link(abc.ABC):
     @abc.abstractmethod
     def events(self) -> int:
         """What to poll for: 0 once everything has passed."""
+
+    def close(self) -> None:
+        """Its peer has been replaced."""
+        if sock := self.connector.sock if self.connector else self.sock:
+            sock.close()
 
     def catch_up(self, tag: Tag) -> None:  # noqa: B027
         """Take any messages that were set aside."""
@@ -118,6 +124,10 @@ class RemoteLink(Link):
         super().open(opened)
         self._out = Seal(opened.key, self._rank, self.peer, self._encrypt)
         self._in = Seal(opened.key, self.peer, self._rank, self._encrypt)
+
+    def close(self) -> None:
+        super().close()
+        self._backlog.nbytes -= self._kept
 
     def will_send(self, tag: Tag, data: np.ndarray) -> None:
         (sealed, unsent), self._offered = self._offered or (0, b""), None

@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -15,7 +15,20 @@ import numpy as np
 from skerry.net import seal
 from skerry.net.connections import DROPPED, Acceptor, Connector
 from skerry.net.link import Backlog, Link, LocalLink, RemoteLink
-from skerry.net.transport import DOUBT, LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
+from skerry.net.transport import (
+    DOUBT,
+    FOLLOWER,
+    Endpoint,
+    LinkBroke,
+    LinkCut,
+    LinkFault,
+    Message,
+    OnWait,
+    Peers,
+    Probes,
+    Tag,
+    rank_in,
+)
 from skerry.system.threads import in_background
 from skerry.system.watchdog import (
     TICK,
@@ -43,6 +56,9 @@ class SocketTransport:
 
     # A worker with a core of its own polls before it sleeps: waking takes longer than a message.
     polls = False
+    # It is told of a link to another machine that has broken. If it returns True, the transfer
+    # waits for that peer to be replaced.
+    on_break: Callable[[Endpoint, LinkBroke], bool] | None = None
 
     def __init__(
         self,
@@ -51,9 +67,13 @@ class SocketTransport:
         on_wait: OnWait,
         on_cut: OnCut = lambda cut, doubted: None,
         awaits_links: bool = False,
+        on_follower: Callable[[seal.Opened], object] | None = None,
     ) -> None:
-        self._peers, self._on_wait, self._on_cut = peers, on_wait, on_cut
-        self._awaits_links = awaits_links
+        self._endpoints, self._on_wait, self._on_cut = list(peers.endpoints), on_wait, on_cut
+        self._peers = peers._replace(endpoints=self._endpoints)
+        self._awaits_links, self._on_follower = awaits_links, on_follower
+        self._replacements = deque[tuple[int, Endpoint]]()
+        self._early: list[seal.Opened] = []  # calls from successors that we have yet to hear of
         self._links: dict[int, Link] = {}
         self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._backlog = Backlog()
@@ -77,6 +97,24 @@ class SocketTransport:
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
         return self._link(peer).offer(tag, data)
 
+    def replace(self, endpoints: Mapping[int, Endpoint]) -> None:
+        """A transfer that is under way gives up its messages to and from these ranks, and later
+        ones go to their new workers. Any thread may call it."""
+        self._replacements += endpoints.items()
+        os.eventfd_write(self._bell, 1)
+
+    def note_replacements(self, forget: Callable[[Link], None] = lambda _: None) -> None:
+        """For the thread that transfers."""
+        while self._replacements:
+            rank, endpoint = self._replacements.popleft()
+            self._endpoints[rank] = endpoint
+            if not self._peers.is_near(rank) and (link := self._links.pop(rank, None)):
+                forget(link)
+                link.close()
+            self._turned_away.discard(rank)
+            while self._early:
+                self._ring(self._early.pop())
+
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
         ticker, poller, watchdogs = Ticker(), select.poll(), dict[Link, Watchdog]()
@@ -94,8 +132,17 @@ class SocketTransport:
             else:
                 poller.register(self._bell, select.POLLIN)
 
+        def forget(link: Link) -> None:
+            left.pop(link, None)
+            if watchdogs.pop(link, None):
+                self._on_cut(None, None)
+            if (sock := _socket_of(link)) and by_fd.pop(sock.fileno(), None):
+                poller.unregister(sock)
+
         for link in links:
             watch(link)
+        if self._on_follower:
+            poller.register(self._bell, select.POLLIN)
         while left:
             self._on_wait(next(iter(left)).peer)
             is_polling = time.monotonic() < sleep_at
@@ -107,12 +154,11 @@ class SocketTransport:
                     poller.unregister(fd)
                     self._advance(link := by_fd.pop(fd), tag)
                     watch(link)
-                else:
+                elif fd == self._bell:
                     os.eventfd_read(self._bell)
-                    while self._arrivals:
-                        opened = self._arrivals.popleft()
-                        self._link(opened.peer).open(opened)
-                        watch(self._link(opened.peer))
+                    self.note_replacements(forget)
+                    for link in self._admitted():
+                        watch(link)
             if ticker.tick():
                 for link in [link for link in left if not _socket_of(link)]:
                     self._advance(link, tag)  # a call that failed is made again
@@ -132,7 +178,21 @@ class SocketTransport:
                 if sock := _socket_of(link):
                     retry_in_time(sock, self._peers.deadline)
 
+    def _admitted(self) -> Iterator[Link]:
+        while self._arrivals:
+            peer = rank_in((opened := self._arrivals.popleft()).peer)
+            if opened.peer == self._peers.name_of(peer):
+                (link := self._link(peer)).open(opened)
+                yield link
+            elif opened.peer > self._peers.name_of(peer):
+                self._early.append(opened)
+            else:
+                opened.sock.close()
+
     def _ring(self, opened: seal.Opened) -> None:
+        if self._on_follower and opened.peer >= FOLLOWER:
+            self._on_follower(opened)
+            return
         self._arrivals.append(opened)
         os.eventfd_write(self._bell, 1)
 
@@ -140,14 +200,19 @@ class SocketTransport:
         try:
             if link.sock is None and link.peer > self._peers.rank:
                 self._connect(link)
-            if link.sock is not None:
+            if link.sock is not None and not link.is_broken:
                 link.catch_up(tag)
                 if receive:
                     link.receive(tag)
                 link.send()
         except OSError as error:
             blame = self._peers.blame(link.peer, error)
-            may_heal = link.sock is None and not self._peers.is_near(link.peer)
+            is_far = not self._peers.is_near(link.peer)
+            if self.on_break and link.sock and is_far and isinstance(blame, LinkBroke):
+                link.is_broken = self.on_break(self._endpoints[link.peer], blame)
+            if link.is_broken:
+                return
+            may_heal = link.sock is None and is_far
             if not (self._awaits_links and may_heal) or isinstance(blame, LinkFault):
                 raise blame from None
             link.connector = None
@@ -206,4 +271,6 @@ def _is_connected(sock: socket.socket) -> bool:
 
 
 def _socket_of(link: Link) -> socket.socket | None:
+    if link.is_broken:
+        return None
     return connector.sock if (connector := link.connector) else link.sock

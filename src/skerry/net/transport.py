@@ -18,6 +18,10 @@ Transfer = Callable[[Sequence[Message], Sequence[Message]], None]  # sends, and 
 
 DOUBT = 1.5 * TICK  # seconds of silence, after which a link may be why a rank is late
 
+UNPROMOTED = 2**62  # as the last batch that a successor repeats
+FOLLOWER = 2**62  # is added to the name of a caller that wants a feed
+_RANKS = 2**32
+
 
 class Endpoint(NamedTuple):
     """How to reach one worker."""
@@ -28,6 +32,15 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
+    generation: int = 0  # higher for each successor; see `cluster.successions`
+    repeats: int = -1  # the last batch that an earlier worker of its rank was sent
+
+    def supersedes(self, other: "Endpoint") -> bool:
+        return (self.generation, other.repeats) > (other.generation, self.repeats)
+
+
+def rank_in(name: int) -> int:
+    return name % _RANKS
 
 
 class Peers(NamedTuple):
@@ -40,7 +53,12 @@ class Peers(NamedTuple):
     encrypt: bool = True
 
     def is_near(self, peer: int) -> bool:
-        return self.endpoints[peer].machine == self.endpoints[self.rank].machine
+        theirs, ours = self.endpoints[peer], self.endpoints[self.rank]
+        return theirs.machine == ours.machine and theirs.generation == ours.generation
+
+    def name_of(self, rank: int) -> int:
+        """In a handshake. It rises with the generation, so a replaced worker is known as such."""
+        return rank + _RANKS * self.endpoints[rank].generation
 
     def describe(self, peer: int) -> str:
         endpoint = self.endpoints[peer]

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from enum import Enum
 from functools import cached_property, lru_cache
-from typing import Any
+from typing import Any, TypeVar
 
 from skerry.layout import Spec
 from skerry.layout.chunks import Window
@@ -12,6 +12,8 @@ from skerry.plan.kernel import Kernel
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.views import Transpose
 from skerry.units import MiB
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _RELEASE_LAG = 6 * MiB  # results grow by blocks and huge pages, ahead of what is freed
 _SMALL_BUFFERS = 16 * MiB  # which stay in memory under any limit
@@ -61,6 +63,7 @@ class Step:
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
     checksummed = False  # that code may be run again for the same elements, and must repeat itself
+    acts = False  # it is run for what it does outside, which a successor must not do again
     alone = False  # no other rank takes part, so each may abandon it without agreement
 
     # What the driver hears of it.
@@ -227,7 +230,13 @@ class Download(Step):
     source: Spec
     tile: int  # elements
     results = ()
-    replies = alone = True
+    replies = alone = acts = True
+
+
+def acting(function: _Function) -> _Function:
+    """Marks the function of a task that `acts`."""
+    function.acts = True  # type: ignore[attr-defined]
+    return function
 
 
 @dataclass(eq=False)
@@ -253,6 +262,10 @@ class Task(Step):
     @property
     def trims(self) -> bool:  # type: ignore[override]
         return self.overwrites or getattr(self.function, "trims", False)
+
+    @property
+    def acts(self) -> bool:  # type: ignore[override]
+        return getattr(self.function, "acts", False)
 
     @property
     def may_forget(self) -> bool:  # type: ignore[override]

@@ -4,7 +4,7 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
@@ -12,6 +12,9 @@ from skerry.errors import Cancelled
 from skerry.net import values
 from skerry.net.transport import Message, OnWait, Tag, Transport
 from skerry.plan.instructions import Counters, Fault, Inventory
+
+if TYPE_CHECKING:
+    from skerry.worker.repeating import Repeater
 
 # These are defined below `net`, so they cannot say for themselves that they may be replies.
 values.record(Counters)
@@ -82,6 +85,9 @@ class Worker:
         self.fault: Fault | None = None  # that the running step's operands carry on this rank
         self.has_abandoned = False  # some instruction, so nothing that it has made since is right
         self.is_overlapping = False  # Another thread transfers, so a wait in that is not ours.
+        self.repeater: Repeater | None = None  # while a successor could take this one's place
+        # Only in a successor: its machine's disk, or "". Its instructions may name another's.
+        self.disk: str | None = None
 
     def is_cancelled(self) -> bool:
         return 0 < self.board[_BATCH] <= self.board[_CANCELLED]
@@ -119,6 +125,17 @@ class Worker:
 
     def offer(self, peer: int, data: np.ndarray) -> bool:
         return self.transport.offer(Tag(self.sequence, self.fingerprint), peer, data)
+
+    def declare(self, choice: np.ndarray, peers: Sequence[int], heard: Sequence[Message]) -> None:
+        """Trade choices that depend on timing, one for each instruction at most. A step must keep
+        to its `earlier_choice`, if there is one."""
+        noting = self.repeater.declaring if self.repeater else contextlib.nullcontext
+        with self.uncounted(), noting(choice.tobytes()):
+            self.transfer([(peer, choice) for peer in peers], heard)
+
+    def earlier_choice(self) -> bytes | None:
+        """What an earlier worker of this rank declared in this instruction."""
+        return self.repeater.earlier_choice() if self.repeater else None
 
     @contextlib.contextmanager
     def uncounted(self) -> Iterator[None]:

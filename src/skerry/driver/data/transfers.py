@@ -235,7 +235,7 @@ def download(value: Value) -> np.ndarray:
     out = whole.reshape(value.shape)
     program, index, missing = value.program, 0, out.size
     # The workers fill one mailbox while the other is being emptied.
-    mailboxes = _mailboxes(value.spec)
+    mailboxes = _mailboxes(value)
     copying = _Copying([])
 
     def read_next() -> int:
@@ -243,7 +243,7 @@ def download(value: Value) -> np.ndarray:
         agents, mailbox = program.session and program.session.agents, mailboxes[index % 2]
         replies = program.ask(step, [value], (index, mailbox and mailbox.slot(0)))
         if mailbox and program.session and program.session.agents is not agents:
-            mailboxes = _mailboxes(value.spec)  # a worker that was replaced might still write there
+            mailboxes = _mailboxes(value)  # a worker that was replaced might still write there
             return 0
         index, copies = index + 1, []
         if missing and not replies:
@@ -272,7 +272,7 @@ def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:
     """A stored value of one dimension, a tile at a time, and where each begins. A tile lasts only
     until the next is asked for. It must be within `restartable`, so that no worker is replaced."""
     step, missing, turns = _download(value.spec), value.layout.size, itertools.count()
-    mailbox = _mailboxes(value.spec)[0]
+    mailbox = _mailboxes(value)[0]
     with progress.job("keeping a copy", value.spec.nbytes) as job:
         while missing:
             replies = value.program.ask(step, [value], (next(turns), mailbox and mailbox.slot(0)))
@@ -311,7 +311,7 @@ def _fill(value: Value, data: np.ndarray) -> None:
     limit = _tile_size(value.spec)
     shards = [(ranks, data[box]) for box, ranks in _holders(value.layout)]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
-    mailboxes = _mailboxes(value.spec)
+    mailboxes = _mailboxes(value)
 
     def take_turn(mailbox: Mailbox | None) -> tuple[_Turn, _Copying]:
         turn = [
@@ -377,10 +377,13 @@ class _Copying:
             into[...] = tile
 
 
-def _mailboxes(spec: Spec) -> list[Mailbox | None]:
-    """Two, each with a slot for each rank, unless the array is too small to gain by them."""
+def _mailboxes(value: Value) -> list[Mailbox | None]:
+    """Two, each with a slot for each rank, unless the array is too small to gain by them. A mesh
+    that can have successors does without: they could not read one again, and a worker that has been
+    replaced could still write to it."""
+    spec, session = value.spec, value.program.session
     with contextlib.suppress(OSError):
-        if spec.nbytes > MiB:
+        if spec.nbytes > MiB and not (session and session.keeps_logs):
             slots, slot_bytes = math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize
             return [Mailbox(slots, slot_bytes), Mailbox(slots, slot_bytes)]
     return [None, None]

@@ -59,18 +59,22 @@ class Supervisor:
         return () if self.released else self.current.agents
 
     @property
+    def keeps_logs(self) -> bool:
+        return self.current.keeps_logs
+
+    @property
     def newest(self) -> Session:
         """The current one, or one that is replaying and will take its place."""
         return self._newest
 
     @property
     def recoveries(self) -> int:
-        return self._recoveries + self.current.cuts.healed
+        return self._recoveries + self.current.recoveries
 
     @property
     def last_cause(self) -> str | None:
         """Of the failure that was last recovered from."""
-        return self.current.cuts.cause or self._last_cause
+        return self.current.last_cause or self._last_cause
 
     @property
     def failure(self) -> str | None:
@@ -353,12 +357,13 @@ class Supervisor:
         return answer
 
     def _recovered(self, lost: Session, failed: bool) -> None:
-        self._last_cause = lost.cause or lost.cuts.cause or self._last_cause
+        self._last_cause = lost.cause or lost.last_cause or self._last_cause
         self._reported = self._given_up = False
         if self._program.closed:  # by another thread, meanwhile
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
-        self._recoveries += failed + lost.cuts.healed
+        self._recoveries += failed + lost.recoveries
+        lost.successions.counts["restarts"] += failed
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:

@@ -23,6 +23,7 @@ from skerry.io.store.writing import FileWriter, Job
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import rooms, values
+from skerry.plan.steps import acting
 from skerry.system.threads import in_parallel
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
@@ -67,6 +68,7 @@ def _afforded(pace: Pace, nbytes: int) -> Pace:
     return pace._replace(streams=STREAMS + memory.spare_for(nbytes, pace.streams - STREAMS))
 
 
+@acting
 def write(
     worker: Worker,
     shards: list[Any],
@@ -75,7 +77,11 @@ def write(
     slab: Slab | None = None,
 ) -> None:
     """Write and sync this rank's block of each array, or the `slab` of it that the shard holds,
-    and reply with what was `Written`."""
+    and reply with what was `Written`.
+
+    A successor adds to the draft that its rank's earlier worker began, and that one may yet wake.
+    It can then change nothing, as it has the same bytes, and gives a file its name only when whole.
+    """
 
     def put(task: tuple[Job, Index]) -> None:
         job, index = task
@@ -119,7 +125,12 @@ def write(
         if worker.is_cancelled() or written.failures or ended.is_set():
             raise Cancelled
 
-    own = disks.own.get(worker.rank)
+    if worker.fault:  # which is the reply
+        return
+    if worker.repeater and worker.repeater.may_clash:  # The save then takes a fresh draft.
+        worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
+        return
+    own = _as_placed(disks, worker).own.get(worker.rank)
     courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
@@ -134,6 +145,7 @@ def write(
             is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
             how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
             job = Job(saved, partial(read, shard, box), partial(prepare, target), *how)
+            job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             tasks += [(job, index) for index in saved.indices(box)]
     try:
         with worker.timing(Slot.WROTE), memory.recycling():
@@ -210,7 +222,7 @@ def read(
     tree = Tree(worker, tuple(range(len(worker.mesh))), np.logical_or, to_all=True)
     with worker.uncounted():
         if tree.run([np.array([bool(failure and failure[0] is Unanswered)])], ())[0].any():
-            source.disks.courier(rank).give_up(_backlog(worker))
+            _as_placed(source.disks, worker).courier(rank).give_up(_backlog(worker))
     if failure:
         raise failure[0](failure[1])
     for box, edge in lacking.values():
@@ -231,8 +243,17 @@ def carried(source: Source, check: Callable[[], object]) -> Source:
     return source._replace(chunks=dict(zip(indices, found)))
 
 
+def _as_placed(disks: Disks, worker: Worker) -> Disks:
+    """A successor may be on another machine than the driver thought, whose disk may be lost."""
+    if worker.disk in (None, former := disks.own.get(worker.rank, "")):
+        return disks
+    own = {worker.rank: worker.disk} if worker.disk else {}
+    return disks._replace(own=own, absent=disks.absent | {former})
+
+
 def _reader(worker: Worker, source: Source, layout: Layout) -> Reader:
     size = layout.largest * source.saved.itemsize
+    source = source._replace(disks=_as_placed(source.disks, worker))
     return Reader(
         source, worker.rank, size, worker.cores, is_shared=layout.ways(layout.replicas) > 1
     )

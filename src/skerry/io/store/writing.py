@@ -5,7 +5,7 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +35,8 @@ class Job(NamedTuple):
     is_cached: bool  # whether the copy that a load here would read stays in the page cache
     cores: threading.Semaphore  # More threads than these would only fight over Python's lock.
     check: Callable[[], None]  # may raise, to end the work
+    is_atomic: bool = False  # Even a short file gets its name only when it is whole.
+    former: str | None = None  # the disk that the driver took for this worker's own
 
 
 class FileWriter:
@@ -69,7 +71,11 @@ class FileWriter:
 
     def _candidates(self) -> Iterator[str]:
         """Those that were only slow come last, since they may be all that is left."""
-        for disk in self._job.saved.preference(self._index, self._job.courier.links):
+        courier, former = self._job.courier, self._job.former
+        disks: Iterable[str] = self._job.saved.preference(self._index, courier.links)
+        if former != courier.own:  # A successor's disk takes the place of its lost machine's.
+            disks = sorted(disks, key=lambda disk: (disk == former) - (disk == courier.own))
+        for disk in disks:
             if not (disk in self.holders or disk in self.errors or disk in self._laggards):
                 yield disk
         yield from sorted(self._laggards.difference(self.holders, self.errors))
@@ -116,7 +122,7 @@ class FileWriter:
             if disk not in uploads:
                 is_direct = disk in job.courier.served or not job.is_cached
                 uploads[disk] = Upload(
-                    links[disk].call, job.saved.key(self._index), False, is_direct
+                    links[disk].call, job.saved.key(self._index), job.is_atomic, is_direct
                 )
                 if disk not in self.homes:
                     job.prepare(disk)

@@ -14,6 +14,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
+from skerry.plan.steps import acting
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.spmd.collective_check import Call, CollectiveCheck
@@ -31,11 +32,17 @@ class Outcome(NamedTuple):
     digest: bytes
 
 
+@values.record
 class _Held(NamedTuple):
     shards: list[np.ndarray]
     outcomes: list[Outcome]
 
+    @property
+    def nbytes(self) -> int:
+        return sum(shard.nbytes for shard in self.shards)
 
+
+@acting
 def run(
     worker: Worker, shards: list[Any], call: bytes, timeout: float, replies: bool = True
 ) -> list[_Held]:

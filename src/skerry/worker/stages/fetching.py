@@ -94,7 +94,8 @@ class Trade(abc.ABC):
     def __init__(self, routes: Routes, worker: Worker, halos: dict[int, np.ndarray]) -> None:
         self._routes, self._worker, self._halos = routes, worker, halos
         self.results: list[np.ndarray] = []  # the stage's, once they have memory
-        self._order: Order = tuple(range(len(routes.sent)))
+        self._earlier = tuple(np.frombuffer(worker.earlier_choice() or b"", np.int32).tolist())
+        self._order: Order = self._earlier or tuple(range(len(routes.sent)))
         self._theirs: tuple[Order, ...] | None = None  # of each sender
         self._thread: threading.Thread | None = None
         self._news, self._rounds, self._count = threading.Condition(), 0, len(routes.sent)
@@ -156,8 +157,7 @@ class Trade(abc.ABC):
         if self._theirs is None:
             routes, told = self._routes, np.array(self._order, np.int32)
             heard = [(peer, np.empty_like(told)) for peer in routes.senders]
-            with self._worker.uncounted():
-                self._worker.transfer([(peer, told) for peer in routes.receivers], heard)
+            self._worker.declare(told, routes.receivers, heard)
             self._theirs = tuple(tuple(order.tolist()) for _, order in heard)
         return self._theirs
 
@@ -229,7 +229,7 @@ class _Fetching(Trade):
         self._finish()
 
     def _prepare(self, form: Form, shares: Parts) -> None:
-        self._order = self._routes.as_used(form.extents, shares)
+        self._order = self._earlier or self._routes.as_used(form.extents, shares)
         self._gate = self._routes.gate(form.extents, self._order, self._agree())
 
     def _lots(self, part: range, waiting: Waiting) -> Iterator[range]:
@@ -264,7 +264,9 @@ class _Sending(Trade):
         return self.results[cast(int, source)]
 
     def _prepare(self, form: Form, shares: Parts) -> None:
-        self._order, self._stops = self._routes.as_made(form, shares)
+        made, stops = self._routes.as_made(form, shares)
+        self._order = self._earlier or made
+        self._stops = stops[np.maximum.accumulate(np.argsort(made)[list(self._order)])]
         self._parts = form.lowered.parts
         self._reached = np.array([x.start for x in self._parts])
 

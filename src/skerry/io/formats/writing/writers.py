@@ -41,6 +41,8 @@ class Write(Task):
     grids: tuple[tuple[tuple[range, ...], tuple[int, ...]], ...] = ()
     slabs: int = 0  # the part of its scratch that is whole rows of its operands
 
+    acts = True
+
     def edges(self, operand: int, d: int) -> set[int]:
         """Where one step may stop and the next go on, with no chunk written twice."""
         region, grain = self.grids[operand]

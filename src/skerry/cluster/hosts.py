@@ -1,0 +1,62 @@
+"""Where successors run. A launcher has one of these for each start."""
+
+import itertools
+import threading
+from collections.abc import Sequence
+
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
+from skerry.errors import MeshError
+from skerry.system.threads import in_parallel
+
+
+class Hosts:
+    """Any thread may use it."""
+
+    def __init__(self, settings: Sequence[AgentSettings]) -> None:
+        self._settings = {own.key: own for own in settings}  # of every agent that there has been
+        self._numbers = itertools.count(len(settings))
+        self._lock, self._is_closed = threading.RLock(), False
+
+    def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
+        """New agents, which share an old one's ranks. Raises `MeshError` if none can be had.
+
+        `in_place` says that its workers have died on a sound machine, which can have them again.
+        """
+        with self._lock:
+            if self._is_closed:
+                raise MeshError("the mesh has ended")
+            settings = self._place(self._settings[old], generation, in_place)
+            self._settings |= {own.key: own for own in settings}
+        try:
+            outcomes = in_parallel(self._launch, settings)
+            for error in (x for x in outcomes if isinstance(x, OSError)):
+                raise MeshError(str(error))
+        except MeshError:
+            for own in settings:
+                self.dismiss(own.key)
+            raise
+        return outcomes
+
+    def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
+        self.dismiss(old)
+
+    def dismiss(self, agent: AgentKey) -> None:
+        """End it, if it is still there. This returns at once."""
+        raise NotImplementedError
+
+    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+        raise NotImplementedError
+
+    def _launch(self, settings: AgentSettings) -> AgentInfo:
+        raise NotImplementedError
+
+    def _split(
+        self, old: AgentSettings, generation: int, counts: Sequence[int]
+    ) -> list[AgentSettings]:
+        """Runs of so many ranks. The first keeps the machine's number."""
+        numbers = itertools.chain([old.machine], self._numbers)
+        spans = itertools.pairwise(itertools.accumulate(counts, initial=0))
+        return [
+            old._replace(machine=number, ranks=old.ranks[start:stop], generation=generation)
+            for (start, stop), number in zip(spans, numbers)
+        ]

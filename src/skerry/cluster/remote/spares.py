@@ -1,0 +1,143 @@
+"""Placing successors in an allocation: on its spares, or else beside workers that leave room."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+from skerry.cluster import numerics
+from skerry.cluster.hosts import Hosts
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
+from skerry.cluster.remote.protocol import Offer
+from skerry.errors import MeshError
+from skerry.net.channel import Channel
+
+# Machines that share a lost one's ranks. Each loads, repeats and saves only its part of them, so a
+# loss costs less the more there are: see journal/successors.md.
+MOST_SHARERS = 8
+_NEARLY = 0.95  # Like machines differ a little in their memory.
+
+
+class Spares(Hosts):
+    """
+    Args:
+        placed: Each agent's machine, and the link to its pilot, with which the agent ends.
+        offers: Gives the machines that the allocation has now.
+        blamed: The launcher's own set, which this adds to.
+        call: Makes a link to a pilot.
+        start: Has a pilot start an agent.
+        sample: What every agent's arithmetic must give.
+        memory_limit: Gives the bytes that each worker may take.
+    """
+
+    def __init__(
+        self,
+        placed: Sequence[tuple[AgentSettings, Offer, Channel | None]],
+        offers: Callable[[], Sequence[Offer]],
+        blamed: set[str],
+        call: Callable[[Offer], Channel],
+        start: Callable[[Offer, Channel, AgentSettings], AgentInfo],
+        sample: dict[str, str],
+        memory_limit: Callable[[], int],
+    ) -> None:
+        super().__init__([settings for settings, _, _ in placed])
+        self._offers, self._blamed, self._call, self._start = offers, blamed, call, start
+        self._sample, self._memory_limit = sample, memory_limit
+        self._homes = {settings.key: offer for settings, offer, _ in placed}
+        self._links = {settings.key: link for settings, _, link in placed}  # of those that run
+        self._retired: set[str] = set()  # machines that have lost their ranks to others
+        self.working = {settings.machine: offer for settings, offer, _ in placed}
+
+    def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
+        """A machine that fails to start them is blamed, so the next attempt does without it."""
+        while True:
+            blamed = len(self._blamed)
+            try:
+                return super().start(old, generation, in_place)
+            except MeshError:
+                if len(self._blamed) == blamed:
+                    raise
+
+    def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
+        with self._lock:
+            if (home := self._homes[old]) not in [self._homes[key] for key in new]:
+                (self._blamed if is_suspect else self._retired).add(home.id)
+            self.working |= {key[0]: self._homes[key] for key in new}
+            self.dismiss(old)
+
+    def dismiss(self, agent: AgentKey) -> None:
+        with self._lock:
+            if link := self._links.pop(agent, None):
+                link.hang_up()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for agent in list(self._links):
+                self.dismiss(agent)
+
+    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+        if in_place and (home := self._homes[old.key]).id not in self._blamed:
+            self.dismiss(old.key)
+            placed = [(old._replace(generation=generation), home)]
+        else:
+            shares = self._share_out(old)
+            split = self._split(old, generation, [count for _, count, _ in shares])
+            each = (old.memory or 0) // len(old.ranks)
+            placed = [(_moved(own, x, each, n), x) for own, (x, _, n) in zip(split, shares)]
+        for settings, offer in placed:
+            self._homes[settings.key], self._links[settings.key] = offer, None
+        return [settings for settings, _ in placed]
+
+    def _share_out(self, old: AgentSettings) -> list[tuple[Offer, int, int]]:
+        """Each rank goes where a core has the fewest. Gives each machine, with how many it takes
+        and how many it then has."""
+        ranks, taken = Counter[str](), Counter[str]()
+        for key in self._links:
+            ranks[self._homes[key].id] += len(self._settings[key].ranks)
+        unfit = {*self._blamed, *self._retired, self._homes[old.key].id}
+        offers, needed = [x for x in self._offers() if x.id not in unfit], self._memory_limit()
+        for _ in old.ranks:
+            roomy = [x for x in offers if x.memory >= _NEARLY * needed * (ranks[x.id] + 1)]
+            if len(taken) == MOST_SHARERS:
+                roomy = [x for x in roomy if x.id in taken] or roomy
+            roomy = [x for x in roomy if ranks[x.id] == taken[x.id] or _fits(x, needed, ranks)]
+            if not roomy:
+                raise MeshError("no machine has room for its ranks")
+            best = min(roomy, key=lambda x: (ranks[x.id] / x.cores, -x.speed))
+            ranks[best.id] += 1
+            taken[best.id] += 1
+        return [(x, taken[x.id], ranks[x.id]) for x in offers if x.id in taken]
+
+    def _launch(self, settings: AgentSettings) -> AgentInfo:
+        offer = self._homes[settings.key]
+        try:
+            link = self._call(offer)
+        except (OSError, ValueError) as error:
+            self._blamed.add(offer.id)
+            raise MeshError(f"machine {offer.name} did not answer: {error}") from None
+        with self._lock, contextlib.ExitStack() as unwanted:
+            if settings.key not in self._links:
+                unwanted.callback(link.close)
+                raise MeshError("it is no longer wanted")
+            self._links[settings.key] = link
+        agent = self._start(offer, link, settings)
+        if numerics.difference(self._sample, agent.sample):
+            self._blamed.add(offer.id)
+            raise MeshError(f"machine {offer.name} gives other bits than the mesh's")
+        return agent
+
+
+def _fits(offer: Offer, needed: int, ranks: Counter[str]) -> bool:
+    """No allowance is made beside other agents, whose workers count on all of their share."""
+    return offer.memory >= needed * (ranks[offer.id] + 1)
+
+
+def _moved(settings: AgentSettings, offer: Offer, each: int, crowd: int) -> AgentSettings:
+    """`each` is a worker's memory, and `crowd` how many the machine has in all."""
+    return settings._replace(
+        interface=offer.place[0],
+        name=offer.name,
+        ports=offer.ports,
+        memory=min(offer.memory, each * len(settings.ranks)),
+        cores=offer.cores // crowd,
+    )

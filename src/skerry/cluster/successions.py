@@ -1,0 +1,369 @@
+"""Replacing one machine's workers, while all the others keep their arrays.
+
+A *successor* starts as soon as a machine is suspected of being lost or slow. It repeats the batches
+that every rank has finished, with its messages from the others' logs. That has no effect on anyone,
+so a false alarm only ends it.
+
+It is *promoted* once the old machine is given up. Every worker then stops taking messages from
+that, and says what it has had. Only then is the successor given the unfinished batches. Whatever
+goes wrong from there on fails the session, and everyone restarts.
+"""
+
+import itertools
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from skerry.cluster.history import History
+from skerry.cluster.launcher import Launcher
+from skerry.cluster.messages import (
+    AgentInfo,
+    AgentKey,
+    Done,
+    Failed,
+    Fenced,
+    Handover,
+    Heartbeat,
+    Promote,
+    Reading,
+    Start,
+    Work,
+)
+from skerry.cluster.pace import Laggards, Trial
+from skerry.cluster.relay import Child, Relay, agents_below, describe
+from skerry.errors import MeshError
+from skerry.net.channel import Channel
+from skerry.net.transport import UNPROMOTED
+from skerry.net.wire import frame
+from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK
+
+_WINDOW = 16  # batches that a successor is sent ahead of those that it has finished
+_STOPPED_TICKS = 3  # after which a stopped worker is suspected
+_STALE = 4 * TICK  # seconds for which readings may still tell of a link to a replaced worker
+_RESTART = 10.0  # seconds that a restart is taken to cost, beside the work that it repeats
+_log = logging.getLogger("skerry")
+
+
+@dataclass(eq=False)
+class _Case:
+    """One agent's succession, until its successors have caught up or have been dismissed."""
+
+    old: AgentInfo
+    generation: int
+    fed: int  # the last batch that they have been sent
+    trial: Trial | None = None  # if it is only slow
+    cause: Failed | None = None  # once it has been given up
+    started: list[tuple[AgentInfo, Channel]] | Exception | None = None  # set by another thread
+    successors: dict[Child, AgentInfo] = field(default_factory=dict)
+    is_held: bool = False  # the next batch runs a `local_map` again, so it awaits the promotion
+    repeats: int | None = None  # once promoted: the last batch that the old one was sent
+    awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
+    handover: Handover | None = None  # while it is being gathered from those
+    times: dict[str, float] = field(default_factory=lambda: {"suspected": time.monotonic()})
+
+    @property
+    def finished(self) -> int:
+        return min((child.finished for child in self.successors), default=-1)
+
+
+class Successions:
+    """It is used under its session's lock. `at_risk` gives the seconds that a restart repeats."""
+
+    def __init__(
+        self, start: Start, relay: Relay, launcher: Launcher, at_risk: Callable[[], float]
+    ) -> None:
+        self._start, self._relay, self._at_risk = start, relay, at_risk
+        self._hosts, self._disk_of, self.counts = launcher.hosts, launcher.disk_of, launcher.counts
+        self.agents = start.agents
+        self._epochs, self._generations = itertools.count(1), itertools.count(1)
+        self.history = History(next(self._epochs)) if start.keeps_logs else None
+        self._cases: dict[AgentKey, _Case] = {}
+        self._retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
+        self._spurned: set[AgentKey] = set()  # suspects for which no successor could be had
+        self._stopped = Counter[int]()  # for how many ticks each rank has been
+        self._laggards = Laggards()
+        self._replaced_at: dict[int, float] = {}  # by rank
+        self._failure: Failed | None = None
+        self.recoveries = 0  # Successions that overlap count as one.
+        self.cause: str | None = None  # of the last
+        self.on_fault: Callable[[], None] = lambda: None
+
+    @property
+    def is_starting(self) -> bool:
+        return any(not case.successors for case in self._cases.values())
+
+    @property
+    def pending(self) -> Failed | None:
+        """A failure that is still being recovered from."""
+        return next((case.cause for case in self._cases.values() if case.cause), None)
+
+    def keep(self, work: Work) -> Work:
+        """Gives the batch as it is to be sent."""
+        if self.history and not self.history.is_whole and not self.pending:
+            _log.info("skerry: a log could not be kept, so for now a fault would cost a restart")
+            self.counts["logs lost"] += 1
+            self.forget()
+        if self.history:
+            self.history.keep(work := work._replace(epoch=self.history.epoch))
+        return work
+
+    def note(self, done: Done) -> None:
+        if self.history and done.number > self.history.before:
+            self.history.note(done)
+
+    def forget(self) -> None:
+        """No successor can repeat what has been sent so far."""
+        for case in [case for case in self._cases.values() if not case.cause]:
+            self._call_off(case)
+        if self.history:
+            self.history.close()
+        self.history = None
+
+    def begin_epoch(self, prologue: Work) -> None:
+        """The workers are idle, and nothing is `pending`."""
+        self.forget()
+        self.counts["baselines"] += 1
+        self.history = History(epoch := next(self._epochs), prologue.number)
+        self.history.prologue = prologue._replace(epoch=epoch, notes={})
+
+    def close(self) -> None:
+        if self.history:
+            self.history.close()
+
+    def unexplained(self, reports: Sequence[Failed]) -> list[Failed]:
+        """Take on the failures that a successor can make good. Gives the others."""
+        firsthand_first = sorted(reports, key=lambda report: report.secondhand)
+        left = [report for report in firsthand_first if not self._takes_on(report)]
+        if self.pending:  # It may be why a `local_map` timed out. A real mistake will come again.
+            left = [report._replace(lasting=False) for report in left]
+        return [self._failure] if self._failure else left
+
+    def hear(self, fenced: Fenced) -> None:
+        for case in self._cases.values():
+            if case.generation == fenced.promoted and case.handover:
+                case.awaited.discard((fenced.rank, fenced.generation))
+                case.handover.tallies.extend((k, fenced.rank, x) for k, x in fenced.tallies.items())
+                case.handover.choices.extend(fenced.choices)
+
+    def tick(self, news: Heartbeat) -> Sequence[Reading]:
+        """Act on suspicions. Gives the readings, without the cuts that those account for."""
+        stopped = self._stopped
+        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
+        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
+        suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
+        self._spurned &= suspects
+        for key, case in list(self._cases.items()):
+            if not (case.cause or key in suspects or (case.trial and not case.trial.has_failed)):
+                self._call_off(case)
+        for agent in (x for x in self.agents if x.key in suspects - self._spurned):
+            if agent.key not in self._cases and self._is_possible(agent):
+                _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
+                self._begin(agent)
+        if self._cases or not self.history:
+            self._laggards.forget()
+        elif (slow := self._laggards.look(self.agents, news.readings)) and self._is_possible(slow):
+            _log.info("skerry: %s is slow, so a successor is trying its work", describe(slow))
+            self._begin(slow).trial = Trial(self.history.finished, self.history.seconds_after)
+        return self._without_explained_cuts(news.readings)
+
+    def advance(self) -> None:
+        """Called whenever anything has been heard, and often while an agent `is_starting`."""
+        for case in list(self._cases.values()):
+            try:
+                self._advance(case)
+            except (MeshError, OSError) as error:
+                self._give_up(case, str(error))
+
+    def _advance(self, case: _Case) -> None:
+        assert self.history
+        if isinstance(case.started, Exception):
+            raise MeshError(str(case.started))
+        if not case.started:
+            return
+        if not case.successors:
+            self._adopt(case, case.started)
+        if case.trial and not case.cause:
+            case.trial.note(case.finished, case.fed)
+            if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
+                case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
+                self.counts["slow machines"] += 1
+        if case.cause and case.repeats is None:
+            self._promote(case, case.cause)
+        if case.handover and not case.awaited:
+            case.handover, handover = None, frame(case.handover)
+            for child in case.successors:
+                self._relay.send(child.channel, handover)
+        self._feed(case, self.history)
+        if case.trial:
+            case.trial.note(case.finished, case.fed)
+        if case.repeats is not None and not case.handover and case.finished >= case.repeats:
+            self._conclude(case)
+
+    def _takes_on(self, report: Failed) -> bool:
+        if report.about in self._retired:
+            return True
+        for case in self._cases.values():
+            if report.about in [agent.key for agent in case.successors.values()]:
+                self._give_up(case, report.reason, report.suspect)
+                return True
+        known = self._cases.get(report.about) if report.about else None
+        if known and known.cause:
+            return True
+        agent = next((x for x in self.agents if x.key == report.about), None)
+        if report.secondhand or report.lasting or not (agent and self._is_possible(agent)):
+            return False
+        for case in [x for x in self._cases.values() if x.trial and not x.cause and x is not known]:
+            self._call_off(case)  # Its spare may be needed.
+        if not self.pending:
+            self.on_fault()
+        (known or self._begin(agent, in_place=report.suspect is None)).cause = report
+        return True
+
+    def _is_possible(self, agent: AgentInfo) -> bool:
+        """The agents below a lost one end their workers. And a successor repeats its whole epoch,
+        where a restart would begin at the last checkpoint."""
+        if not (history := self.history) or not history.is_whole or self._relay.finished < 0:
+            return False
+        if any(agent in case.successors.values() for case in self._cases.values()):
+            return False
+        is_leaf = agent.generation or not agents_below(agent.machine, self._start)
+        return bool(is_leaf) and history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
+
+    def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
+        def start() -> None:
+            agents: Sequence[AgentInfo] = ()
+            try:
+                agents = self._hosts.start(old.key, case.generation, in_place)
+                case.started = [(agent, self._relay.dial(agent)) for agent in agents]
+            except Exception as error:
+                case.started = error
+            if self._cases.get(old.key) is not case or isinstance(case.started, Exception):
+                for agent in agents:
+                    self._hosts.dismiss(agent.key)
+
+        history = self.history
+        assert history
+        case = _Case(old, next(self._generations), history.before - bool(history.prologue))
+        self._cases[old.key] = case
+        in_background(start)
+        return case
+
+    def _adopt(self, case: _Case, started: Sequence[tuple[AgentInfo, Channel]]) -> None:
+        for agent, channel in started:
+            child = Child(describe(agent), channel, frozenset(agent.workers), agent.key)
+            child.is_counted = child.is_in_step = False
+            case.successors[child] = _repeating(agent, UNPROMOTED)
+            self._relay.adopt(child)
+        start = self._start._replace(agents=self._agents_with(case), fan_out=0)
+        for child, agent in case.successors.items():
+            disk = self._disk_of(agent.name or agent.machine) or ""
+            self._relay.send(child.channel, frame(start._replace(disk=disk)))
+        case.times["started"] = time.monotonic()
+
+    def _promote(self, case: _Case, cause: Failed) -> None:
+        history = self.history
+        assert history
+        if history.awaits_verdict or not history.is_whole:
+            raise MeshError("a function was being audited, or a log has been lost")
+        _log.warning(
+            "skerry: recovering the mesh, after: %s\n  its work is being repeated on %s, and the "
+            "other machines keep their arrays",
+            *(cause.reason, " and ".join(child.name for child in case.successors)),
+        )
+        case.repeats, case.times["promoted"] = history.sent, time.monotonic()
+        case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
+        self.agents, new = self._agents_with(case), list(case.successors.values())
+        self._retire(case.old)
+        self._hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
+        promote = Promote(case.old.key, {k: x for agent in new for k, x in agent.workers.items()})
+        self._relay.promote(promote, list(case.successors))
+        everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
+        case.awaited = {worker for agent in everyone for worker in _workers_of(agent)}
+        case.handover, case.is_held = Handover([], []), False
+
+    def _feed(self, case: _Case, history: History) -> None:
+        last = history.finished if case.repeats is None or case.handover else history.sent
+        window = max(case.finished, history.before) + _WINDOW
+        while case.fed < min(last, window) and not case.is_held and self._is_behind(case):
+            work = history.work(case.fed + 1)
+            notes = (work.notes or {}).values()
+            if case.repeats is None and any(b"" in note.transcripts.values() for note in notes):
+                case.is_held = True
+                return
+            for child in case.successors:
+                self._relay.send(child.channel, frame(work.for_ranks(child.ranks)))
+            case.fed += 1
+        if case.repeats is not None and not case.handover and case.fed == history.sent:
+            for child in case.successors:
+                child.is_in_step = True
+
+    def _is_behind(self, case: _Case) -> bool:
+        return not all(child.is_in_step for child in case.successors)
+
+    def _conclude(self, case: _Case) -> None:
+        assert case.cause
+        if self._is_behind(case):
+            return
+        del self._cases[case.old.key]
+        now, times = time.monotonic(), case.times
+        self._replaced_at |= dict.fromkeys(case.old.workers, now)
+        self.counts["successors"] += 1
+        self.recoveries, self.cause = self.recoveries + (not self.pending), case.cause.reason
+        _log.warning(
+            "skerry: the mesh is back after %.1f s: its new workers were running after %.1f s, "
+            "took over after %.1f s, and repeated %d batches",
+            *(moment - times["suspected"] for moment in (now, times["started"], times["promoted"])),
+            (case.repeats or 0) - (self.history.before if self.history else 0),
+        )
+
+    def _give_up(self, case: _Case, why: str, suspect: int | None = None) -> None:
+        _log.info("skerry: %s can have no successor: %s", describe(case.old), why)
+        if not (cause := case.cause):
+            self._spurned.add(case.old.key)
+            self._call_off(case, "failed successors")
+        elif not self._failure:
+            self.counts["failed successors"] += bool(case.successors)
+            self._failure = cause if case.repeats is None else cause._replace(suspect=suspect)
+
+    def _call_off(self, case: _Case, kind: str = "false alarms") -> None:
+        del self._cases[case.old.key]  # The thread that starts them looks here when it has ended.
+        self.counts[kind] += not isinstance(case.started, Exception)
+        for child in case.successors:
+            self._relay.drop(child)
+        for agent, _ in case.started if isinstance(case.started, list) else ():
+            self._retire(agent)
+            self._hosts.dismiss(agent.key)
+
+    def _retire(self, agent: AgentInfo) -> None:
+        self._retired.add(agent.key)
+        for case in self._cases.values():
+            case.awaited.difference_update(_workers_of(agent))
+
+    def _agents_with(self, case: _Case) -> tuple[AgentInfo, ...]:
+        others = (agent for agent in self.agents if agent.key != case.old.key)
+        return tuple(sorted([*others, *case.successors.values()], key=lambda x: x.machine))
+
+    def _without_explained_cuts(self, readings: Sequence[Reading]) -> Sequence[Reading]:
+        ranks = {
+            rank for x in self._cases.values() if x.cause or not x.trial for rank in x.old.workers
+        }
+        lately = time.monotonic() - _STALE
+
+        def is_explained(rank: int) -> bool:
+            return rank in ranks or self._replaced_at.get(rank, -math.inf) > lately
+
+        return [x._replace(cut=-1) if x.cut >= 0 and is_explained(x.cut) else x for x in readings]
+
+
+def _repeating(agent: AgentInfo, repeats: int) -> AgentInfo:
+    return agent._replace(
+        workers={k: x._replace(repeats=repeats) for k, x in agent.workers.items()}
+    )
+
+
+def _workers_of(agent: AgentInfo) -> Iterator[tuple[int, int]]:
+    return ((rank, agent.generation) for rank in agent.workers)

@@ -1,0 +1,104 @@
+"""A file with no name that is only added to, and that its writer hardly ever waits for."""
+
+import contextlib
+import errno
+import mmap
+import os
+import queue
+import shutil
+import tempfile
+import threading
+import time
+import weakref
+from collections.abc import Iterator
+
+from skerry.system.threads import in_background
+from skerry.units import GiB, MiB
+
+LARGEST = 8 * GiB
+_SHARE = 4  # A machine's logs together take one part in so many of their disk's free room.
+_BLOCK, _BLOCKS = MiB, 8  # so much may be on its way to the disk
+_CACHED = 128 * MiB  # What follows passes the page cache by, whose first touch costs the most.
+_STALL, _STALL_SHARE = 2.0, 0.02  # seconds of waiting for the disk, and a share of the log's age
+
+
+class LogFile:
+    """One thread at a time may append, while any number read what has been appended."""
+
+    def __init__(self, folder: str, sharers: int = 1) -> None:
+        self._folder, self._sharers, self.size = folder, sharers, 0
+        self._lock = threading.Lock()
+        self._unwritten: dict[int, memoryview] = {}  # blocks, by number
+        self._full, self._empty = queue.SimpleQueue[int | None](), queue.SimpleQueue[memoryview]()
+        self._began, self._stalled = time.monotonic(), 0.0
+        self._error: OSError | None = None
+
+    def append(self, data: bytes | bytearray | memoryview) -> None:
+        """Raises `OSError` if the log is too long, or its disk is failing or slow."""
+        rest = memoryview(data)
+        while rest:
+            number, start = divmod(self.size, _BLOCK)
+            if not start:
+                self._unwritten[number] = self._next_block(number)
+            count = min(len(rest), _BLOCK - start)
+            self._unwritten[number][start : start + count] = rest[:count]
+            self.size, rest = self.size + count, rest[count:]
+
+    def read(self, offset: int, size: int) -> bytes:
+        return b"".join(self._pieces(offset, offset + size))
+
+    def close(self) -> None:
+        """The disk is freed once the last reader has let go."""
+        self._full.put(None)
+
+    def _pieces(self, offset: int, end: int) -> Iterator[bytes]:
+        while offset < end:
+            number, start = divmod(offset, _BLOCK)
+            count = min(end - offset, _BLOCK - start)
+            with self._lock:
+                block = self._unwritten.get(number)
+                piece = bytes(block[start : start + count]) if block else None
+            if len(piece := piece or os.pread(self._fd, count, offset)) < count:
+                raise OSError(errno.EIO, "a log has been cut short")
+            yield piece
+            offset += count
+
+    def _next_block(self, number: int) -> memoryview:
+        if self._error:
+            raise self._error
+        if number == 1:
+            try:
+                in_background(self._write_behind)
+            except RuntimeError as error:  # The user may have no more threads.
+                raise OSError(str(error)) from None
+        if number:
+            self._full.put(number - 1)
+        if self._empty.empty() and len(self._unwritten) < _BLOCKS:
+            return memoryview(mmap.mmap(-1, _BLOCK, mmap.MAP_PRIVATE))
+        began = time.monotonic()
+        patience = _STALL + _STALL_SHARE * (began - self._began) - self._stalled
+        try:
+            return self._empty.get(timeout=max(0.0, patience))
+        except queue.Empty:
+            raise TimeoutError("its disk is too slow") from None
+        finally:
+            self._stalled += time.monotonic() - began
+
+    def _write_behind(self) -> None:
+        try:
+            room = min(LARGEST, shutil.disk_usage(self._folder).free // (_SHARE * self._sharers))
+            with tempfile.TemporaryFile(dir=self._folder) as file:
+                self._fd = direct = os.dup(file.fileno())
+            weakref.finalize(self, os.close, self._fd)
+            with contextlib.suppress(OSError):  # The file system may have no such thing.
+                direct = os.open(f"/proc/self/fd/{self._fd}", os.O_WRONLY | os.O_DIRECT)
+                weakref.finalize(self, os.close, direct)
+            while (number := self._full.get()) is not None:
+                fd = direct if (offset := number * _BLOCK) >= _CACHED else self._fd
+                if offset >= room or os.pwrite(fd, self._unwritten[number], offset) < _BLOCK:
+                    raise OSError(errno.ENOSPC, "it has had its share of the disk")
+                with self._lock:
+                    self._empty.put(self._unwritten.pop(number))
+        except OSError as error:
+            self._error = error.with_traceback(None)
+            self._empty.put(memoryview(bytearray(_BLOCK)))  # for an append that is waiting

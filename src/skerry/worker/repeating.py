@@ -1,0 +1,166 @@
+"""What lets a successor repeat a rank's batches, and shows that it has repeated them exactly.
+
+Nearly all that a worker does follows from its instructions and its messages. The rest goes into a
+`Note` on each batch, which the driver keeps, and sends to the successor with that batch.
+"""
+
+import contextlib
+import itertools
+from collections.abc import Collection, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import google_crc32c
+import numpy as np
+
+from skerry.errors import MeshError
+from skerry.net import values
+from skerry.net.logged import LoggedTransport
+from skerry.net.transport import Message, Tag
+from skerry.plan.instructions import Fault
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Step
+from skerry.units import KiB
+from skerry.worker.context import Worker
+from skerry.worker.evidence import docket
+from skerry.worker.lazy import Lazy
+from skerry.worker.spill import spill
+
+Outcome = tuple[Sequence[Any], Sequence[Fault | None]]  # an instruction's results, and their faults
+
+_LONGEST_TRANSCRIPT, _LEAST_CHARGE = 64 * KiB, 32  # bytes, and those that any message counts for
+
+
+class Note(NamedTuple):
+    """One rank's, on one batch. Each dict is by the instruction's sequence."""
+
+    mark: int = 0  # a checksum of its faults, and of what came from users' functions and files
+    transcripts: dict[int, bytes] = {}  # noqa: RUF012  One is empty if it would be too long.
+    choices: dict[int, bytes] = {}  # noqa: RUF012  See `Worker.declare`.
+    awaits_verdict: bool = False  # on evidence that a successor would not have
+    has_lost_log: bool = False
+
+
+BLANK = Note()
+
+
+def may_differ(step: Step) -> bool:
+    """Whether the step could give other bits another time, as it runs or reads the user's own."""
+    steps = [member.step for member in step.members] if type(step) is Stage else [step]
+    return any(x.foreign or (x.is_file and not x.stays_loaded) for x in steps)
+
+
+class Repeater:
+    def __init__(self, worker: Worker, transport: LoggedTransport) -> None:
+        self._worker, self._transport = worker, transport
+        self._earlier: Note | None = None  # on this batch, if every rank has finished it already
+        self._mark, self._transcripts, self._choices = 0, dict[int, bytes](), dict[int, bytes]()
+        self.heard: dict[int, bytes] = {}  # what peers know of choices in unfinished batches
+        self._unsure: set[int] = set()  # the names of lazy values that `may_differ`
+        self._awaits_verdict = False
+        # An earlier worker may have made other values, in batches that left no note.
+        self.may_have_differed = False
+
+    def begin(self, earlier: Note | None) -> None:
+        self._earlier, self._mark, self._transcripts, self._choices = earlier, 0, {}, {}
+
+    def end(self, held: Collection[int]) -> Note:
+        """Raises if this batch has been repeated, and has gone otherwise."""
+        reply = self._worker.reply
+        if self._earlier and self._earlier.mark != self._mark:
+            raise MeshError("a function, a file or a disk gave a successor other results")
+        if type(reply) is Fault:
+            self._check_fault(reply)
+        self._unsure = {name for name in self._unsure if name in held}
+        has_shown = self._awaits_verdict or bool(self._transcripts) or reply is not None
+        self._awaits_verdict = has_shown and bool(docket.evidence)
+        has_lost_log = not self._transport.log
+        return Note(
+            self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log
+        )
+
+    def observe(
+        self, is_unsure: bool, operands: list[int], names: list[int], outcome: Outcome
+    ) -> None:
+        """After each instruction. `is_unsure` is whether its step `may_differ`."""
+        results, faults = outcome
+        for name, fault in zip(names, faults):
+            if fault:
+                self._check_fault(fault)
+                self._add_to_mark(np.array([name, fault.sequence]))
+        if is_unsure or not self._unsure.isdisjoint(operands):
+            self.may_have_differed |= self._transport.is_repeating and not self._earlier
+            for name, result, fault in itertools.zip_longest(names, results, faults):
+                if isinstance(result, Lazy):
+                    self._unsure.add(name)
+                elif type(result) is np.ndarray and not fault:
+                    self._add_to_mark(result)
+
+    def once(self, run: Any, step: Step, *given: Any) -> Outcome:
+        """Run a step that `acts`, and keep a transcript. If that was kept already, play it back."""
+        worker = self._worker
+        if self._earlier and (kept := self._earlier.transcripts.get(worker.sequence)) != b"":
+            return self._play_back(kept) if kept else ((), ())
+        worker.transport = recorder = _Recorder(self._transport)
+        try:
+            results, faults = run(step, *given)
+        finally:
+            worker.transport = self._transport
+        if recorder.nbytes or results:
+            nbytes = recorder.nbytes + sum(x.nbytes for x in results)
+            transcript = recorder.transfers, list(results), list(faults)
+            is_short = nbytes <= _LONGEST_TRANSCRIPT
+            self._transcripts[worker.sequence] = values.encode(transcript) if is_short else b""
+        return results, faults
+
+    def earlier_choice(self) -> bytes | None:
+        return (self._earlier.choices if self._earlier else self.heard).get(self._worker.sequence)
+
+    @contextlib.contextmanager
+    def declaring(self, choice: bytes) -> Iterator[None]:
+        self._choices[self._worker.sequence], self._transport.hears_choices = choice, True
+        try:
+            yield
+        finally:
+            self._transport.hears_choices = False
+
+    @property
+    def may_clash(self) -> bool:
+        """Whether an earlier worker could wake in this batch, and write other bytes than this."""
+        return self._transport.is_repeating and (self.may_have_differed or bool(spill.mapped))
+
+    def _play_back(self, transcript: bytes) -> Outcome:
+        transfers, results, faults = values.decode(transcript)
+        with self._worker.uncounted():
+            for sends, sizes in transfers:
+                self._worker.transfer(
+                    [(peer, np.frombuffer(data, np.uint8)) for peer, data in sends],
+                    [(peer, np.empty(size, np.uint8)) for peer, size in sizes],
+                )
+        return results, faults
+
+    def _check_fault(self, fault: Fault) -> None:
+        """The loss of a machine may be what caused it, and a restart knows what to do then."""
+        if self._transport.is_repeating and not self._earlier and isinstance(fault.error, OSError):
+            raise MeshError(f"a successor could not read or write: {fault.error}")
+
+    def _add_to_mark(self, array: np.ndarray) -> None:
+        for part in spill.parts(data := array.reshape(-1).view(np.uint8)):
+            self._mark = google_crc32c.extend(self._mark, data[part])
+
+
+class _Recorder:
+    """A transport that keeps what it sends, and the sizes of what it receives, up to a point."""
+
+    def __init__(self, transport: LoggedTransport) -> None:
+        self._transport, self.nbytes = transport, 0
+        self.transfers: list[tuple[list[tuple[int, bytes]], list[tuple[int, int]]]] = []
+
+    def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
+        self.nbytes += sum(x.nbytes for _, x in sends) + _LEAST_CHARGE * len([*sends, *receives])
+        if self.nbytes <= _LONGEST_TRANSCRIPT:
+            sent = [(int(peer), data.tobytes()) for peer, data in sends]
+            self.transfers.append((sent, [(int(peer), x.nbytes) for peer, x in receives]))
+        self._transport.transfer(tag, sends, receives)
+
+    def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
+        return False
