@@ -146,7 +146,9 @@ class Agent:
                 os._exit(0)
         for sock in filter(None, (theirs, aside, *listeners)):
             sock.close()
-        return Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
+        return Endpoint(
+            settings.machine, monitor.pid, tcp, unix, can_copy, settings.name, settings.generation
+        )
 
     def serve(self, starter: Channel) -> Stop:
         """Pass messages both ways until it is time to stop."""
@@ -164,9 +166,8 @@ class Agent:
                     self._admit()
                 elif fd in self._asides:
                     self._from_aside(self._asides[fd])
-                elif self._parent and fd == self._parent.sock.fileno():
-                    if stop := self._from_above():
-                        return stop
+                elif stop := self._from_above():
+                    return stop
             if failure := self._memory.look():
                 for monitor in self._monitors.values():
                     os.kill(monitor.pid, signal.SIGKILL)

@@ -85,7 +85,7 @@ def run_rank(
         sys.stdout.reconfigure(line_buffering=True)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     try:
-        _serve(settings, monitor, channel, aside and Channel(aside), listeners)
+        _serve(settings, monitor, channel, Channel(aside) if aside else None, listeners)
     except BaseException as error:
         _fail(monitor, channel, error)
 

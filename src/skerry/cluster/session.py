@@ -44,6 +44,10 @@ FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
+_SUCCESSORS_WAIT = 3.0  # the same, if knowing that cause could spare everyone a restart
+# Without successors nothing is logged, and every fault restarts all the workers. That is only for
+# tests of restarts, and for comparisons: see journal/successors.md.
+HAS_SUCCESSORS = True
 
 
 class Onlooker(Protocol):

@@ -38,7 +38,8 @@ class _Pipe:
         self._in = seal.Seal(opened.key, peer, peers.rank, peers.encrypt)
 
     def put(self, record: bytes) -> None:
-        for rest in map(memoryview, self._out.wrap(np.frombuffer(record, np.uint8))):
+        for buffer in self._out.wrap(np.frombuffer(record, np.uint8)):
+            rest = memoryview(buffer)
             while rest:
                 try:
                     rest = rest[self.sock.send(rest) :]
@@ -46,7 +47,8 @@ class _Pipe:
                     _wait(self.sock, select.POLLOUT, self.look)
 
     def fill(self, record: np.ndarray) -> None:
-        for rest in map(memoryview, rooms := self._in.rooms(record)):  # type: ignore[arg-type]
+        for room in (rooms := self._in.rooms(record)):
+            rest = room.data
             while rest:
                 try:
                     if not (count := self.sock.recv_into(rest)):

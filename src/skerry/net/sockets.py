@@ -78,7 +78,9 @@ class SocketTransport:
         self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._backlog = Backlog()
         self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
-        Acceptor(listeners, partial(seal.accept, peers.secret, peers.rank)).attend(self._ring)
+        Acceptor(listeners, partial(seal.accept, peers.secret, peers.name_of(peers.rank))).attend(
+            self._ring
+        )
         if backs_off() and not all(map(peers.is_near, range(len(peers.endpoints)))):
             in_background(self._retry_in_time)
 
@@ -227,7 +229,8 @@ class SocketTransport:
             connector.sock.close()
         peers, theirs = self._peers, self._peers.endpoints[link.peer]
         address = theirs.unix if peers.is_near(link.peer) else theirs.tcp
-        link.connector = Connector(address, partial(seal.call, peers.secret, peers.rank, link.peer))
+        names = peers.name_of(peers.rank), peers.name_of(link.peer)
+        link.connector = Connector(address, partial(seal.call, peers.secret, *names))
 
     def _check(self, links: list[Link], watchdogs: dict[Link, Watchdog], probes: Probes) -> None:
         peers, cut, doubted = self._peers, None, list[int]()

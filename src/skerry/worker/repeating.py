@@ -66,6 +66,7 @@ class Repeater:
     def end(self, held: Collection[int]) -> Note:
         """Raises if this batch has been repeated, and has gone otherwise."""
         reply = self._worker.reply
+        self._transport.end_batch()
         if self._earlier and self._earlier.mark != self._mark:
             raise MeshError("a function, a file or a disk gave a successor other results")
         if type(reply) is Fault:

@@ -381,9 +381,9 @@ def _mailboxes(value: Value) -> list[Mailbox | None]:
     """Two, each with a slot for each rank, unless the array is too small to gain by them. A mesh
     that can have successors does without: they could not read one again, and a worker that has been
     replaced could still write to it."""
-    spec, session = value.spec, value.program.session
+    spec, supervisor = value.spec, value.program.owner._supervisor
     with contextlib.suppress(OSError):
-        if spec.nbytes > MiB and not (session and session.keeps_logs):
+        if spec.nbytes > MiB and not (supervisor and supervisor.newest.keeps_logs):
             slots, slot_bytes = math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize
             return [Mailbox(slots, slot_bytes), Mailbox(slots, slot_bytes)]
     return [None, None]

@@ -59,10 +59,6 @@ class Supervisor:
         return () if self.released else self.current.agents
 
     @property
-    def keeps_logs(self) -> bool:
-        return self.current.keeps_logs
-
-    @property
     def newest(self) -> Session:
         """The current one, or one that is replaying and will take its place."""
         return self._newest
