@@ -810,7 +810,6 @@ def node_that_is_drained_outside_the_job_does_not_excuse_a_cancellation():
     assert "Slurm job 1 was cancelled" in said and every_job() == ["1"], said
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def cancelled_job_is_not_replaced_if_the_controller_is_slow():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.cluster.remote.placement import RayNode, shape_for, software_label
+from skerry.cluster.remote.placement import RayNode, crowded, shape_for, software_label
 from skerry.cluster.remote.protocol import Request
 from skerry.units import GiB
 
@@ -45,6 +45,25 @@ def test_a_machine_with_too_little_memory_is_taken_only_if_it_is_needed():
 
     assert excluded(3) == excluded(2, machines=2, spares=1) == ("head",)
     assert excluded(4) == excluded(3, machines=3, spares=1) == ()
+
+
+@pytest.mark.parametrize(
+    ("workers", "idle", "waited", "more", "slots"),
+    [
+        (2, 1, 2, {}, 1),
+        (4, 3, 2, {}, 3),
+        (2, 1, 0.5, {}, 2),
+        (2, 0, 2, {}, 2),
+        (4, 1, 2, {}, 4),
+        (6, 5, 2, {}, 6),
+        (2, 1, 2, {"memory": GiB}, 2),
+        (4, 3, 2, {"machines": 2}, 4),
+        (2, 1, 2, {"fewest": 2}, 2),
+    ],
+)
+def test_only_a_small_plain_mesh_makes_do_with_the_idle_cores(workers, idle, waited, more, slots):
+    request = Request("me", workers, workers, b"", VERSIONS, **more)
+    assert crowded(request, idle, waited).slots == slots
 
 
 def test_a_cluster_that_is_too_small_is_waited_for():

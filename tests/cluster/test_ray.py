@@ -221,12 +221,10 @@ def test_a_load_stops_looking_for_a_silent_head_once_its_mesh_has_failed(tmp_pat
     head, ports = f"127.0.0.1:{first}", f"--ports={first}-{first + 99}"
     with command("node", f"--head={head}", "--name=a", f"--data={tmp_path / 'a'}", ports) as node:
         wait_for(head, has("a"))
-        with sk.Mesh(1, cluster=head, deadline=2) as mesh:
-            daemons = set(family(node)) - set(faults.processes_of(mesh))
-            with faults.paused(list(daemons)):
-                time.sleep(7)  # of the 14 s that the mesh gives its head; a load gives it 13
-                with pytest.raises(sk.MeshError, match=r"head .* was lost"):
-                    sk.load("x")
+        with sk.Mesh(1, cluster=head, deadline=10), faults.paused(family(node)):
+            time.sleep(7)  # The mesh fails within 16 s; a load would give its head 13 more.
+            with pytest.raises(sk.MeshError, match=r"machine a .* silent"):
+                sk.load("x")
 
 
 def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):

@@ -71,7 +71,7 @@ with sk.Mesh(1, cluster={head!r}, store={store!r}, lease=1, deadline=2) as mesh:
             assert int(x.sum()) * 3 == int(total)
 
 
-def test_a_small_mesh_does_not_pass_a_large_one_that_is_overdue(tmp_path):
+def test_a_small_mesh_only_borrows_the_cores_of_a_large_one_that_is_overdue(tmp_path):
     first = free_ports(100)
     head = f"127.0.0.1:{first}"
     words = f"--data={tmp_path}/disk", f"--ports={first}-{first + 99}", "--memory=400MiB"
@@ -82,14 +82,14 @@ def test_a_small_mesh_does_not_pass_a_large_one_that_is_overdue(tmp_path):
             large = pool.submit(sk.Mesh, 1, cluster=head, memory_limit="300 MiB", queue_timeout=90)
             wait_for(head, lambda status: any(m.seconds > 10 for m in status.meshes if not m.cores))
             with pytest.raises(sk.MeshError, match="has waited longer goes first"):
-                sk.Mesh(1, cluster=head, queue_timeout=2)
-            wait_for(head, lambda status: len(status.meshes) == 2)
-            small = pool.submit(sk.Mesh, 1, cluster=head, queue_timeout=90)
-            wait_for(head, lambda status: len(status.meshes) == 3)
-            running.close()
-            with large.result():
-                assert not small.done()
-            small.result().close()
+                sk.Mesh(1, cluster=head, queue_timeout=2, lease=None)  # It would never give way.
+            with sk.Mesh(1, cluster=head, store=f"file://{tmp_path}/s", queue_timeout=20) as small:
+                x = sk.arange(10**6)
+                small.wait()
+                running.close()
+                with large.result():
+                    assert not small.workers
+                assert int(x.sum()) == 499_999_500_000 and not small.recoveries
 
 
 def test_a_killed_driver_takes_its_own_checkpoints_with_it(tmp_path):

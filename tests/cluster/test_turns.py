@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from skerry.cluster.remote.placement import RayNode
-from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
+from skerry.cluster.remote.placement import RayNode, Shape
+from skerry.cluster.remote.turns import Claim, going_first, is_recalled, may_borrow, waiting_helps
 
 NOW = 10_000.0
 NODES = [RayNode("a1", 4, 1), RayNode("b1", 4, 1), RayNode("c1", 4, 1, answers=False)]
@@ -40,6 +40,40 @@ def running(seconds, **cores):
 )
 def test_cores_are_kept_only_for_a_mesh_that_could_use_them_soon(claims, expected):
     assert bool(going_first(NOW, claims, NODES, NOW)) == expected
+
+
+def lent(seconds, **cores):
+    return running(seconds, **cores)._replace(since=NOW - seconds, is_lent=True)
+
+
+@pytest.mark.parametrize(
+    ("others", "expected"),
+    [
+        ([running(5, a1=4)], True),
+        ([running(5, a1=4), lent(5, b1=2)], True),
+        ([running(5, a1=4), lent(5, b1=3)], False),  # It would take the next cores that are freed.
+        ([lent(5, b1=1)], False),  # or a stream of borrowers would starve the large one
+    ],
+)
+def test_cores_are_lent_while_the_large_mesh_could_not_use_them(others, expected):
+    large, small = waiting(11, *[1] * 8), Shape((1, 1), "PACK", (), 0, (), "")
+    assert may_borrow(small, [large], [large, *others], NODES) == expected
+
+
+@pytest.mark.parametrize(
+    ("seconds", "others", "expected"),
+    [
+        (11, [waiting(99, 4, 4)], True),
+        (80, [waiting(99, 4, 4), lent(80, a1=1)], True),
+        (9, [waiting(99, 4, 4)], False),
+        (11, [waiting(99, 4, 4), running(5, a1=1)], False),
+        (11, [waiting(5, 4, 4)], False),  # a younger one
+        (11, [waiting(99, 4)], False),  # It has room as it is.
+    ],
+)
+def test_a_loan_is_recalled_once_that_lets_an_older_mesh_start(seconds, others, expected):
+    own = lent(seconds, b1=1)
+    assert is_recalled(own, [own, *others], NODES, NOW) == expected
 
 
 def test_nobody_gives_way_to_a_younger_mesh():

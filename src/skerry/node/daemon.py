@@ -1,7 +1,7 @@
 """A node's life: find the head or become it, stay while that works, and start again when not.
 
-There is no vote. Two heads can exist during a cut, which is safe: a mesh lives on one side, and
-the store keeps its own majority. When the cut heals, the head with fewer followers gives way.
+There is no vote. Two heads can exist during a cut, which is safe: no node gives a core out twice,
+and the store keeps its own majority. When the cut heals, the head with fewer followers gives way.
 """
 
 import logging
@@ -20,6 +20,7 @@ from skerry.net.channel import Channel
 from skerry.node import processes
 from skerry.node.config import Config, Port, claim_address
 from skerry.node.membership import Membership
+from skerry.node.pilots import Pilots
 from skerry.system import watchdog
 from skerry.system.linux import adopt_orphans, allow_many_files, is_readable
 from skerry.system.threads import in_parallel
@@ -67,6 +68,9 @@ class Followers:
     def joined(self) -> list[Machine]:
         return [machine for machine, joined in self._listed() if joined]
 
+    def joining(self) -> list[Machine]:
+        return [machine for machine, joined in self._listed() if not (joined or machine.silent)]
+
     def _listed(self) -> list[tuple[Machine, bool]]:
         due = time.monotonic() - (_MISSED + 1) * (watchdog.TICK + _interval(len(self._calls)))
         return [
@@ -88,6 +92,7 @@ class Node:
         )
         self._membership: Membership | None = None
         self._followers = Followers()
+        self._pilots = Pilots(config.cores, lambda: self._membership)
         self._links = {place: NodeLink(place, self._key) for place in config.heads}
         self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
         # A crowd that gave up on a busy head too soon would call again, and keep it busy.
@@ -113,7 +118,7 @@ class Node:
                     self._stay_joined(ticker, spare=[disk.pid])
                 except OSError as error:  # The disk is served though the temporary folder is full.
                     self._say(f"this machine cannot be in the cluster for now: {error}")
-                    self._leave(spare=[disk.pid])
+                    self._leave(spare=[disk.pid, *self._pilots.pids()])
                     time.sleep(_AFTER_FAILURE)
         finally:
             self._leave(spare=[])
@@ -124,7 +129,7 @@ class Node:
         elif reason := self._trouble(self._membership, ticker.tick()):
             self._say(f"leaving the cluster: {reason}")
             was_ready = self._membership.ready
-            self._leave(spare)
+            self._leave([*spare, *self._pilots.pids()])
             time.sleep(0 if was_ready else _AFTER_FAILURE)
         ready = self._membership and self._membership.ready
         time.sleep(ticker.remaining() if ready else _STARTING)
@@ -217,9 +222,7 @@ class Node:
             if is_readable(caller.sock, 0):
                 return  # It has hung up, as while we were paused, and may follow another by now.
             if isinstance(call, StartPilot):
-                if membership := self._membership:
-                    membership.run_pilot(caller, call)
-                return
+                return self._pilots.run(caller, call)
             caller.put(self._status(call), _ANSWER)
             if not is_readable(caller.sock, 2 * _SELDOM):
                 return
@@ -233,7 +236,8 @@ class Node:
             status = status._replace(term=membership.term, gateway=gateway)
             if call.ask_machines:
                 machines = sorted([self._machine, *self._followers.joined()])
-                status = status._replace(machines=tuple(machines))
+                joining = tuple(self._followers.joining())
+                status = status._replace(machines=tuple(machines), joining=joining)
         return status
 
     def _say(self, news: str) -> None:

@@ -1,6 +1,5 @@
 """One stay in one Ray cluster: this machine's Ray daemons and, on the head, the gateway."""
 
-import contextlib
 import os
 import secrets
 import shutil
@@ -15,19 +14,17 @@ from typing import Any
 import skerry
 from skerry.booting import python_command
 from skerry.cluster import helpers, numerics
-from skerry.cluster.local import GRACE
-from skerry.cluster.messages import Failed
 from skerry.cluster.remote import probes, secret
+from skerry.cluster.remote.finding import CROWDED
 from skerry.cluster.remote.holder import WITHOUT_UV
 from skerry.cluster.remote.node_pilots import PORT_LABEL, STAY_LABEL
 from skerry.cluster.remote.pilot import Host, PilotSettings
 from skerry.cluster.remote.placement import software_label
-from skerry.cluster.remote.protocol import GATEWAY, Offer, Place, StartPilot, connect
+from skerry.cluster.remote.protocol import GATEWAY, Arrival, Place, StartPilot, connect
 from skerry.net.channel import Channel
 from skerry.node import ray_keys
 from skerry.node.config import Config, Port
-from skerry.system.linux import end_with_parent, is_readable
-from skerry.system.watchdog import TICK, keep_alive
+from skerry.system.linux import end_with_parent
 from skerry.units import MiB
 
 _FIRST_ANSWER = 300.0  # seconds for Ray to start, on a busy machine or from a cold file system
@@ -60,10 +57,11 @@ class Membership:
     def __init__(self, config: Config, key: bytes, head: Place | None, term: str = "") -> None:
         self.head, self.term, self.ready = head, term or secrets.token_hex(8), False
         self._config, self._key, self._silent = config, key, 0.0
-        self._stay = str(time.time_ns())  # until it ends
+        self.stay = str(time.time_ns())  # until it ends
         self._folder = Path(tempfile.mkdtemp(prefix="skerry-", dir=_short_temporary()))
         self._log = self._folder / "start.log"
         self._processes: list[subprocess.Popen[bytes]] = []
+        self._arrival: Channel | None = None
         try:
             self._start()
         except BaseException:
@@ -94,33 +92,17 @@ class Membership:
 
     def clean_up(self) -> None:
         """Once its processes have been killed."""
-        self._stay = ""
+        self.stay = ""
+        self._end_arrival()
         for process in self._processes:
             process.poll()
         shutil.rmtree(self._folder, ignore_errors=True)
 
-    def run_pilot(self, holder: Channel, order: StartPilot) -> None:
-        """Keep one until the holder hangs up, or this stay ends."""
+    def gateway(self) -> Channel:
+        host, first = self.head or self._config.place(Port.RAY_HEAD)
+        return connect((host, first + Port.GATEWAY), self._key, GATEWAY, CROWDED)
 
-        def look() -> None:
-            if not self._stay or order.stay != self._stay or is_readable(holder.sock, 0):
-                raise ConnectionAbortedError
-
-        look()
-        keep_alive(holder.sock, on=True)  # or a firewall might forget the link, and drop its end
-        with contextlib.ExitStack() as stack:
-            try:
-                stack.callback(helpers.end, [pilot := self._new_pilot(order)], 2 * GRACE)
-                answer = pilot.first_word(Offer | Failed, on_life=look)
-            except OSError as error:
-                look()
-                answer = Failed(f"its pilot did not start: {error}")
-            holder.put(answer, helpers.PATIENCE)
-            while isinstance(answer, Offer) and not pilot.has_ended():
-                is_readable(holder.sock, TICK)
-                look()
-
-    def _new_pilot(self, order: StartPilot) -> helpers.Helper:
+    def new_pilot(self, order: StartPilot) -> helpers.Helper:
         config, environment = self._config, self._environment() | {"OPENBLAS_NUM_THREADS": "1"}
         with (self._folder / "workers.log").open("ab") as log:
             options: dict[str, Any] = {"stdout": log, "stderr": log, "cwd": "/", "env": environment}
@@ -133,12 +115,30 @@ class Membership:
     def _answers(self) -> bool:
         place = self._config.place
         if self.head is not None:
-            return probes.all_answer([place(Port.RAYLET)], 1.0)
+            return probes.all_answer([place(Port.RAYLET)], 1.0) and (self.ready or self._is_known())
         try:
             connect(place(Port.GATEWAY), self._key, GATEWAY, _HEADS_ANSWER).sock.close()
         except OSError:
             return False
         return probes.all_answer([place(Port.RAYLET), place(Port.RAY_HEAD)], _HEADS_ANSWER)
+
+    def _is_known(self) -> bool:
+        """Ray answers here before its head has heard of us, and a mesh would be placed without."""
+        try:
+            if not self._arrival:
+                self._arrival = self.gateway()
+                self._arrival.put(Arrival(self.stay), _HEADS_ANSWER)
+            if not (is_known := bool(self._arrival.receive(Arrival))):
+                return False
+        except OSError:
+            is_known = False
+        self._end_arrival()
+        return is_known
+
+    def _end_arrival(self) -> None:
+        if self._arrival:
+            self._arrival.close()
+        self._arrival = None
 
     def _run(self, command: list[str]) -> subprocess.Popen[bytes]:
         """Ray imports from the current folder, so that must be one where nobody else can write."""
@@ -179,7 +179,7 @@ class Membership:
 
     def _ray_arguments(self) -> list[str]:
         config, ports = self._config, self._config.ports
-        labels = {STAY_LABEL: self._stay, PORT_LABEL: str(ports[Port.NODE])}
+        labels = {STAY_LABEL: self.stay, PORT_LABEL: str(ports[Port.NODE])}
         labels["skerry-software"] = software_label(numerics.versions())
         for k, name in enumerate(numerics.instruction_sets()):
             labels[f"skerry-runs-{k}"] = name.replace(" ", ".")

@@ -1,6 +1,6 @@
 """The head's link with Ray, for drivers that are not on one of Ray's machines.
 
-Each caller gets a holder on a thread of its own. They share nothing: Ray decides who runs when.
+Each caller gets a holder on a thread of its own. Ray decides who runs when.
 """
 
 import socket
@@ -11,20 +11,36 @@ from functools import partial
 
 import ray
 
-from skerry.cluster.remote import holder, probes, ray_group, secret
+from skerry.cluster.remote import adoption, holder, probes, ray_group, secret
 from skerry.cluster.remote.node_pilots import NodePilots
-from skerry.cluster.remote.protocol import GATEWAY, AskMeshes, Meshes, Request
+from skerry.cluster.remote.protocol import (
+    GATEWAY,
+    Arrival,
+    AskMeshes,
+    Meshes,
+    Rejoin,
+    Request,
+    StartPilot,
+)
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
-from skerry.system.linux import allow_many_files
+from skerry.system.linux import allow_many_files, is_readable
 
 
-def _serve(key: bytes, driver: Channel) -> None:
-    message = driver.take(Request | AskMeshes, holder.PATIENCE)
+def _serve(key: bytes, caller: Channel) -> None:
+    message = caller.take(Request | Rejoin | StartPilot | Arrival | AskMeshes, holder.PATIENCE)
     if isinstance(message, Request):
-        holder.hold(driver, message, partial(ray_group.RayGroup, pilots=NodePilots(key)))
+        holder.hold(caller, message, lambda x: ray_group.RayGroup(x, partial(NodePilots, key)))
+    elif isinstance(message, Rejoin):
+        holder.hold(caller, message.request, lambda _: adoption.Adopted(message.grant))
+    elif isinstance(message, StartPilot):
+        adoption.adopt(caller, message)
+    elif isinstance(message, Arrival):
+        while not (ray_group.has_arrived(message.stay) or is_readable(caller.sock, 0.1)):
+            pass
+        caller.put(message, holder.PATIENCE)
     else:
-        driver.put(Meshes(ray_group.meshes()), holder.PATIENCE)
+        caller.put(Meshes(ray_group.meshes()), holder.PATIENCE)
 
 
 def main() -> None:

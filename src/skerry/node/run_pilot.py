@@ -1,4 +1,4 @@
-"""A pilot that a node has started. It lasts as long as its link to the node."""
+"""A pilot that a node has started. It ends with its link to the node, if not before."""
 
 import contextlib
 import math
@@ -7,6 +7,8 @@ import os
 from skerry.cluster import helpers
 from skerry.cluster.messages import Failed
 from skerry.cluster.remote.pilot import Pilot, PilotSettings
+from skerry.cluster.remote.protocol import Orphaned
+from skerry.system.linux import is_readable
 
 
 def main() -> None:
@@ -19,6 +21,8 @@ def main() -> None:
         os._exit(1)
     with contextlib.suppress(OSError):
         node.put(pilot.offer, helpers.PATIENCE)
-        node.take(PilotSettings, math.inf)  # None comes, so this ends when the link does.
+        node.take(Orphaned, math.inf)
+        while pilot.has_agent() and not is_readable(node.sock, 0.2):
+            pass
     pilot.stop()
     os._exit(0)

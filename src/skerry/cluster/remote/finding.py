@@ -103,6 +103,7 @@ class Finder:
         self._last: Place | None = None  # the head that was last found
         self._most_followers = 0  # that it has been seen to have
         self._key = b""
+        self._others = set[str]()  # the names of that head's followers, in the last settled status
 
     @property
     def heads(self) -> str:
@@ -147,22 +148,38 @@ class Finder:
         """
         waiting = Watchdog(_JOINING, blocking=_NOBODY)
         patience = max(_NO_HEAD, deadline) if deadline else _NOBODY
-        while head := self._find(patience, _MACHINES, max(_NOBODY, deadline)):
-            if sum(not m.silent for m in head.machines) > head.followers or waiting.expired():
+        while head := self._find(patience, _MACHINES, max(_NOBODY, deadline), needs_ray=False):
+            machines = head.machines + head.joining * self._has_everyone(head)
+            if sum(not m.silent for m in machines) > head.followers or waiting.expired():
                 others = [x for x in head.heads if x != self._last and len(head.heads) > 1]
-                missing = tuple(x for x in others if not _is_among(x, head.machines))
-                return Status(self.address, head.machines, missing_heads=missing)
+                missing = tuple(x for x in others if not _is_among(x, machines))
+                assert self._last
+                own, heard = _disk_of(self._last), (m for m in machines if not m.silent)
+                self._others = {m.name for m in heard if (m.address, m.disk_port) != own}
+                return Status(self.address, machines, missing_heads=missing)
             time.sleep(0.2)
         return Status(self.address, ())
 
-    def _find(self, patience: float, call: NodeCall, silence: float = _NOBODY) -> NodeStatus | None:
+    def _has_everyone(self, head: NodeStatus) -> bool:
+        """Whether all who followed the last head have called this one. The store needs no Ray, so
+        it need then wait for none."""
+        names = {machine.name for machine in head.machines + head.joining}
+        return bool(self._others) and self._others <= names
+
+    def _find(
+        self, patience: float, call: NodeCall, silence: float = _NOBODY, needs_ray: bool = True
+    ) -> NodeStatus | None:
         """A head that is ready, or None for a cluster that `skerry node` did not start.
 
         It gives up after `patience` seconds, or after `silence` if no node answers at all.
         """
+
+        def is_ready(head: NodeStatus) -> bool:
+            return bool(head.gateway) or (not needs_ray and self._has_everyone(head))
+
         if self._last:  # asking every head is slow if one of them is down
             head = best_head(ask_nodes([self._last], self._key, call))
-            if head and head[1].gateway and not self._is_deserted(*head):
+            if head and is_ready(head[1]) and not self._is_deserted(*head):
                 self._learn_heads([head[1]])
                 return self._follow(*head)
         waiting, path = Watchdog(patience, blocking=_NO_HEAD), secret.location()
@@ -179,7 +196,7 @@ class Finder:
             if self._learn_heads(nodes):
                 continue
             waiting.limit = min(patience, max(_NO_HEAD, silence) if nodes else silence)
-            if (head := best_head(answers)) and head[1].gateway:
+            if (head := best_head(answers)) and is_ready(head[1]):
                 if not self._may_be_outvoted(*head, answers) or waiting.expired():
                     return self._follow(*head)
             elif not nodes and not self._last and self._is_plain_ray(answers):
@@ -228,10 +245,13 @@ class Finder:
         return probes.all_answer(self._places, _ANSWER) and not _is_a_node(self._places[0])
 
 
+def _disk_of(head: Place) -> tuple[str | None, int]:
+    return address_of(head[0]), head[1] + DISK_OFFSET
+
+
 def _is_among(place: Place, machines: Sequence[Machine]) -> bool:
     """Whether an entry of `--head` means one of these machines."""
-    host, port = place
-    listens = address_of(host), port + DISK_OFFSET
+    listens = _disk_of(place)
     return any((machine.address, machine.disk_port) == listens for machine in machines)
 
 

@@ -78,7 +78,7 @@ def _follow(driver: Channel, allocation: Allocation, patience: float) -> Ended:
         renewals = driver.receive(Renew)
         if renewals:
             lease = Watchdog(renewals[-1].lease)
-            allocation.confirm(max(renewals, key=lambda renewal: (renewal.diagnose, renewal.seats)))
+            allocation.confirm(max(renewals, key=lambda x: (x.leaving, x.diagnose, x.seats)))
         if isinstance(state := allocation.poll(), Ended):
             return state
         if state != told:

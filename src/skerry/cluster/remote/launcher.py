@@ -2,13 +2,11 @@
 
 import contextlib
 import logging
-import math
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from functools import cache
-from typing import Any, NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -16,103 +14,36 @@ from skerry.cluster import numerics
 from skerry.cluster.launcher import FalseStart, Homes, Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import seating
+from skerry.cluster.remote.allocation import ANSWER, Allocation, Engine, hang_up
 from skerry.cluster.remote.pilot import link_secret
 from skerry.cluster.remote.protocol import (
-    FROM_A_HOLDER,
     PILOT,
     Ended,
     Granted,
     Offer,
-    Renew,
-    Renewed,
     Request,
     Starting,
     Waiting,
     connect,
 )
 from skerry.errors import Cancelled, MeshError, misuse
-from skerry.net import wire
 from skerry.net.channel import Channel
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
 from skerry.system import watchdog
-from skerry.system.linux import allow_many_files, is_readable
+from skerry.system.linux import allow_many_files
 from skerry.system.threads import in_parallel
 
 _log = logging.getLogger("skerry")
 
 _LEAST_SILENCE = 10.0  # seconds; a head serves everyone, so a short deadline is not held to it
 _START = 20.0  # seconds for a machine to start, however short the mesh's deadline
-_ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answer
 _SAY_AFTER, _SAY_AGAIN = 1.5, 10.0  # seconds before a wait is logged, and logged again
 _AT_ONCE = 1024  # pilots that are called together; any more would wait for a whole agent to start
 _FUTILE = (
     ", and none of its work could be checkpointed, so the next would get no further. Give the job "
     "more time, or the mesh a store=, or call mesh.wait() between long steps"
 )
-
-
-class Engine(NamedTuple):
-    """How Slurm and Ray differ, as far as the driver is concerned."""
-
-    name: str  # as in "a mesh of 4 workers ..."
-    holder: str  # what has been lost, if the holder falls silent
-    connect: Callable[[], Channel]  # to a new holder
-    keep_failed: float  # seconds for which a failed mesh keeps its machines, for `recover`
-    is_quick: bool  # it is better to ask for new machines than to crowd those that are left
-
-
-class _Allocation:
-    """The link to one holder, and the latest that it has said."""
-
-    def __init__(self, engine: Engine, request: Request, patience: float) -> None:
-        self._engine, self._channel = engine, engine.connect()
-        self._silence = watchdog.Watchdog(patience)
-        self._sent = self._answered = 0
-        self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
-        self.wanted, self.ends = False, math.inf
-        self.end_is_told = False  # its end has been given as the cause of a failure
-        self._send(request)
-
-    def hear(self, within: float = 0.0) -> None:
-        if isinstance(self.state, Ended):
-            return
-        try:
-            is_ready = is_readable(self._channel.sock, within)
-            for message in self._channel.receive(FROM_A_HOLDER) if is_ready else ():
-                self._silence.feed()
-                if isinstance(message, Renewed):
-                    self._answered, self.wanted, time_left = message
-                    self.ends = time.monotonic() + time_left
-                else:
-                    self.state = message
-            watchdog.retry_in_time(self._channel.sock, self._silence.limit)
-            if self._silence.expired(alive=self._answered == self._sent):
-                raise self._silence.error()
-        except OSError as error:
-            self.state = Ended(f"{self._engine.holder} was lost: {error}")
-
-    def renew(self, lease: float, **questions: Any) -> None:
-        self._sent += 1
-        self._send(Renew(self._sent, lease, **questions))
-
-    def confirm(self, lease: float, **questions: Any) -> bool:
-        """Whether the holder answers now, and still has the machines."""
-        self.hear()
-        self.renew(lease, **questions)
-        for _ in watchdog.attempts(_ANSWER, pause=0):
-            if not isinstance(self.state, Granted) or self._answered >= self._sent:
-                return isinstance(self.state, Granted)
-            self.hear(within=0.1)
-        return False
-
-    def close(self) -> None:
-        _hang_up(self._channel)
-
-    def _send(self, message: Request | Renew) -> None:
-        if not isinstance(self.state, Ended):
-            with contextlib.suppress(OSError):  # it is reported when the link is next read
-                self._channel.send(wire.frame(message))
 
 
 class RemoteLauncher(Launcher):
@@ -129,7 +60,7 @@ class RemoteLauncher(Launcher):
         self._engine, self._timeout = engine, queue_timeout
         self._key = X25519PrivateKey.generate()
         self._request = request._replace(key=self._key.public_key().public_bytes_raw())
-        self._allocation: _Allocation | None = None
+        self._allocation: Allocation | None = None
         self._lock = threading.RLock()  # the session's thread and the analyst's both stop it
         self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
@@ -211,7 +142,7 @@ class RemoteLauncher(Launcher):
     def stop(self) -> None:
         with self._lock:
             while self._links:
-                _hang_up(self._links.popitem()[1])
+                hang_up(self._links.popitem()[1])
             if self._allocation and self._failed:
                 self._allocation.renew(self._engine.keep_failed)
             else:
@@ -228,7 +159,7 @@ class RemoteLauncher(Launcher):
 
     @property
     def _watches_queue(self) -> bool:
-        return time.monotonic() < self._asked_queue + _ANSWER
+        return time.monotonic() < self._asked_queue + ANSWER
 
     @property
     def _offers(self) -> Sequence[Offer]:
@@ -251,12 +182,12 @@ class RemoteLauncher(Launcher):
         """The machines for a recovery, or none if a new allocation is needed."""
         if not ((allocation := self._allocation) and allocation.confirm(self._term)):
             return []
-        self._call([offer for offer in self._offers if offer.id not in self._blamed], _ANSWER)
+        self._call([offer for offer in self._offers if offer.id not in self._blamed], ANSWER)
         if len(seated := self._seat()) < len(self._seats):
             if self._engine.is_quick:
                 return []
             if not self._has_memory(seated):  # A machine that was blamed may be sound again.
-                self._call([offer for offer in self._offers if offer.id in self._blamed], _ANSWER)
+                self._call([offer for offer in self._offers if offer.id in self._blamed], ANSWER)
                 seated = self._seat()
             if not self._has_memory(seated):
                 allocation.confirm(self._term, diagnose=True)  # It may just have ended.
@@ -278,6 +209,8 @@ class RemoteLauncher(Launcher):
                 self._await_grant(self._allocation)
 
     def _allocate(self) -> list[Offer]:
+        if self._allocation and not self._engine.is_quick:
+            self._allocation.leave(self._term)
         self._raise_if_cancelled()
         self._give_back()
         request = self._request._replace(
@@ -287,12 +220,14 @@ class RemoteLauncher(Launcher):
             patience=max(_START, self._deadline),
         )
         silence = max(self._deadline, _LEAST_SILENCE) + 4 * watchdog.TICK
-        self._allocation = allocation = _Allocation(self._engine, request, silence)
+        self._allocation = allocation = Allocation(self._engine, request, silence)
         allocation.renew(self._term)
         grant = self._await_grant(allocation)
         allocation.renew(self._term)
         self.can_renew = not grant.has_driver
         self._agree(grant)
+        if (cores := sum(offer.cores for offer in grant.offers)) < request.slots:
+            _log.warning("skerry: %s shares %d of the cores, and their memory", self._what, cores)
         self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
         self._last_seats = grant.seats
         self._blamed -= {offer.id for offer in grant.offers}
@@ -311,7 +246,7 @@ class RemoteLauncher(Launcher):
         enough = -(-request.workers * self.memory_needed // max(1, each))
         return min(request.slots, max(1, left, enough))
 
-    def _await_grant(self, allocation: _Allocation) -> Granted:
+    def _await_grant(self, allocation: Allocation) -> Granted:
         ticker, began = watchdog.Ticker(), time.monotonic()
         said, say_at = "", began + _SAY_AFTER
         while isinstance(state := allocation.state, Waiting):
@@ -374,7 +309,7 @@ class RemoteLauncher(Launcher):
 
         def call(offer: Offer) -> None:
             if old := self._links.pop(offer.id, None):
-                _hang_up(old)
+                hang_up(old)
             try:
                 secret = link_secret(self._key, offer.key)
                 self._links[offer.id] = connect(offer.place, secret, PILOT, patience)
@@ -491,8 +426,3 @@ def _shares(workers: int, offers: Sequence[Offer]) -> Iterator[tuple[Offer, rang
 
 def _name(offer: Offer) -> str:
     return f"machine {offer.name} ({offer.place[0]})"
-
-
-def _hang_up(channel: Channel) -> None:
-    channel.hang_up()
-    channel.close()

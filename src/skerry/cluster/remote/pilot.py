@@ -73,6 +73,10 @@ class Pilot:
             measure_speed(),
         )
 
+    def has_agent(self) -> bool:
+        with self._lock:
+            return self._agent is not None and not self._agent.has_ended()
+
     def stop(self, only: AgentProcess | None = None) -> None:
         with self._lock:
             if self._agent and only in (None, self._agent):

@@ -11,6 +11,7 @@ from skerry.cluster.remote.protocol import Request
 # that may be rejoining a new head, and before it will take a machine that has failed it.
 _BUSY, _REJOINING, _FORGIVE = 6.0, 15.0, 30.0
 _MOST = 2**15
+_SMALL, _CROWD_AFTER = 4, 1.0  # workers, and seconds of waiting after which two may share a core
 
 
 class RayNode(NamedTuple):
@@ -18,8 +19,9 @@ class RayNode(NamedTuple):
     cores: int
     memory: int
     answers: bool = True
-    software: str | None = None  # only `skerry node` tells these two; see `software_label`
+    software: str | None = None  # only `skerry node` tells these three; see `software_label`
     instruction_sets: tuple[str, ...] = ()
+    stay: str = ""
 
 
 class Shape(NamedTuple):
@@ -60,6 +62,14 @@ def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shap
     excluded = sorted({node.id for node in nodes} - {node.id for node in usable})
     cores = tuple(size * width for size in bundles)
     return Shape(cores, strategy, tuple(excluded), spares, common, shortage)
+
+
+def crowded(request: Request, idle: int, waited: float) -> Request:
+    """A small mesh that has asked for nothing in particular makes do with the idle cores."""
+    is_plain = (request.machines, request.spares, request.memory, request.fewest) == (1, 0, 0, None)
+    would_fit = idle < request.slots <= request.workers <= min(_SMALL, 2 * idle)
+    is_due = is_plain and would_fit and waited > _CROWD_AFTER
+    return request._replace(slots=idle) if is_due else request
 
 
 def _check(request: Request) -> None:

@@ -58,6 +58,14 @@ class Granted(NamedTuple):
     instruction_sets: tuple[str, ...] = ()  # if any, those that the whole cluster can run
     has_driver: bool = False  # the driver is inside it, and will end with it
     seats: tuple[str, ...] = ()  # the machines of the last mesh of this size, in order of rank
+    title: str = ""  # by which another head would know it, if it can outlive its holder
+
+
+class Rejoin(NamedTuple):
+    """A launcher that has lost its holder asks for another, for the machines that it has."""
+
+    request: Request
+    grant: Granted
 
 
 class Ended(NamedTuple):
@@ -79,6 +87,7 @@ class Renew(NamedTuple):
     diagnose: bool = False  # the mesh has just failed, perhaps because the engine ended it
     unreachable: tuple[str, ...] = ()  # ids of machines whose pilots the driver could not call
     seats: tuple[str, ...] = ()  # the names of the machines that have just been given workers
+    leaving: bool = False  # it wants another Slurm job, unless this one has been cancelled
 
 
 class Renewed(NamedTuple):
@@ -119,12 +128,29 @@ class NodeCall(NamedTuple):
 
 
 class StartPilot(NamedTuple):
-    """A holder's order to a node, which answers with the pilot's `Offer`, or with `Failed`."""
+    """A holder's order to a node, which answers with the pilot's `Offer`, `Failed` or `Full`.
+
+    If the pilot outlives that holder, the node hands the order to each later head, to be adopted.
+    """
 
     stay: str  # a node that has joined again since has cores that the holder was not granted
     driver_key: bytes
     id: str
     cores: int
+    title: str = ""  # of the allocation
+    lease: float = math.inf
+
+
+class Full(NamedTuple):
+    """Pilots that the head has not counted have the cores."""
+
+
+class StopPilot(NamedTuple):
+    """The head says this to a node, since a link that only closes may mean that the head died."""
+
+
+class Orphaned(NamedTuple):
+    """A node tells a pilot that its holder is lost, so that it should end with its agent."""
 
 
 class NodeStatus(NamedTuple):
@@ -133,6 +159,13 @@ class NodeStatus(NamedTuple):
     followers: int  # including those that are still joining
     gateway: Place | None  # set once it is the head, and ready
     machines: tuple[Machine, ...] = ()
+    joining: tuple[Machine, ...] = ()  # Their Ray is still starting, but their disks are served.
+
+
+class Arrival(NamedTuple):
+    """A node says this to the gateway, which repeats it once meshes can be placed there."""
+
+    stay: str
 
 
 class AskMeshes(NamedTuple):

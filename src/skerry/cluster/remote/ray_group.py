@@ -4,6 +4,7 @@ Only a process on one of Ray's machines can do that. On a cluster that the user 
 holder beside the driver. On `skerry node`'s, the head runs the holders, so a driver needs no Ray.
 """
 
+import contextlib
 import logging
 import math
 import os
@@ -28,11 +29,12 @@ from skerry.cluster.helpers import COLD_START
 from skerry.cluster.local import machine_memory
 from skerry.cluster.messages import Failed
 from skerry.cluster.remote import holder, probes
-from skerry.cluster.remote.node_pilots import STAY_LABEL, NodePilots
+from skerry.cluster.remote.node_pilots import STAY_LABEL, NodePilots, Tenure, tenure_of
 from skerry.cluster.remote.pilot import Host, Pilot
-from skerry.cluster.remote.placement import RayNode, Shape, shape_for
+from skerry.cluster.remote.placement import RayNode, Shape, crowded, shape_for
 from skerry.cluster.remote.protocol import (
     Ended,
+    Full,
     Granted,
     MeshStatus,
     Offer,
@@ -40,7 +42,7 @@ from skerry.cluster.remote.protocol import (
     Request,
     Waiting,
 )
-from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
+from skerry.cluster.remote.turns import Claim, going_first, is_recalled, may_borrow, waiting_helps
 from skerry.net import wire
 from skerry.system.watchdog import Watchdog, comes_true
 
@@ -55,11 +57,12 @@ _SETTLE = 0.02
 _TRIES = 3
 _TITLE = (
     r"skerry: (?P<owner>.*), (?P<workers>\d+) workers, since (?P<since>[\d.]+) "
-    r"#\w+ (?P<created>\d+) \[(?P<excluded>[\w ]*)\]"
+    r"#(?P<mark>\w+) (?P<created>\d+) \[(?P<excluded>[\w ]*)\](?P<how> lent| adopted|)"
 )
 _EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and should still be listed
 _RAYS_FILES = "RAY_AUTH_TOKEN_PATH", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY", "RAY_TLS_CA_CERT"
 _removing = threading.Lock()
+_closing = set["RayGroup"]()  # those whose cores are about to be free
 # The machines of the last mesh of each size, in order of rank. What it saved is on their disks, and
 # the head's holders share this, so the next such mesh need not start twice to be beside its chunks.
 _seats: dict[tuple[int, int], tuple[str, ...]] = {}
@@ -92,12 +95,16 @@ def _ask_for_offer(actor: Any) -> Any:
 class _ActorPilots:
     """On a cluster that the user started, only Ray can start a process."""
 
+    outlive_holder = False
+
     def __init__(self) -> None:
         self._actors: list[Any] = []
         self._starting: dict[Any, tuple[Host, Callable[[], Any]]] = {}  # by the offer that is owed
         self._tries = Counter[Host]()
 
-    def start(self, driver_key: bytes, host: Host, node: Mapping[str, Any], inside: Any) -> None:
+    def start(
+        self, driver_key: bytes, host: Host, node: Mapping[str, Any], inside: Any, tenure: Tenure
+    ) -> None:
         actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
         self._ask(host, partial(actor.remote, driver_key, host, node["Resources"]["CPU"]))
 
@@ -159,9 +166,14 @@ def _nodes() -> list[RayNode]:
                 for key, name in sorted(node["Labels"].items())
                 if key.startswith("skerry-runs-")
             ),
+            node["Labels"].get(STAY_LABEL, ""),
         )
         for node in alive
     ]
+
+
+def has_arrived(stay: str) -> bool:
+    return any(node.stay == stay and node.answers for node in _nodes())
 
 
 @_shared
@@ -185,16 +197,62 @@ def _claims() -> list[Claim]:
             queued = group["stats"]["end_to_end_creation_latency_ms"] / 1000
             mesh = title["owner"], int(title["workers"]), float(title["since"])
             held, started = _cores_by_node(group), float(title["created"]) + queued
-            claims.append(Claim(*mesh, bundles, group["strategy"], excluded, held, started))
+            wish = bundles, group["strategy"], excluded
+            claims.append(Claim(*mesh, *wish, held, started, title["how"] == " lent"))
     return claims
 
 
 def meshes() -> tuple[MeshStatus, ...]:
-    names, statuses = {node["NodeID"]: _name_of(node) for node in ray.nodes()}, []
-    for claim in sorted(_claims(), key=lambda claim: claim.since):
-        cores = {names.get(key, key): n for key, n in claim.held.items()}
-        statuses.append(MeshStatus(claim.owner, claim.workers, time.time() - claim.since, cores))
-    return tuple(statuses)
+    """An adopted mesh has a group on each of its machines."""
+    names = {node["NodeID"]: _name_of(node) for node in ray.nodes()}
+    held: dict[tuple[float, str, int], dict[str, int]] = {}
+    for claim in _claims():
+        cores = held.setdefault((claim.since, claim.owner, claim.workers), {})
+        cores |= {names.get(key, key): n for key, n in claim.held.items()}
+    return tuple(
+        MeshStatus(owner, workers, time.time() - since, cores)
+        for (since, owner, workers), cores in sorted(held.items())
+    )
+
+
+def others_wait() -> bool:
+    free = sum(node.cores for node in _nodes() if node.answers)
+    pending = (group for group in _groups() if group["state"] == "PENDING")
+    waiting = (group for group in pending if not group["name"].endswith("] adopted"))
+    return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
+
+
+@contextlib.contextmanager
+def booking(title: str, cores: int, labels: dict[str, str]) -> Iterator[None]:
+    """Have Ray count cores that the mesh of this title has already, on the machine so labelled."""
+    if not (parts := re.fullmatch(_TITLE, title, re.DOTALL)):
+        raise wire.Garbled(f"{title!r:.40} is not the title of a mesh")
+    name = f"{title[: parts.start('mark')]}{secrets.token_hex(8)} {parts['created']} [] adopted"
+    group = placement_group([{"CPU": cores}], name=name, bundle_label_selector=[labels])
+    try:
+        yield
+    finally:
+        _remove_soon(group)
+
+
+def _remove(group: Any, anyway: bool = False) -> bool:
+    """Ray loses the cores of a group that is removed as it is being placed (its issue 64693).
+
+    One removal can start the placing of another group, so they take turns.
+    """
+    with _removing:
+        table = placement_group_table(group)
+        is_placing = table["stats"]["scheduling_state"] in ("QUEUED", "SCHEDULING_STARTED")
+        if (is_placing or table["state"] == "PREPARED") and not anyway:
+            return False
+        remove_placement_group(group)
+        time.sleep(_SETTLE)
+    return True
+
+
+def _remove_soon(group: Any) -> None:
+    if not comes_true(partial(_remove, group), within=_PLACING, pause=_SETTLE):
+        _remove(group, anyway=True)
 
 
 def _name_of(node: dict[str, Any]) -> str:
@@ -213,12 +271,16 @@ def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
 
 
 class RayGroup:
-    def __init__(self, request: Request, pilots: NodePilots | _ActorPilots) -> None:
-        self._pilots, self._size = pilots, (request.workers, request.machines)
+    def __init__(
+        self, request: Request, new_pilots: Callable[[], NodePilots | _ActorPilots]
+    ) -> None:
+        self._pilots, self._new_pilots = new_pilots(), new_pilots
+        self._size = request.workers, request.machines
         self._request, self._began = request, time.monotonic()
         self._since = round(time.time(), 3)
         self._title = f"skerry: {request.owner}, {request.workers} workers, since {self._since}"
         self._has_turn = request.fewest is not None  # a mesh that is recovering has had its turn
+        self._is_lent = False
         self._in_vain = Watchdog(_NOTICING)
         self._group: Any = None
         self._shape: Shape | None = None
@@ -227,6 +289,8 @@ class RayGroup:
         self._offers: dict[Host, Offer] = {}
         self._state: Waiting | Granted | Ended = Waiting("")
         self._looked = 0.0
+        self._blocked = self._began  # since when only running meshes have been in its way
+        self._tenure = Tenure("", math.inf)
 
     def poll(self) -> Waiting | Granted | Ended:
         if isinstance(self._state, Waiting):
@@ -235,38 +299,36 @@ class RayGroup:
 
     def confirm(self, renewal: Renew) -> None:
         """Any call to the head will do: while it is silent, the driver's renewals go unanswered."""
+        self._tenure.renew(renewal.lease)
         ray.util.list_named_actors()
         if renewal.seats:
             _seats[self._size] = renewal.seats
 
     def time_left(self) -> float:
-        return math.inf
+        """A driver that is told of none checkpoints, and asks again when it next needs workers."""
+        claims = _claims() if self._is_lent else []
+        own = (x for x in claims if (x.owner, x.since) == (self._request.owner, self._since))
+        return 0.0 if any(is_recalled(x, claims, _nodes(), time.time()) for x in own) else math.inf
 
     def is_wanted(self) -> bool:
-        free = sum(node.cores for node in _nodes() if node.answers)
-        waiting = (group for group in _groups() if group["state"] == "PENDING")
-        return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
+        return others_wait()
 
     def release(self) -> None:
-        self._pilots.stop(_FREEING)
-        if not comes_true(self._remove, within=_PLACING, pause=_SETTLE):
-            self._remove(anyway=True)
-
-    def _remove(self, anyway: bool = False) -> bool:
-        """Ray loses the cores of a group that is removed as it is being placed (its issue 64693).
-
-        One removal can start the placing of another group, so they take turns.
-        """
-        if self._group:
-            with _removing:
-                group = placement_group_table(self._group)
-                is_placing = group["stats"]["scheduling_state"] in ("QUEUED", "SCHEDULING_STARTED")
-                if (is_placing or group["state"] == "PREPARED") and not anyway:
-                    return False
-                remove_placement_group(self._group)
-                time.sleep(_SETTLE)
+        self._tenure.is_over = True
+        _closing.add(self)
+        try:
+            self._pilots.stop(_FREEING)
+            if self._group:
+                _remove_soon(self._group)
+        finally:
+            _closing.discard(self)
         self._group = None
-        return True
+
+    def _queue_again(self) -> Waiting:
+        self.release()
+        self._pilots, self._shape, self._hosts, self._offers = self._new_pilots(), None, [], {}
+        self._looked = time.monotonic() + _FRESH  # The booking of those cores goes first.
+        return Waiting("meshes that have outlived a head are being counted")
 
     def _place(self, state: Waiting) -> Waiting:
         now = time.monotonic()
@@ -276,16 +338,21 @@ class RayGroup:
         if self._group and (table := placement_group_table(self._group))["state"] == "CREATED":
             self._launch(table)
             return Waiting("its machines are starting", placed=True)
-        shape = shape_for(self._request, _nodes(), now - self._began)
-        self._has_turn = self._has_turn or not self._gives_way()
-        if not self._has_turn:
+        shape = self._shape_now(now - self._began)
+        first = [] if self._has_turn else self._going_first()
+        self._has_turn = not first
+        # One that has no lease must not be asked to give way.
+        is_lent = bool(first) and self._tenure.lease < math.inf
+        is_lent = is_lent and may_borrow(shape, first, _claims(), _nodes())
+        if is_held_back := first and not is_lent:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
-        if self._shape is None or shape[:3] != self._shape[:3]:
-            if not self._remove():
+        if self._shape is None or (shape[:3], is_lent) != (self._shape[:3], self._is_lent):
+            if self._group and not _remove(self._group):
                 return state
+            self._is_lent = is_lent
             self._create(shape)
         self._shape = shape
-        if not self._has_turn and not shape.shortage:
+        if is_held_back and not shape.shortage:
             return Waiting("a mesh that has waited longer goes first")
         if shape.shortage or now - self._began < _FRESH:
             return Waiting(shape.shortage or "Ray is placing it")
@@ -293,38 +360,52 @@ class RayGroup:
         free = max(0, capacity - sum(_cores_by_node(group).total() for group in _groups()))
         return Waiting(f"it needs {sum(shape.bundles)} cores, and {free} of {capacity} are free")
 
-    def _gives_way(self) -> bool:
+    def _shape_now(self, waited: float) -> Shape:
+        shape = shape_for(self._request, nodes := _nodes(), waited)
+        if shape.shortage or _closing:
+            self._blocked = time.monotonic()
+        held = sum(map(_cores_by_node, _groups()), Counter[str]())
+        idle = sum(x.cores - held[x.id] for x in nodes if x.id not in shape.excluded)
+        request = crowded(self._request, idle, time.monotonic() - self._blocked)
+        return shape if request is self._request else shape_for(request, nodes, waited)
+
+    def _going_first(self) -> list[Claim]:
         claims, now = _claims(), time.time()
         first = going_first(self._since, claims, _nodes(), now)
         helps = any(waiting_helps(claim, claims, _free_cores(), now) for claim in first)
-        return bool(first) and not self._in_vain.expired(alive=helps)
+        return first if first and not self._in_vain.expired(alive=helps) else []
 
     def _create(self, shape: Shape) -> None:
-        allowed = f"!in({','.join(shape.excluded)})" if self._has_turn else "nowhere"
+        is_held_back = _EVERY_MACHINE in shape.excluded
+        allowed = "nowhere" if is_held_back else f"!in({','.join(shape.excluded)})"
         selectors = [{"ray.io/node-id": allowed}] * len(shape.bundles)
         excluded = " ".join(key[:8] for key in shape.excluded)
         self._group = placement_group(
             [{"CPU": cores} for cores in shape.bundles],
             shape.strategy,
-            name=f"{self._title} #{secrets.token_hex(4)} {time.time():.0f} [{excluded}]",
+            name=f"{self._title} #{secrets.token_hex(4)} {time.time():.0f} [{excluded}]"
+            + " lent" * self._is_lent,
             bundle_label_selector=selectors if shape.excluded else None,
         )
 
     def _launch(self, table: dict[str, Any]) -> None:
         bundles = {node: index for index, node in table["bundles_to_node_id"].items()}
         nodes = {node["NodeID"]: node for node in ray.nodes()}
+        self._tenure = tenure_of(table["name"], self._tenure.lease)
         for key, cores in _cores_by_node(table).items():
             node, resources = nodes[key], nodes[key]["Resources"]
             memory = resources.get("memory", 2**62)
             host = Host(key, _name_of(node), node["NodeManagerAddress"], cores, memory)
             inside = PlacementGroupSchedulingStrategy(self._group, bundles[key])
-            self._pilots.start(self._request.key, host, node, inside)
+            self._pilots.start(self._request.key, host, node, inside, self._tenure)
             self._hosts.append(host)
         self._quiet, self._cold = Watchdog(self._request.patience), Watchdog(COLD_START)
 
     def _start(self) -> Waiting | Granted | Ended:
         assert self._shape
         for host, answer in self._pilots.news():
+            if isinstance(answer, Full):
+                return self._queue_again()
             if isinstance(answer, Failed):
                 return Ended(f"{host} failed to start: {answer.reason}", suspects=(host.id,))
             self._offers[host] = answer
@@ -344,7 +425,10 @@ class RayGroup:
             return Ended(reason, suspects=tuple(host.id for host in late))
         offers = tuple(sorted(self._offers.values(), key=_natural_order))
         seats = _seats.get(self._size, ())
-        return Granted(offers, spares - len(late), self._shape.instruction_sets, seats=seats)
+        title = self._tenure.title * self._pilots.outlive_holder
+        return Granted(
+            offers, spares - len(late), self._shape.instruction_sets, False, seats, title
+        )
 
 
 def _natural_order(offer: Offer) -> tuple[str, str]:
@@ -379,7 +463,7 @@ def _join_and_allocate(request: Request) -> RayGroup:
             f"Ray could not be joined. This machine must be one of its nodes, and all must have "
             f"Skerry installed. Ray said:\n  {error}"
         ) from None
-    return RayGroup(request, _ActorPilots())
+    return RayGroup(request, _ActorPilots)
 
 
 def main() -> None:

@@ -2,16 +2,20 @@
 
 Ray starts whatever fits, so a stream of small meshes would keep a large one waiting for ever. Each
 holder therefore holds its own mesh back while an older one is overdue and could start soon.
+
+Cores that the older one cannot use yet are *lent*, and recalled once only loans are in its way.
+None is lent from then on, so it starts even if every borrower runs to its end.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from skerry.cluster.remote.placement import RayNode
+from skerry.cluster.remote.placement import RayNode, Shape
 
 _OVERDUE = 10.0  # seconds for which later meshes may pass one that waits
 _LONG_RUNNING = 60.0  # seconds after which a mesh is not expected to end soon
+_SHORTEST_LOAN = 10.0  # seconds, in which a small job can end without having to move
 
 
 class Claim(NamedTuple):
@@ -25,6 +29,7 @@ class Claim(NamedTuple):
     excluded: tuple[str, ...]  # the beginnings of the ids of machines that it will not take
     held: Counter[str]  # its cores, by machine's id; empty while it waits
     started: float = 0.0  # when it got them
+    is_lent: bool = False
 
 
 def going_first(
@@ -33,6 +38,23 @@ def going_first(
     """The older meshes to which one that was asked for at `since` should leave free cores."""
     overdue = (c for c in claims if not c.held and c.since < min(since, now - _OVERDUE))
     return [claim for claim in overdue if _could_start_soon(claim, claims, nodes, now)]
+
+
+def may_borrow(
+    shape: Shape, first: Sequence[Claim], claims: Sequence[Claim], nodes: Sequence[RayNode]
+) -> bool:
+    """Whether it can start at once, on cores that those who go `first` must leave idle for now."""
+    owned = [claim for claim in claims if not claim.is_lent]
+    return _fits(shape, claims, nodes) and not any(_fits(x, owned, nodes) for x in first)
+
+
+def is_recalled(own: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float) -> bool:
+    """Whether an older mesh now waits only for loans, such as this one."""
+    if not own.is_lent or now - own.started < _SHORTEST_LOAN:
+        return False
+    owned = [claim for claim in claims if not claim.is_lent]
+    older = (x for x in claims if not x.held and x.since < own.since)
+    return any(_fits(x, owned, nodes) and not _fits(x, claims, nodes) for x in older)
 
 
 def waiting_helps(waiting: Claim, claims: Sequence[Claim], free: int, now: float) -> bool:
@@ -51,10 +73,14 @@ def _could_start_soon(
     waiting: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
 ) -> bool:
     """Cores are not kept idle for a mesh that must outwait a notebook in any case."""
+    return _fits(waiting, (x for x in claims if _is_long_running(x, waiting, now)), nodes)
+
+
+def _fits(waiting: Claim | Shape, beside: Iterable[Claim], nodes: Sequence[RayNode]) -> bool:
     room = Counter({n.id: n.cores for n in nodes if n.answers})
-    for claim in claims:
-        if _is_long_running(claim, waiting, now):
-            room -= claim.held
+    for claim in beside:
+        room.subtract(claim.held)
+    room = +room
     free = sorted((n for key, n in room.items() if not key.startswith(waiting.excluded)))[::-1]
     bundles = sorted(waiting.bundles, reverse=True)
     if waiting.strategy == "STRICT_SPREAD":

@@ -107,7 +107,9 @@ class SlurmJob:
     def confirm(self, renewal: Renew) -> None:
         if not (self._step and isinstance(self.poll(), Granted)):
             return
-        if renewal.unreachable and self._step.answering(renewal.unreachable):
+        if renewal.leaving:
+            self._await_controller()
+        elif renewal.unreachable and self._step.answering(renewal.unreachable):
             offer = self._step.offers[renewal.unreachable[0]]
             self._state = Ended(
                 f"machine {offer.name} answers through Slurm, but not on port {offer.place[1]} of "
@@ -323,17 +325,27 @@ class SlurmJob:
         reason = f"Slurm drained machine {drained[0]} as job {self._id} started, and ended the job"
         return Ended(f"{reason}. `sinfo -R` says why", suspects=drained)
 
+    def _await_controller(self) -> None:
+        """No answer is not taken for "it was not cancelled"."""
+        reason = f"Slurm job {self._id} has failed, and the controller has not said how"
+        self._completing = self._completing or Waiting(reason, placed=True)
+
     def _final_ending(self, completing: Waiting) -> Ended | None:
-        """Wait for the epilog. A job that may have been cancelled is not to be replaced unasked."""
+        """Wait for the controller, and the epilog. A job that may have been cancelled is not to be
+        replaced unasked."""
         deadline = Watchdog(_EPILOG, blocking=_ASK_LATEST)
-        while not (deadline.expired() or self._released.wait(_COMPLETING / 2)):
-            if (status := commands.status_of(self._id)) and status.state != "COMPLETING":
+        while not (deadline.expired() or self._released.is_set()):
+            status = commands.status_of(self._id, _ASK_LATEST)
+            if status and status.state != "COMPLETING":
                 return self._ending(status)
+            self._released.wait(_COMPLETING / 2)
         return Ended(completing.reason, lasting=True)
 
     def _obituary(self, step: Step) -> Ended:
-        if ended := self._ending(commands.status_of(self._id)):
+        if ended := self._ending(status := commands.status_of(self._id)):
             return ended
+        if not status:
+            self._await_controller()
         if step.failed:
             reason = f"the prologue or Python failed on machine {step.failed[0]}"
             is_everywhere = not step.offers and len(step.failed) == len(step.nodes)

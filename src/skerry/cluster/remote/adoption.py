@@ -1,0 +1,49 @@
+"""A head takes over the meshes that were running under an earlier one.
+
+Each node brings its own pilots, so their cores are booked even if the driver is suspended. The
+driver comes separately, to renew its lease.
+"""
+
+import math
+
+from skerry.cluster.remote import holder, ray_group
+from skerry.cluster.remote.node_pilots import STAY_LABEL, tenure_of
+from skerry.cluster.remote.protocol import Granted, Renew, StartPilot, StopPilot
+from skerry.net.channel import Channel
+from skerry.system.linux import is_readable
+from skerry.system.watchdog import TICK, Watchdog, keep_alive
+
+_HOLDER_FIRST = 10.0  # seconds; if there is one, it ends a lease, since it can tell the driver why
+
+
+def adopt(node: Channel, order: StartPilot) -> None:
+    """Book the cores of the pilot that this order started, until its node hangs up."""
+    tenure, overdue = tenure_of(order.title, order.lease), Watchdog(_HOLDER_FIRST)
+    keep_alive(node.sock, on=True)
+    with ray_group.booking(order.title, order.cores, {STAY_LABEL: order.stay}):
+        while not is_readable(node.sock, TICK):
+            is_in_the_way = tenure.has_lapsed() and ray_group.others_wait()
+            if tenure.is_over or overdue.expired(alive=not is_in_the_way):
+                node.put(StopPilot(), holder.PATIENCE)
+
+
+class Adopted:
+    """The allocation of a driver that has come from another holder."""
+
+    def __init__(self, grant: Granted) -> None:
+        self._grant, self._tenure = grant, tenure_of(grant.title)
+
+    def poll(self) -> Granted:
+        return self._grant
+
+    def confirm(self, renewal: Renew) -> None:
+        self._tenure.renew(renewal.lease)
+
+    def time_left(self) -> float:
+        return math.inf
+
+    def is_wanted(self) -> bool:
+        return ray_group.others_wait()
+
+    def release(self) -> None:
+        self._tenure.is_over = True
