@@ -9,7 +9,7 @@ Every rank's shard is 50x50x540x540, or 5.43 GiB, so 16x32 is 3 TB and 4x4 a reh
     inputs   make the inputs and save them
     calm     start a mesh, load, run and save; then time reading a patch, and take a checksum
     check    compare what was saved with `reference_weights`, which shares no code with the library
-    fault    the same run, with a machine destroyed halfway; the checksum must be the same
+    fault    the same run, with a machine destroyed `--at` a share of it; the checksum must not change
 
 `--steps` chooses among them, and the inputs are kept for later. `--runs` repeats the calm one.
 
@@ -42,6 +42,7 @@ from main_job import shape_of
 from scale_common import addresses, on_each_rank
 
 import skerry as sk
+from skerry.cluster import session
 
 STEPS = "floors", "inputs", "calm", "check", "fault"
 INPUTS, RESULTS = "full-size/inputs", "full-size/results"
@@ -59,7 +60,10 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--mesh", type=shape_of, default="16x32", help="RxC")
     add("--shard", type=shape_of, default="50x50x540x540", help="of the ensemble, as MxDxYxX")
     add("--memory-limit", help="for each worker")
+    add("--machines", type=int, help="that share the ranks; by default, one for each")
     add("--spares", type=int, default=0)
+    add("--at", default="0.5", help='a share of the calm run\'s time, or "save" for its middle')
+    add("--restarts", action="store_true", help="keep no logs, so that a fault restarts everyone")
     add("--seed", type=int, default=0)
     add("--steps", nargs="+", choices=STEPS, default=STEPS)
     add("--runs", type=int, default=1, help="how many calm ones")
@@ -81,6 +85,13 @@ def report(event: str, **details: object) -> None:
     _log.info("%s", line)
 
 
+class Warnings(logging.Handler):
+    """The library's own tell of each step of a recovery."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        report("warning", text=record.getMessage())
+
+
 def spread(values: Any) -> list[float]:
     """The least, the median and the most."""
     return np.round(np.percentile(values, [0, 50, 100]), 2).tolist()
@@ -90,7 +101,7 @@ def open_mesh(options: argparse.Namespace) -> sk.Mesh:
     return sk.Mesh(
         options.mesh,
         cluster=options.cluster,
-        machines=math.prod(options.mesh),
+        machines=options.machines or math.prod(options.mesh),
         spares=options.spares,
         store=options.store,
         memory_limit=options.memory_limit,
@@ -210,6 +221,7 @@ def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> 
             "processor": phases.processor,
             "moved_ranks": sum(x.machine != seats[x.rank] for x in mesh.workers),
             "recoveries": mesh.recoveries,
+            "paths": mesh.recovery_counts,
             "computing": spread([x.busy - x.read - x.wrote for x in ranks]),
             "waiting": spread([x.waited for x in ranks]),
             "reading": spread([x.read for x in ranks]),
@@ -222,6 +234,11 @@ def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> 
             form = "rank %d on %s: computed %.1f, waited %.1f, read %.1f, wrote %.1f"
             _log.info(form, x.rank, machines[x.rank], *seconds)
         report(name, **figures)
+        agents = mesh._supervisor.agents
+        if new := [x for x in ranks if any(y.generation and x.rank in y.workers for y in agents)]:
+            seconds = [(x.read, x.busy - x.read - x.wrote, x.waited, x.wrote) for x in new]
+            activities = "reading", "computing", "waiting", "writing"
+            report("successors", **dict(zip(activities, map(spread, zip(*seconds)), strict=True)))
         report("patch", seconds=time_patch(options))
         sums = {label: checksum(sk, x) for label, x in sorted(sk.load(RESULTS).items())}
     report("checksums", **{label: f"{total:016x}" for label, total in sums.items()})
@@ -306,7 +323,8 @@ def main(options: argparse.Namespace) -> None:
     if "fault" in options.steps:
         calm = json.loads(options.record.read_text())
         remove_results(options)
-        struck = run_job(options, "fault", calm["seconds"] / 2)
+        share = 1 - calm["save"] / calm["seconds"] / 2 if options.at == "save" else options.at
+        struck = run_job(options, "fault", calm["seconds"] * float(share))
         if struck["checksums"] != calm["checksums"]:
             raise SystemExit("WRONG: the bits differ from the calm run's")
         if not struck["recoveries"]:
@@ -315,4 +333,6 @@ def main(options: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    main(parse(sys.argv[1:]))
+    session.HAS_SUCCESSORS = not (given := parse(sys.argv[1:])).restarts
+    logging.getLogger("skerry").addHandler(Warnings(logging.WARNING))
+    main(given)

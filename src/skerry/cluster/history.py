@@ -17,9 +17,9 @@ class History:
     """One epoch's. It begins with the workers' start, or else after the batch `before`, in whose
     place a successor runs a `prologue` that fetches the values which the workers then held."""
 
-    def __init__(self, epoch: int, before: int = 0, prologue: Work | None = None) -> None:
-        self.epoch, self.before, self.prologue = epoch, before, prologue
-        self.sent = self.finished = before
+    def __init__(self, epoch: int, prologue: Work | None = None) -> None:
+        self.epoch, self.before = epoch, prologue.number if prologue else 0
+        self.sent = self.finished = self.before
         self.awaits_verdict = False  # see `Note`
         self._works, self._answers = array("q"), array("q")  # where each is in the file
         self._seconds = array("d", [0.0])  # that the workers had taken, by the end of each
@@ -28,6 +28,8 @@ class History:
         with contextlib.suppress(OSError):
             self._file = LogFile(default_folder())
         self.is_whole = bool(self._file)  # and so are the workers' logs, for all that is known
+        if prologue:
+            self._append(prologue._replace(epoch=epoch, notes={}))
 
     def keep(self, work: Work) -> None:
         self._works.append(self._append(work))
@@ -47,8 +49,8 @@ class History:
 
     def work(self, number: int) -> Work:
         """A finished one comes with its notes. Raises `OSError` if it cannot be had."""
-        if self.prologue and number == self.before:
-            return self.prologue
+        if number == self.before:
+            return wire.parse(self._frame_at(0), Work)
         work = wire.parse(self._frame_at(self._works[k := number - self.before - 1]), Work)
         if number > self.finished:
             return work

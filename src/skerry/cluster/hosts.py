@@ -44,6 +44,11 @@ class Hosts:
         """End it, if it is still there. This returns at once."""
         raise NotImplementedError
 
+    def close(self) -> None:
+        """No more are to be started."""
+        with self._lock:
+            self._is_closed = True
+
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         raise NotImplementedError
 

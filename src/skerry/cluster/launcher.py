@@ -33,7 +33,7 @@ class Launcher:
     look: Callable[[], object] = bool
     end_last_session: Callable[[], object] = bool  # Each session calls it, and then sets its own.
     # These are for successors. The mesh sets the last two.
-    hosts: Hosts  # of the last start
+    hosts = Hosts([])  # of the last start
     memory_limit = 0  # of each worker
     disk_of: Callable[[int | str], str | None] = staticmethod(lambda machine: None)
 

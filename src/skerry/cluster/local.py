@@ -77,10 +77,6 @@ class _StandIns(Hosts):
             if process := self._by_key.pop(agent, None):
                 in_background(helpers.end, [process], GRACE)
 
-    def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         if in_place:
             self.dismiss(old.key)
@@ -103,7 +99,6 @@ class LocalLauncher(Launcher):
             for k in range(machines)
         ]
         self._processes: list[AgentProcess] = []
-        self.hosts: _StandIns = _StandIns([], [])
         self.instruction_set, self._cores = instruction_set, cores_for(ranks)
         self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 

@@ -55,6 +55,10 @@ class Onlooker(Protocol):
         """Called during a long wait: the share done, the bytes saved or loaded, and the line."""
 
 
+def _packed(payloads: Sequence[Payload]) -> list[tuple[frozenset[int], bytes]]:
+    return [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
+
+
 class Session:
     """A thread listens to the agents, so a failure is noticed even while the analyst is away."""
 
@@ -184,12 +188,20 @@ class Session:
         self._wait_until(self._sent - window + 1)
 
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
-        packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
+        packed = _packed(payloads)
         with self._lock:
             self.check()
             if self._cancelled_at is None:
                 self._sent += 1
                 self._relay.broadcast(self.successions.keep(Work(self._sent, batch, packed)))
+
+    def begin_epoch(self, batch: bytes, payloads: Sequence[Payload]) -> bool:
+        """From now on a successor would run this, in place of all that has been sent. Returns
+        whether that is so."""
+        packed = _packed(payloads)
+        with self._lock:
+            is_at_rest = not (self.busy or self.is_cancelled or self.failure)
+            return is_at_rest and self.successions.begin_epoch(Work(self._sent, batch, packed))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""

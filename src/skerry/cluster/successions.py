@@ -123,12 +123,14 @@ class Successions:
             self.history.close()
         self.history = None
 
-    def begin_epoch(self, prologue: Work) -> None:
-        """The workers are idle, and nothing is `pending`."""
+    def begin_epoch(self, prologue: Work) -> bool:
+        """The workers must be idle. It is refused while any successor needs the old one."""
+        if self._cases:
+            return False
         self.forget()
         self.counts["baselines"] += 1
-        self.history = History(epoch := next(self._epochs), prologue.number)
-        self.history.prologue = prologue._replace(epoch=epoch, notes={})
+        self.history = History(next(self._epochs), prologue)
+        return True
 
     def close(self) -> None:
         if self.history:
@@ -247,7 +249,7 @@ class Successions:
 
         history = self.history
         assert history
-        case = _Case(old, next(self._generations), history.before - bool(history.prologue))
+        case = _Case(old, next(self._generations), max(0, history.before - 1))
         self._cases[old.key] = case
         in_background(start)
         return case

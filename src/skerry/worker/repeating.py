@@ -13,12 +13,13 @@ import google_crc32c
 import numpy as np
 
 from skerry.errors import MeshError
+from skerry.layout import Spec
 from skerry.net import values
 from skerry.net.logged import LoggedTransport
 from skerry.net.transport import Message, Tag
 from skerry.plan.instructions import Fault
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Step
+from skerry.plan.steps import Step, Task
 from skerry.units import KiB
 from skerry.worker.context import Worker
 from skerry.worker.evidence import docket
@@ -165,3 +166,24 @@ class _Recorder:
 
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
         return False
+
+
+def _state(worker: Worker, shards: list[Any]) -> None:
+    """All that it has but its values. It says nothing if a function still awaits its verdict."""
+    if not docket.evidence:
+        worker.reply = worker.sequence, worker.bytes_moved, worker.bytes_read
+
+
+def take_over(
+    worker: Worker, _: list[Any], specs: Sequence[Spec], states: dict[int, tuple[int, int, int]]
+) -> list[np.ndarray]:
+    """The end of a successor's prologue. Its payloads have the small values."""
+    worker.sequence, worker.bytes_moved, worker.bytes_read = states[worker.rank]
+    given = {k: data for payload in worker.payloads for k, data in payload.items()}
+    return [
+        np.frombuffer(given[k], dtype).reshape(layout.local_shape(worker.rank))
+        for k, (layout, dtype) in enumerate(specs)
+    ]
+
+
+STATE = Task(_state, replies=True, alone=True)

@@ -21,6 +21,12 @@ from tests.support import network
 ROWS = (sk.Shard(0),)
 
 
+@pytest.fixture(autouse=True)
+def only_restarts(monkeypatch):
+    """`test_successors` has the same blows for the mechanism that is tried first."""
+    monkeypatch.setattr(session, "HAS_SUCCESSORS", False)
+
+
 def start():
     data = np.random.default_rng(0).random((240, 500))
     return sk.asarray(data, placements=ROWS)

@@ -65,6 +65,7 @@ class RemoteLauncher(Launcher):
         self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
+        self._by_number: dict[int, Offer] = {}  # the same, with successors in others' places
         self._homes: Homes | None = None  # once a load has told
         self._last_seats: Sequence[str] = ()  # until then, where chunks are likeliest to be
         self._blamed: set[str] = set()
@@ -128,7 +129,7 @@ class RemoteLauncher(Launcher):
 
     def note_failure(self, suspect: int | None) -> None:
         self._failed = True
-        self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
+        self._blamed |= {offer.id for k, offer in self._by_number.items() if k == suspect}
 
     def prefer(self, homes: Homes) -> bool:
         if not (offers := self._offers):
@@ -140,6 +141,7 @@ class RemoteLauncher(Launcher):
         return 2 * then < now
 
     def stop(self) -> None:
+        self.hosts.close()
         with self._lock:
             while self._links:
                 hang_up(self._links.popitem()[1])
@@ -311,12 +313,14 @@ class RemoteLauncher(Launcher):
             if old := self._links.pop(offer.id, None):
                 hang_up(old)
             try:
-                secret = link_secret(self._key, offer.key)
-                self._links[offer.id] = connect(offer.place, secret, PILOT, patience)
+                self._links[offer.id] = self._link_to(offer, patience)
             except (OSError, ValueError):
                 self._blamed.add(offer.id)
 
         in_parallel(call, offers, _AT_ONCE, self._renew)
+
+    def _link_to(self, offer: Offer, patience: float = ANSWER) -> Channel:
+        return connect(offer.place, link_secret(self._key, offer.key), PILOT, patience)
 
     def _seat(self) -> list[Offer]:
         """A spare takes a lost machine's place, unless the chunks call for another order."""
@@ -350,7 +354,7 @@ class RemoteLauncher(Launcher):
     def _start_agents(self, seated: list[Offer], secret: bytes) -> list[AgentInfo]:
         shares = list(_shares(self._request.workers, seated))
         self._working, path = [offer for offer, _ in shares], import_path()
-        folders = open_folders()
+        self._by_number, folders = dict(enumerate(self._working)), open_folders()
         settings = [
             AgentSettings(
                 *(machine, tuple(ranks), offer.place[0], secret, self._deadline, path, offer.name),
@@ -375,23 +379,34 @@ class RemoteLauncher(Launcher):
         # A recovery can ask for no more than the first machines had to give.
         each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
         self._request = self._request._replace(memory=min(self._request.memory, each))
+        self.hosts = Spares(
+            [(own, x, self._links.get(x.id)) for own, x in zip(settings, self._working)],
+            *(lambda: self._offers, self._by_number, self._blamed, self._link_to, self._ask_pilot),
+            *(agents[0].sample, lambda: self.memory_limit),
+        )
         return agents
 
     def _start_agent(self, settings: AgentSettings) -> AgentInfo:
-        offer, patience = self._working[settings.machine], max(_START, self._deadline)
+        link = self._links.get((offer := self._working[settings.machine]).id)
+        answer = self._ask_pilot(link, settings) if link else Failed("the mesh has been closed")
+        if isinstance(answer, AgentInfo):
+            return answer
+        self._blamed.add(offer.id)
+        raise self._false_start(f"{_name(offer)} failed to start: {answer.reason}")
+
+    def _ask_pilot(self, link: Channel, settings: AgentSettings) -> AgentInfo | Failed:
         answer: AgentInfo | Failed | Starting = Starting()
         try:
-            (link := self._links[offer.id]).put(settings, patience)
+            link.put(settings, patience := max(_START, self._deadline))
             while isinstance(answer, Starting):
                 answer = link.take(AgentInfo | Failed | Starting, patience)
-        except (OSError, KeyError) as error:  # The link has gone if the mesh was closed meanwhile.
+        except OSError as error:
             answer = Failed(f"its pilot has ended or is out of reach: {error}")
         if isinstance(answer, AgentInfo):
             if (answer.machine, tuple(answer.workers)) == (settings.machine, settings.ranks):
                 return answer
             answer = Failed("it started other workers than were asked for")
-        self._blamed.add(offer.id)
-        raise self._false_start(f"{_name(offer)} failed to start: {answer.reason}")
+        return answer
 
     def _check_numerics(self, agents: Sequence[AgentInfo]) -> None:
         """Every agent must give the bits that the first one did, in this or an earlier start."""

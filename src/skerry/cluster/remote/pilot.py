@@ -52,10 +52,10 @@ class PilotSettings(NamedTuple):
 
 
 class Pilot:
-    """An agent lasts as long as the link that asked for it, or until the next is asked for."""
+    """An agent lasts as long as the link that asked for it, or until another takes its place."""
 
     def __init__(self, driver_key: bytes, host: Host, ports: range | None) -> None:
-        self._agent: AgentProcess | None = None
+        self._agents: dict[AgentProcess, AgentSettings] = {}
         self._lock = threading.RLock()
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
@@ -75,13 +75,12 @@ class Pilot:
 
     def has_agent(self) -> bool:
         with self._lock:
-            return self._agent is not None and not self._agent.has_ended()
+            return not all(agent.has_ended() for agent in self._agents)
 
     def stop(self, only: AgentProcess | None = None) -> None:
         with self._lock:
-            if self._agent and only in (None, self._agent):
-                helpers.end([self._agent], GRACE)
-                self._agent = None
+            helpers.end(ending := [x for x in self._agents if only in (None, x)], GRACE)
+            self._agents = {x: own for x, own in self._agents.items() if x not in ending}
 
     def _serve(self, link: Channel) -> None:
         settings = link.take(AgentSettings, _PATIENCE)
@@ -89,9 +88,12 @@ class Pilot:
             # On a busy machine, a start that was given up may get here after the next one.
             if is_readable(link.sock, 0):
                 return
-            self.stop()  # two generations must never share the machine's memory
+            # Only agents of one session, with different ranks, may share the machine's memory.
+            for other, own in self._agents.items():
+                if own.secret != settings.secret or {*own.ranks} & {*settings.ranks}:
+                    self.stop(other)
             try:
-                agent = self._agent = AgentProcess(settings)
+                self._agents[agent := AgentProcess(settings)] = settings
             except OSError as error:  # The machine is short of processes, files or memory.
                 return link.put(Failed(str(error)), _PATIENCE)
         try:

@@ -1,12 +1,11 @@
 """Placing successors in an allocation: on its spares, or else beside workers that leave room."""
 
-import contextlib
 from collections import Counter
 from collections.abc import Callable, Sequence
 
 from skerry.cluster import numerics
 from skerry.cluster.hosts import Hosts
-from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
 from skerry.cluster.remote.protocol import Offer
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
@@ -22,7 +21,8 @@ class Spares(Hosts):
     Args:
         placed: Each agent's machine, and the link to its pilot, with which the agent ends.
         offers: Gives the machines that the allocation has now.
-        blamed: The launcher's own set, which this adds to.
+        working: The launcher's machines by their numbers, which this keeps up to date.
+        blamed: Its set of machines to do without, which this adds to.
         call: Makes a link to a pilot.
         start: Has a pilot start an agent.
         sample: What every agent's arithmetic must give.
@@ -33,9 +33,10 @@ class Spares(Hosts):
         self,
         placed: Sequence[tuple[AgentSettings, Offer, Channel | None]],
         offers: Callable[[], Sequence[Offer]],
+        working: dict[int, Offer],
         blamed: set[str],
         call: Callable[[Offer], Channel],
-        start: Callable[[Offer, Channel, AgentSettings], AgentInfo],
+        start: Callable[[Channel, AgentSettings], AgentInfo | Failed],
         sample: dict[str, str],
         memory_limit: Callable[[], int],
     ) -> None:
@@ -45,7 +46,7 @@ class Spares(Hosts):
         self._homes = {settings.key: offer for settings, offer, _ in placed}
         self._links = {settings.key: link for settings, _, link in placed}  # of those that run
         self._retired: set[str] = set()  # machines that have lost their ranks to others
-        self.working = {settings.machine: offer for settings, offer, _ in placed}
+        self._working = working
 
     def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
         """A machine that fails to start them is blamed, so the next attempt does without it."""
@@ -61,7 +62,7 @@ class Spares(Hosts):
         with self._lock:
             if (home := self._homes[old]) not in [self._homes[key] for key in new]:
                 (self._blamed if is_suspect else self._retired).add(home.id)
-            self.working |= {key[0]: self._homes[key] for key in new}
+            self._working |= {key[0]: self._homes[key] for key in new}
             self.dismiss(old)
 
     def dismiss(self, agent: AgentKey) -> None:
@@ -96,11 +97,12 @@ class Spares(Hosts):
             ranks[self._homes[key].id] += len(self._settings[key].ranks)
         unfit = {*self._blamed, *self._retired, self._homes[old.key].id}
         offers, needed = [x for x in self._offers() if x.id not in unfit], self._memory_limit()
+        # No allowance is made beside other workers, which count on all of their share.
+        room = {x.id: x.memory if ranks[x.id] else x.memory / _NEARLY for x in offers}
         for _ in old.ranks:
-            roomy = [x for x in offers if x.memory >= _NEARLY * needed * (ranks[x.id] + 1)]
-            if len(taken) == MOST_SHARERS:
+            roomy = [x for x in offers if room[x.id] >= needed * (ranks[x.id] + 1)]
+            if len(taken) >= MOST_SHARERS:
                 roomy = [x for x in roomy if x.id in taken] or roomy
-            roomy = [x for x in roomy if ranks[x.id] == taken[x.id] or _fits(x, needed, ranks)]
             if not roomy:
                 raise MeshError("no machine has room for its ranks")
             best = min(roomy, key=lambda x: (ranks[x.id] / x.cores, -x.speed))
@@ -113,23 +115,22 @@ class Spares(Hosts):
         try:
             link = self._call(offer)
         except (OSError, ValueError) as error:
-            self._blamed.add(offer.id)
-            raise MeshError(f"machine {offer.name} did not answer: {error}") from None
-        with self._lock, contextlib.ExitStack() as unwanted:
+            raise self._failure(settings, f"did not answer: {error}") from None
+        with self._lock:
             if settings.key not in self._links:
-                unwanted.callback(link.close)
+                link.close()
                 raise MeshError("it is no longer wanted")
             self._links[settings.key] = link
-        agent = self._start(offer, link, settings)
+        if isinstance(agent := self._start(link, settings), Failed):
+            raise self._failure(settings, f"failed to start: {agent.reason}")
         if numerics.difference(self._sample, agent.sample):
-            self._blamed.add(offer.id)
-            raise MeshError(f"machine {offer.name} gives other bits than the mesh's")
+            raise self._failure(settings, "gives other bits than the mesh's")
         return agent
 
-
-def _fits(offer: Offer, needed: int, ranks: Counter[str]) -> bool:
-    """No allowance is made beside other agents, whose workers count on all of their share."""
-    return offer.memory >= needed * (ranks[offer.id] + 1)
+    def _failure(self, settings: AgentSettings, what: str) -> MeshError:
+        if settings.key in self._links:  # Otherwise it was we who hung up.
+            self._blamed.add(self._homes[settings.key].id)
+        return MeshError(f"{settings.label} {what}")
 
 
 def _moved(settings: AgentSettings, offer: Offer, each: int, crowd: int) -> AgentSettings:

@@ -9,13 +9,13 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.driver import dry_run, operations
 from skerry.driver.display import progress
-from skerry.driver.program.graph import Value, ancestors
+from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
@@ -74,6 +74,11 @@ class LoadByChunks(Read):
     at_once: Load | None = None
 
     stays_loaded = True
+
+
+@dataclass(eq=False, kw_only=True)
+class _Stored(Source):
+    place: tuple[Version, Label, Layout]  # with the layout in which the shards are its boxes
 
 
 class Place:
@@ -138,8 +143,8 @@ def save(
         place.settle()
         version = _commit(program, name, values, stamps, place.stamp, times)
         pin = _pin_if_current(program, version) if pinned else None
-        fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
-        return [Source(fetch, name=name, pin=pin) for fetch in fetches]
+        places = ((version, label, x.layout) for label, x in values.items())
+        return [_Stored(partial(_fetch, *x), name=name, pin=pin, place=x) for x in places]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
     program.checkpoints.note_replaced(store.pins.replaced())
@@ -175,8 +180,22 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
             spare_names.append(unused.pop())
 
     release, unused, spare_names = pin.release, [name], value.program.owner._cleanup.spare_names
-    fetch = partial(_fetch, version, None, value.layout)
-    return Source(fetch, discard=unpin_and_discard, pin=pin)
+    place = version, None, value.layout
+    return _Stored(partial(_fetch, *place), discard=unpin_and_discard, pin=pin, place=place)
+
+
+def reread(node: Node) -> Callable[[Program], Task] | None:
+    """Makes the step by which each rank, alone, reads its shard from the store, if it can."""
+
+    def make(version: Version, label: Label, saved_as: Layout, program: Program) -> Task:
+        source = store_of(program).source(version, label, _machines(program), _check(program))
+        read = partial(chunks.read_alone, source=source, saved_as=saved_as, layout=node.spec.layout)
+        return Task(read, (node.spec,))
+
+    places = [x.place for x in node.sources if isinstance(x, _Stored) and not x.is_doubted]
+    if isinstance(node.renew, _Renewal):
+        places.append((node.renew.pin.version, node.renew.label, node.spec.layout))
+    return next((partial(make, *place) for place in places if place[-1].plain), None)
 
 
 def has_room(program: Program, nbytes: int) -> bool:
@@ -309,20 +328,26 @@ def _restore(
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=decoded)
     (value,) = _emit(program, step, source)
     if pin:
-        value.node.pin, value.node.renew = pin, partial(_renewed, value.node.step, pin, label)
+        value.node.pin, value.node.renew = pin, _Renewal(value.node.step, pin, label)
     value = operations.redistribute(value, layout)
     value.node.is_loaded = True
     return value
 
 
-def _renewed(step: Any, pin: Pin, label: Label, program: Program) -> Any:
-    """The same load, with the disks and the ranks where they are now."""
-    source = pin.source(label, _machines(program), _check(program))
+class _Renewal(NamedTuple):
+    step: Any
+    pin: Pin
+    label: Label
 
-    def renewed(load: Any) -> Any:
-        return replace(load, function=partial(load.function, source=source))
+    def __call__(self, program: Program) -> Any:
+        """The same load, with the disks and the ranks where they are now."""
+        source = self.pin.source(self.label, _machines(program), _check(program))
 
-    return replace(renewed(step), at_once=renewed(step.at_once)) if step.at_once else renewed(step)
+        def renewed(load: Any) -> Any:
+            return replace(load, function=partial(load.function, source=source))
+
+        step, at_once = renewed(self.step), self.step.at_once
+        return replace(step, at_once=renewed(at_once)) if at_once else step
 
 
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:

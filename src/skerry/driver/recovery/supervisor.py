@@ -40,13 +40,14 @@ class Supervisor:
     """
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
-        self._program, self._start, self.automatic = program, start, automatic
+        self._program, self._new_session, self.automatic = program, start, automatic
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self._last_cause: str | None = None
         self.uptimes = Uptimes()
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
+        self.on_batch: Callable[[], None] = lambda: None
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
@@ -94,6 +95,7 @@ class Supervisor:
             self.current.last_site = self.last_site
             self._sent.append((self.current.sent + 1, self._program.first_name))
             self.current.submit(batch, payloads)
+            self.on_batch()
         except MeshError:
             pass
 
@@ -254,6 +256,14 @@ class Supervisor:
             self._settle(on_trust=True)
         if not self._answers():
             self._revive(lambda: None)
+
+    def _start(self) -> Session:
+        def note_fault() -> None:
+            self.uptimes.note(worked := self._newest.worked)
+            self.uptimes.note_release(-worked)  # The session goes on, and so does its count.
+
+        (session := self._new_session()).successions.on_fault = note_fault
+        return session
 
     def _first_start(self) -> Session:
         for _ in range(ATTEMPTS - 1 if self.automatic else 0):

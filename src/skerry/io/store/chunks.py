@@ -173,6 +173,17 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
     )
 
 
+def read_alone(
+    worker: Worker, _: list[Any], source: Source, saved_as: Layout, layout: Layout
+) -> list[np.ndarray]:
+    """This rank's shard in `layout`, which is its box of `saved_as` in another shape."""
+    out = memory.empty(layout.local_shape(worker.rank), np.dtype(source.saved.dtype))
+    box, reader = saved_as.box(worker.rank), _reader(worker, source, saved_as)
+    _scatter(worker, reader, box, [(box, out.reshape(extent(box)))])
+    rooms.release()
+    return [out]
+
+
 class Unloaded(Chunked):
     """A shard of a saved array."""
 

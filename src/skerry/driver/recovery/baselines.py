@@ -1,0 +1,120 @@
+"""Beginning a new epoch, so that logs stay short, and a successor has less to repeat.
+
+That can be done whenever each rank could fetch all that it holds without the others: large arrays
+from their saves or checkpoints, and small ones from the driver.
+"""
+
+import math
+import pickle
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from skerry.cluster.session import Payload, Session
+from skerry.driver.program import interrupts
+from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.program import Program
+from skerry.driver.recovery.supervisor import Supervisor
+from skerry.errors import MeshError
+from skerry.layout.layout import parts_by_rank
+from skerry.plan.instructions import Batch, Instruction
+from skerry.plan.steps import Task
+from skerry.units import MiB
+from skerry.worker import repeating
+from skerry.worker.shards import FIRST_COPIES
+
+# Gives the step by which each rank, alone, reads its shard of a value from the store, if it can.
+Reread = Callable[[Node], Callable[[Program], Task] | None]
+
+INTERVAL = 3.0  # seconds of work between attempts, at least
+SHARE = 0.005  # of the job's time, at most
+_MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
+
+
+class Baselines:
+    def __init__(self, program: Program, supervisor: Supervisor, reread: Reread) -> None:
+        self._program, self._supervisor, self._reread = program, supervisor, reread
+        self._session: Session | None = None
+        self._made = self._due = 0.0  # in that session's seconds of work
+        supervisor.on_batch = self._note_batch
+
+    def _note_batch(self) -> None:
+        if (session := self._supervisor.current) is not self._session:
+            self._session, self._made, self._due = session, 0.0, INTERVAL
+        errands = self._program.before_next
+        if session.keeps_logs and session.worked >= self._due and self._errand not in errands:
+            errands.insert(0, self._errand)  # It then comes after any checkpoint.
+
+    def _errand(self) -> None:
+        self._supervisor.restartable(self._attempt)
+
+    def _attempt(self) -> None:
+        program, session, began = self._program, self._supervisor.current, time.monotonic()
+        program.graph.collect()
+        budget = min(_MOST_BYTES, MiB + _RATE * SHARE * (session.worked - self._made))
+        if session is self._session and self._fits(budget):
+            try:
+                with program.aside():
+                    self._begin_epoch(session)
+            except MeshError:
+                raise
+            except Exception:  # A value carries an error, which a copy of it would not.
+                pass
+            self._due = session.worked + INTERVAL
+        self._due = max(self._due, session.worked + (time.monotonic() - began) / SHARE)
+
+    def _fits(self, budget: float) -> bool:
+        for node in self._program.graph.stored:
+            budget -= 0 if self._reread(node) else _copied_bytes(node)
+            if budget < 0 or not node.is_array or node.step.borrows:
+                return False
+        return True
+
+    def _begin_epoch(self, session: Session) -> None:
+        program = self._program
+        values = [Value(program, node) for node in program.graph.stored]
+        names = {value.node: value.node.name for value in values}
+        tasks = {x: make(program) for x in names if (make := self._reread(x))}
+        small = [value for value in values if value.node not in tasks]
+        replicas = tuple(tuple(value.layout.replicas) for value in small)
+        payloads = list(_payloads(small, program.ask(FIRST_COPIES, small, replicas)))
+        states = program.ask(repeating.STATE, values)
+        now = {node: node.name for node in program.graph.stored}
+        if now != names or len(states) < math.prod(program.mesh):
+            return
+        given = Task(repeating.take_over, tuple(value.spec for value in small))
+        calls: list[tuple[Task, list[Any], tuple[Any, ...]]]
+        calls = [(task, [node.name], ()) for node, task in tasks.items()]
+        calls.append((given, [x.node.name for x in small], (given.results, states)))
+        steps = {key: pickle.dumps(task, 5) for key, (task, _, _) in enumerate(calls)}
+        instructions: list[Instruction] = [
+            (key, [], results, arguments, 0, (), [])
+            for key, (_, results, arguments) in enumerate(calls)
+        ]
+        spilled = frozenset[Any](node.name for node in tasks if node.on_disk)
+        batch = Batch(steps, instructions, ([], []), {}, spilled, program.ledger.limit or 0)
+        with interrupts.held_back():
+            if session.begin_epoch(pickle.dumps(batch, 5), payloads):
+                program.graph.drops += [halo.name for halo in program.halos.held.values()]
+                program.forget_workers()  # A successor would lack those halos, and all the steps.
+                self._made = session.worked
+
+
+def _copied_bytes(node: Node) -> int:
+    layout = node.spec.layout
+    return node.spec.shard_bytes * math.prod(layout.mesh) // layout.ways(layout.replicas)
+
+
+def _payloads(values: Sequence[Value], replies: dict[int, Any]) -> Iterator[Payload]:
+    """Each shard, by its value's place, for all the ranks that hold it."""
+    alike = defaultdict[tuple[int, ...], list[int]](list)
+    for k, value in enumerate(values):
+        alike[tuple(value.layout.replicas)].append(k)
+    for replicas, places in alike.items():
+        mesh, holders = values[0].layout.mesh, defaultdict[int, list[int]](list)
+        others = tuple(axis for axis in range(len(mesh)) if axis not in replicas)
+        for rank, part in enumerate(parts_by_rank(mesh, others).tolist()):
+            holders[part].append(rank)
+        for ranks in holders.values():
+            yield ranks, {k: replies[ranks[0]][k] for k in places}

@@ -1,0 +1,300 @@
+"""Only a lost machine's work is done again, with the same bits. What cannot be, restarts all."""
+
+import os
+import signal
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+import reanalysis
+
+import skerry as sk
+from skerry.cluster import history, local, pace, session
+from skerry.driver.recovery import baselines
+from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
+from tests.driver.recovery.test_blows import calm as calm_run
+from tests.support.faults import paused, signal_all
+
+_calm = {}
+
+
+def calm(turns, ranks=4):
+    return _calm.get((turns, ranks)) or _calm.setdefault((turns, ranks), calm_run(turns, ranks))
+
+
+@pytest.fixture(autouse=True)
+def nothing_by_the_clock(monkeypatch):
+    monkeypatch.setattr(baselines, "INTERVAL", 1e9)
+    monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1e9)
+    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
+
+
+def until(condition):
+    give_up = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < give_up
+        time.sleep(0.01)
+
+
+def machine_of(mesh, machine):
+    workers = [psutil.Process(x.pid) for x in mesh.workers if x.machine == machine]
+    return [workers[0].parent(), *workers]
+
+
+def cases(mesh):
+    return list(mesh._supervisor.current.successions._cases.values())
+
+
+def paths(mesh):
+    return mesh.recovery_counts["successors"], mesh.recovery_counts["restarts"]
+
+
+def once_sent(mesh, monkeypatch, module, function, act):
+    """`act` is called in the driver, just before the first batch that has this task is sent."""
+    submit, words = mesh._supervisor.submit, (module.encode(), function.encode())
+
+    def acting(batch, payloads=()):
+        if all(word in batch for word in words):
+            monkeypatch.setattr(mesh._supervisor, "submit", submit)
+            act()
+        submit(batch, payloads)
+
+    monkeypatch.setattr(mesh._supervisor, "submit", acting)
+
+
+@pytest.mark.parametrize(("ranks", "machines", "sharers"), [(4, 4, 1), (6, 3, 1), (6, 3, 2)])
+def test_machines_are_lost_one_after_another(monkeypatch, ranks, machines, sharers):
+    monkeypatch.setattr(local, "SHARERS", sharers)
+    with recovering(ranks, machines) as mesh:
+        x = stir(start(), 2)
+        for count, machine in enumerate((1, 0, 1), 1):
+            before = mesh.workers
+            lose(mesh, machine)
+            x = stir(x, 2)
+            assert restarted(before, mesh) == [machine] and mesh.recoveries == count
+        assert len({x.machine for x in mesh.workers}) == machines + 2 * (sharers - 1)
+        assert paths(mesh) == (3, 0) and bits(x) == calm(8, ranks)
+
+
+def test_most_machines_are_lost_together():
+    with recovering() as mesh:
+        x, before = stir(start(), 2), mesh.workers
+        signal_all([x for k in range(3) for x in machine_of(mesh, k)], signal.SIGKILL)
+        assert bits(stir(x)) == calm(3)
+        assert restarted(before, mesh) == [0, 1, 2] and paths(mesh) == (3, 0)
+
+
+def test_below_another_machine_and_above_others_and_after_a_restart(monkeypatch):
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering() as mesh:
+        x = stir(start(), 2)
+        for machine, counts in (3, (1, 0)), (0, (1, 1)), (2, (2, 1)):
+            lose(mesh, machine)
+            x = stir(x, 2)
+            assert paths(mesh) == counts
+        assert bits(x) == calm(8)
+
+
+def test_a_false_alarm_only_ends_the_successor():
+    with recovering(deadline=25) as mesh:
+        x, before = stir(start(), 2), mesh.workers
+        with paused(machine_of(mesh, 2)):
+            until(lambda: cases(mesh))
+        until(lambda: not cases(mesh))
+        assert bits(stir(x)) == calm(3) and mesh.workers == before and not mesh.recoveries
+        assert mesh.recovery_counts["false alarms"]
+
+
+@pytest.mark.parametrize("is_whole_machine", [True, False])
+def test_a_paused_worker_that_wakes_in_a_save_changes_nothing(
+    tmp_path, monkeypatch, is_whole_machine
+):
+    monkeypatch.setattr(local._StandIns, "dismiss", lambda *_: None)  # as if out of reach
+    with recovering(store=tmp_path, deadline=5) as mesh:
+        x, before = stir(start(), 2), mesh.workers
+        old = machine_of(mesh, 2)[not is_whole_machine :]
+        once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
+        sk.save(x, "x")
+        signal_all(old, signal.SIGCONT)
+        assert bits(stir(x)) == calm(3) and bits(sk.load("x")) == calm(2)
+        assert 2 in restarted(before, mesh) and not mesh.recovery_counts["restarts"]
+
+
+def test_a_save_that_loses_a_machine_and_its_disk_has_two_copies(tmp_path, monkeypatch):
+    def files(folder):
+        return [x.relative_to(folder) for x in folder.glob("versions/*/*/c*") if x.is_file()]
+
+    def strike():
+        until(lambda: len({x for k in range(4) for x in files(tmp_path / f"machine-{k}")}) > 2)
+        drafts.extend(x.name for x in (tmp_path / "machine-0/versions").iterdir())
+        (tmp_path / "machine-3").rename(tmp_path / "gone")
+        (tmp_path / "machine-3").touch()
+        signal_all(old, signal.SIGKILL)
+
+    with recovering(store=tmp_path, deadline=25) as mesh:
+        x, old, drafts = stir(start(), 2), machine_of(mesh, 3), []
+        once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
+        (striker := threading.Thread(target=strike)).start()
+        sk.save(x, "x")
+        striker.join()
+        copies = [x for k in range(3) for x in files(tmp_path / f"machine-{k}")]
+        assert min(map(copies.count, copies)) >= 2 and {x.parts[1] for x in copies} == {*drafts}
+        assert bits(sk.load("x")) == calm(2) and paths(mesh) == (1, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough):
+    def job():
+        sk.save(reanalysis.run(sk, **sk.load("inputs")), "results")
+
+    def results():
+        return {name: bits(x) for name, x in sk.load("results").items()}
+
+    rng, options = np.random.default_rng(seed), {"store": tmp_path, "shard_above": 0}
+    with recovering((2, 2), **options):
+        inputs = reanalysis.inputs(sk, (6, 3, 96, 120), seed)
+        sk.save(inputs | {"observed": inputs["observed"][:4]}, "inputs")
+        began, _ = time.monotonic(), job()
+        seconds, want = time.monotonic() - began, results()
+    for _ in range(10 if thorough else 1):
+        with recovering((2, 2), **options) as mesh:
+            victim = (before := mesh.workers)[rng.integers(4)]
+            timer = threading.Timer(rng.uniform(0, seconds), os.kill, (victim.pid, signal.SIGKILL))
+            timer.start(), job(), timer.join()
+            assert results() == want and restarted(before, mesh) == [victim.machine]
+
+
+def test_what_acts_on_the_outside_is_not_done_again(tmp_path):
+    def sign(comm, shard):
+        with open(tmp_path / f"rank{comm.rank}", "a") as file:
+            file.write("once")
+        return np.array([os.getpid(), comm.all_reduce(1)])
+
+    with recovering() as mesh:
+        x, before = stir(start()), mesh.workers
+        signed = sk.local_map(sign, x, placements=ROWS)
+        sk.to_zarr(x, tmp_path / "x.zarr", chunks=(60, 500))
+        (chunk := tmp_path / "x.zarr/c/1/0").write_bytes(b"since changed")
+        lose(mesh, 1)
+        sk.to_zarr(stir(x), tmp_path / "y.zarr")
+        assert bits(sk.open_zarr(tmp_path / "y.zarr")) == calm(2) and paths(mesh) == (1, 0)
+        assert signed.to_numpy().tolist() == [k for x in before for k in (x.pid, 4)]
+    assert chunk.read_bytes() == b"since changed" and (tmp_path / "rank1").read_text() == "once"
+
+
+def test_uploads_files_and_functions_are_repeated(tmp_path):
+    data = np.random.default_rng(0).random((800, 700))
+    with recovering() as mesh:
+        sk.to_zarr(x := sk.asarray(data, placements=ROWS), tmp_path / "x.zarr")
+        y = sk.apply_along_axis(np.sort, 1, sk.open_zarr(tmp_path / "x.zarr") + x).persist()
+        z = sk.local_map(lambda comm, a: a * comm.all_reduce(1), x, placements=ROWS)
+        float((total := sk.sort(y + z, axis=0)).max())
+        lose(mesh, 2)
+        np.testing.assert_array_equal(total.to_numpy(), np.sort(np.sort(2 * data) + 4 * data, 0))
+        assert paths(mesh) == (1, 0)
+
+
+@pytest.mark.parametrize("finish", [lambda x: x.persist(), lambda x: x.sum(1)])
+def test_a_function_that_does_not_repeat_never_changes_what_was_read(finish):
+    with recovering(audit=0) as mesh:
+        x = finish(sk.apply_along_axis(lambda row: row + os.getpid(), 1, start()))
+        want = bits(x)
+        lose(mesh, 1)
+        try:
+            assert bits(x) == want  # from a copy on the driver
+        except (sk.MeshError, RuntimeError) as error:
+            assert "deterministic" in str(error)
+        assert not mesh.recovery_counts["successors"]
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_blanks_that_were_sent_for_a_failed_read_are_never_used(tmp_path, monkeypatch, is_finished):
+    """Only the lost worker knew of the error, and the next read succeeds."""
+    if not is_finished:  # There is then no note, and only the neighbours' tallies can tell.
+        work = history.History.work
+        monkeypatch.setattr(history.History, "work", lambda *a: work(*a)._replace(notes=None))
+    data = np.arange(1.0, 1 + 240 * 500).reshape(240, 500)
+    with sk.Mesh(1):
+        sk.to_zarr(sk.asarray(data), tmp_path / "x.zarr", chunks=(60, 500))
+    with recovering() as mesh:
+        x, chunk = sk.open_zarr(tmp_path / "x.zarr", placements=ROWS), tmp_path / "x.zarr/c/1"
+        chunk.rename(tmp_path / "aside")
+        everywhere = (x + 0).redistribute((sk.Replicate(),))
+        mesh.wait()
+        (tmp_path / "aside").rename(chunk)
+        lose(mesh, 1)
+        np.testing.assert_array_equal(everywhere.to_numpy(), data)
+        assert paths(mesh) == (0, 1) and mesh.recovery_counts["failed successors"] == 1
+
+
+def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
+    def die_twice(row):
+        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
+            Path(tmp_path, str(os.getpid())).touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return row + 1
+
+    data = np.arange(240.0)[:, None] * np.ones(500)
+    with recovering(audit=0) as mesh:
+        found = sk.apply_along_axis(die_twice, 1, sk.asarray(data, placements=ROWS)).to_numpy()
+        np.testing.assert_array_equal(found, data + 1)
+        assert paths(mesh) == (0, 1) and mesh.recoveries == 1
+
+
+def test_a_log_that_cannot_be_kept_costs_only_the_successor():
+    def shorten_logs():
+        from skerry.net import message_log
+
+        message_log._MOST_MESSAGES = 3
+
+    with recovering(setup=shorten_logs) as mesh:
+        x = stir(start(), 2)
+        lose(mesh, 1)
+        assert bits(stir(x)) == calm(3) and paths(mesh) == (0, 1)
+        assert mesh.recovery_counts["logs lost"]
+
+
+@pytest.mark.parametrize("how", ["save", "load", "checkpoint", "small"])
+def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
+    """A cancellation ends the logs, so only a later baseline can allow one."""
+    monkeypatch.setattr(baselines, "INTERVAL", 0)
+    monkeypatch.setattr(baselines, "SHARE", np.inf)
+    monkeypatch.setattr(baselines, "_MOST_BYTES", 2**20 if how == "small" else 2**16)
+    with recovering(store=tmp_path) as mesh:
+        x = stir(start(), 2)
+        partial, scalar = x.sum(0), x.max()
+        want = float(scalar), x.to_numpy().sum(0)
+        mesh.wait(), mesh.cancel()
+        if how in ("save", "load"):
+            sk.save(x, "x")
+            x = sk.load("x") if how == "load" else x
+        elif how == "checkpoint":
+            mesh.wait()
+            with mesh._program.lock:
+                assert mesh._program.checkpoints.secure()
+        mesh.wait()
+        x = stir(x)
+        lose(mesh, 1)
+        assert bits(stir(x, 5)) == calm(8) and paths(mesh) == (1, 0) and float(scalar) == want[0]
+        np.testing.assert_allclose(partial.to_numpy(), want[1])
+
+
+@pytest.mark.long
+def test_a_slow_machine_is_replaced(monkeypatch):
+    def dawdle(block):
+        time.sleep(0.5 * (os.getpid() == slow))
+        return block + 1
+
+    monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1.0)
+    monkeypatch.setattr(pace, "_WARIER", 1)
+    with recovering(audit=0) as mesh:
+        slow, turns = mesh.workers[2].pid, 0
+        x = sk.asarray(np.zeros((4, 3)), placements=ROWS)
+        while mesh.workers[2].pid == slow:
+            x, turns = sk.apply_along_axis(dawdle, 1, x), turns + 1
+            assert float(x.sum()) == 12 * turns and turns < 400
+        assert float(x.sum()) == 12 * turns and mesh.recovery_counts["slow machines"]
+        assert not mesh.recovery_counts["restarts"]
