@@ -9,7 +9,7 @@ Every rank's shard is 50x50x540x540, or 5.43 GiB, so 16x32 is 3 TB and 4x4 a reh
     inputs   make the inputs and save them
     calm     start a mesh, load, run and save; then time reading a patch, and take a checksum
     check    compare what was saved with `reference_weights`, which shares no code with the library
-    fault    the same run, with a machine destroyed `--at` a share of it; the checksum must not change
+    fault    the same run, with a machine destroyed `--at` a share of it; the bits must not change
 
 `--steps` chooses among them, and the inputs are kept for later. `--runs` repeats the calm one.
 

@@ -202,6 +202,7 @@ class Agent:
                 if self._transport:
                     return self.leave("it was told to start twice, which is a bug in Skerry")
                 self._transport, self._keeps_logs = message.transport, message.keeps_logs
+                self._relay.begin_at(message.number)
                 if failure := self._relay.connect(message):
                     self._tell(failure)
                     return Stop(failure.reason)

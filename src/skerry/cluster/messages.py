@@ -76,7 +76,9 @@ class Start(NamedTuple):
     awaits_links: bool = False  # see `cuts`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
     keeps_logs: bool = False  # see `successions`
+    # These are for a successor.
     disk: str | None = None  # see `Worker.disk`
+    number: int = 0  # the batch that its start-up counts as, so that the next is its first
 
 
 class Work(NamedTuple):

@@ -152,7 +152,7 @@ def _serve(
                     _run_setup(message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable
-                channel.send(frame(Done(0, {rank: values.encode(room)})))
+                channel.send(frame(Done(message.number, {rank: values.encode(room)})))
             elif isinstance(message, Promote):  # No later batch may begin before this is known.
                 logged.promote(message.workers)
             elif isinstance(message, Handover):

@@ -86,6 +86,12 @@ class Relay:
         if child.key:
             self.agents[child] = Watchdog(self._deadline, slack=TICK)
 
+    def begin_at(self, number: int) -> None:
+        """That is the first batch to be answered."""
+        self.finished = number - 1
+        for child in self.children.values():
+            child.finished = self.finished
+
     def drop(self, child: Child) -> None:
         """Hang up on an agent, and do without its answers."""
         with contextlib.suppress(FileNotFoundError):
@@ -152,8 +158,7 @@ class Relay:
             self.send(child.channel)
         for message in child.channel.receive(FROM_BELOW):
             if isinstance(message, Done):
-                # A successor skips to its epoch, all of whose earlier batches are finished.
-                if not child.finished < message.number <= max(child.finished + 1, self.finished):
+                if message.number != child.finished + 1:
                     raise Garbled(f"it finished batch {message.number} out of turn")
                 child.finished = message.number
                 if message.number > self.finished and child.is_counted:

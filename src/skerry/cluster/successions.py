@@ -258,9 +258,10 @@ class Successions:
         for agent, channel in started:
             child = Child(describe(agent), channel, frozenset(agent.workers), agent.key)
             child.is_counted = child.is_in_step = False
+            child.finished = case.fed - 1
             case.successors[child] = _repeating(agent, UNPROMOTED)
             self._relay.adopt(child)
-        start = self._start._replace(agents=self._agents_with(case), fan_out=0)
+        start = self._start._replace(agents=self._agents_with(case), fan_out=0, number=case.fed)
         for child, agent in case.successors.items():
             disk = self._disk_of(agent.name or agent.machine) or ""
             self._relay.send(child.channel, frame(start._replace(disk=disk)))

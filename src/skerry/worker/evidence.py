@@ -17,7 +17,7 @@ import numpy as np
 
 from skerry.net import values
 from skerry.plan.instructions import Fault
-from skerry.plan.steps import Task
+from skerry.plan.steps import Task, acting
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.opened_files import Inputs, Opener
 from skerry.units import MiB
@@ -195,6 +195,7 @@ def _testify(worker: Worker, shards: list[Any]) -> None:
     worker.reply = docket.testimonies()
 
 
+@acting
 def _send_page(worker: Worker, shards: list[Any], rank: int, application: int, page: int) -> None:
     if worker.rank == rank and (file := docket.evidence[application].file):
         worker.reply = file.page(page)

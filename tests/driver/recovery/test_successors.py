@@ -13,7 +13,7 @@ import reanalysis
 
 import skerry as sk
 from skerry.cluster import history, local, pace, session
-from skerry.driver.recovery import baselines
+from skerry.driver.recovery import baselines, checkpoints
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
@@ -117,9 +117,9 @@ def test_a_paused_worker_that_wakes_in_a_save_changes_nothing(
         x, before = stir(start(), 2), mesh.workers
         old = machine_of(mesh, 2)[not is_whole_machine :]
         once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
-        sk.save(x, "x")
+        sk.save(x[:, None] + sk.zeros((20, 1)), "x")
         signal_all(old, signal.SIGCONT)
-        assert bits(stir(x)) == calm(3) and bits(sk.load("x")) == calm(2)
+        assert bits(stir(x)) == calm(3) and bits(sk.load("x")[:, 7]) == calm(2)
         assert 2 in restarted(before, mesh) and not mesh.recovery_counts["restarts"]
 
 
@@ -135,14 +135,14 @@ def test_a_save_that_loses_a_machine_and_its_disk_has_two_copies(tmp_path, monke
         signal_all(old, signal.SIGKILL)
 
     with recovering(store=tmp_path, deadline=25) as mesh:
-        x, old, drafts = stir(start(), 2), machine_of(mesh, 3), []
+        x, old, drafts = stir(start(), 2)[:, None] + sk.zeros((20, 1)), machine_of(mesh, 3), []
         once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
         (striker := threading.Thread(target=strike)).start()
         sk.save(x, "x")
         striker.join()
         copies = [x for k in range(3) for x in files(tmp_path / f"machine-{k}")]
         assert min(map(copies.count, copies)) >= 2 and {x.parts[1] for x in copies} == {*drafts}
-        assert bits(sk.load("x")) == calm(2) and paths(mesh) == (1, 0)
+        assert bits(sk.load("x")[:, 7]) == calm(2) and paths(mesh) == (1, 0)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -262,6 +262,7 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
     """A cancellation ends the logs, so only a later baseline can allow one."""
     monkeypatch.setattr(baselines, "INTERVAL", 0)
     monkeypatch.setattr(baselines, "SHARE", np.inf)
+    monkeypatch.setattr(checkpoints, "_SMALL", 2**15)
     monkeypatch.setattr(baselines, "_MOST_BYTES", 2**20 if how == "small" else 2**16)
     with recovering(store=tmp_path) as mesh:
         x = stir(start(), 2)

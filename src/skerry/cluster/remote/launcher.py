@@ -26,6 +26,7 @@ from skerry.cluster.remote.protocol import (
     Waiting,
     connect,
 )
+from skerry.cluster.remote.spares import Spares
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net.channel import Channel
 from skerry.shipping.current_folder import open_folders

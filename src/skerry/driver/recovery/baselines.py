@@ -53,6 +53,8 @@ class Baselines:
         program, session, began = self._program, self._supervisor.current, time.monotonic()
         program.graph.collect()
         budget = min(_MOST_BYTES, MiB + _RATE * SHARE * (session.worked - self._made))
+        if session.secured > self._made:  # The job has just paid for as large a copy.
+            budget = _MOST_BYTES
         if session is self._session and self._fits(budget):
             try:
                 with program.aside():

@@ -1,0 +1,90 @@
+"""Successors on the spares of a real Ray and a real Slurm, and beside other workers."""
+
+import contextlib
+import shutil
+import signal
+
+import pytest
+
+import skerry as sk
+from skerry.cluster import session
+from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
+from skerry.cluster.remote import secret
+from skerry.cluster.remote.protocol import Offer
+from skerry.cluster.remote.spares import Spares
+from tests.cluster.test_ray import bits, program
+from tests.cluster.test_slurm import CHECK, notebook
+from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
+from tests.support.faults import signal_all
+from tests.support.lab import run_in_lab
+from tests.support.slurm import Slurm
+
+
+@pytest.mark.parametrize(
+    ("spares", "limit", "in_place", "broken", "expected"),
+    [
+        (1, 25, False, "", {"c": 4}),
+        (2, 25, False, "", {"c": 2, "d": 2}),
+        (2, 25, True, "", {"a": 4}),
+        (2, 25, True, "ac", {"d": 4}),
+        (1, 10, False, "", {"c": 4}),
+        (0, 10, False, "", {"b": 4}),
+        (0, 13, False, "", None),
+    ],
+)
+def test_where_the_ranks_of_a_lost_machine_go(spares, limit, in_place, broken, expected):
+    def start(link, own):
+        workers = dict.fromkeys(own.ranks)
+        return Failed("no") if own.name in broken else AgentInfo(0, 0, "", workers, own.name, {})
+
+    offers = [Offer(x, x, (x, 0), b"", 4, 100, {}, (), None, 1.0) for x in "abcd"[: 2 + spares]]
+    placed = [
+        (AgentSettings(k, (*range(4 * k, 4 * k + 4),), "", b"", 1, (), x.name), x, None)
+        for k, x in enumerate(offers[:2])
+    ]
+    hosts = Spares(placed, lambda: offers, {}, set(), lambda _: None, start, {}, lambda: limit)
+    with contextlib.nullcontext() if expected else pytest.raises(sk.MeshError, match="no machine"):
+        agents = hosts.start((0, 0), 1, in_place)
+        assert {x.name: len(x.workers) for x in agents} == expected
+        assert [rank for x in agents for rank in x.workers] == [0, 1, 2, 3]
+
+
+def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, monkeypatch):
+    monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
+    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
+    head, nodes = f"127.0.0.1:{(port := free_ports(500))}", {}
+    with contextlib.ExitStack() as stack:
+        for k, name in enumerate("abcde"):
+            words = "node", f"--head={head}", f"--name={name}", f"--data={tmp_path / name}"
+            own = f"--ports={port + 100 * k}-{port + 100 * k + 99}", f"--cores={2 if k else 1}"
+            nodes[name] = stack.enter_context(command(*words, *own, "--memory=1GiB"))
+            wait_for(head, has(*nodes)) if name in "ae" else None
+        init_store(f"--cluster={head}")
+        options = {"machines": 2, "spares": 2, "on_failure": "recover", "shard_above": 0}
+        with sk.Mesh((2, 2), cluster=head, **options) as mesh:
+            sk.save(program()[:, :, None] + sk.zeros(40), "x")
+            want, before = bits(x := sk.load("x") + 1), [w.machine for w in mesh.workers]
+            signal_all(family(nodes[before[2]]), signal.SIGSTOP)
+            signal_all(family(nodes[before[2]]), signal.SIGKILL)
+            shutil.rmtree(tmp_path / before[2])
+            sk.save(x, "y")
+            after = [w.machine for w in mesh.workers]
+            assert after[:2] == before[:2] and len({*before, *after}) == 4
+            assert bits(sk.load("y")) == want and not (tmp_path / before[2]).exists()
+            assert mesh.recovery_counts["successors"] == mesh.recoveries == 1
+
+
+def a_spare_and_then_a_survivor_take_ranks():
+    slurm = Slurm()
+    options = "spares=1, on_failure='recover', memory_limit='200 MiB', job={'mem': '1900M'}"
+    own = notebook(slurm, options)
+    own("from skerry.cluster import session; session._SUCCESSORS_WAIT = 60")
+    for lost, seats in ("n2", "n1 n1 n3 n3"), ("n3", "n1 n1 n1 n1"):
+        signal_all(slurm.processes(lost), signal.SIGKILL)
+        assert own(CHECK).endswith("True") and own("machines()").endswith(seats)
+    assert own("print(*map(mesh.recovery_counts.get, ['successors', 'restarts']))") == "2 None"
+    own("mesh.close()")
+
+
+def test_successors_under_slurm():
+    run_in_lab(a_spare_and_then_a_survivor_take_ranks)
