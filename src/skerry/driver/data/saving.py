@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -334,7 +334,8 @@ def _restore(
     return value
 
 
-class _Renewal(NamedTuple):
+@dataclass
+class _Renewal:
     step: Any
     pin: Pin
     label: Label
