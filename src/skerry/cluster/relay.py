@@ -38,7 +38,8 @@ class Child:
     name: str
     channel: Channel
     ranks: frozenset[int]
-    key: AgentKey | None = None  # set for an agent
+    machine: int | None = None  # set for an agent
+    generation: int = 0
     heartbeat: Heartbeat | None = None
     finished: int = -1  # the last batch that it has answered
     is_lost: bool = False  # and has been reported as such
@@ -46,9 +47,13 @@ class Child:
     is_counted: bool = True
     is_in_step: bool = True
 
+    @property
+    def key(self) -> AgentKey | None:
+        return None if self.machine is None else (self.machine, self.generation)
+
     def lost(self, how: str) -> Failed:
-        machine, self.is_lost = self.key[0] if self.key else None, True
-        return Failed(f"{self.name} {how}", suspect=machine, about=self.key)
+        self.is_lost = True
+        return Failed(f"{self.name} {how}", suspect=self.machine, about=self.key)
 
 
 def agents_below(parent: int, start: Start) -> Sequence[AgentInfo]:
@@ -121,7 +126,7 @@ class Relay:
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
             ranks = frozenset(_ranks_from(agent, start))
-            self.adopt(Child(describe(agent), outcome, ranks, agent.key))
+            self.adopt(Child(describe(agent), outcome, ranks, *agent.key))
         return None
 
     def dial(self, agent: AgentInfo) -> Channel:

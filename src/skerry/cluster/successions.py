@@ -77,8 +77,7 @@ class Successions:
         self, start: Start, relay: Relay, launcher: Launcher, at_risk: Callable[[], float]
     ) -> None:
         self._start, self._relay, self._at_risk = start, relay, at_risk
-        self._hosts, self._disk_of, self.counts = launcher.hosts, launcher.disk_of, launcher.counts
-        self.agents = start.agents
+        self._launcher, self.agents = launcher, start.agents
         self._epochs, self._generations = itertools.count(1), itertools.count(1)
         self.history = History(next(self._epochs)) if start.keeps_logs else None
         self._cases: dict[AgentKey, _Case] = {}
@@ -91,6 +90,10 @@ class Successions:
         self.recoveries = 0  # Successions that overlap count as one.
         self.cause: str | None = None  # of the last
         self.on_fault: Callable[[], None] = lambda: None
+
+    @property
+    def counts(self) -> Counter[str]:
+        return self._launcher.counts
 
     @property
     def is_starting(self) -> bool:
@@ -133,6 +136,8 @@ class Successions:
         return True
 
     def close(self) -> None:
+        for case in [case for case in self._cases.values() if not case.successors]:
+            self._call_off(case, None)
         if self.history:
             self.history.close()
 
@@ -237,17 +242,20 @@ class Successions:
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
-            agents: Sequence[AgentInfo] = ()
+            agents, started = list[AgentInfo](), list[tuple[AgentInfo, Channel]]()
             try:
-                agents = self._hosts.start(old.key, case.generation, in_place)
-                case.started = [(agent, self._relay.dial(agent)) for agent in agents]
+                agents = hosts.start(old.key, case.generation, in_place)
+                started.extend((agent, self._relay.dial(agent)) for agent in agents)
+                case.started = started
             except Exception as error:
                 case.started = error
             if self._cases.get(old.key) is not case or isinstance(case.started, Exception):
+                for _, channel in started:
+                    channel.close()
                 for agent in agents:
-                    self._hosts.dismiss(agent.key)
+                    hosts.dismiss(agent.key)
 
-        history = self.history
+        history, hosts = self.history, self._launcher.hosts
         assert history
         case = _Case(old, next(self._generations), max(0, history.before - 1))
         self._cases[old.key] = case
@@ -256,14 +264,14 @@ class Successions:
 
     def _adopt(self, case: _Case, started: Sequence[tuple[AgentInfo, Channel]]) -> None:
         for agent, channel in started:
-            child = Child(describe(agent), channel, frozenset(agent.workers), agent.key)
+            child = Child(describe(agent), channel, frozenset(agent.workers), *agent.key)
             child.is_counted = child.is_in_step = False
             child.finished = case.fed - 1
             case.successors[child] = _repeating(agent, UNPROMOTED)
             self._relay.adopt(child)
         start = self._start._replace(agents=self._agents_with(case), fan_out=0, number=case.fed)
         for child, agent in case.successors.items():
-            disk = self._disk_of(agent.name or agent.machine) or ""
+            disk = self._launcher.disk_of(agent.name or agent.machine) or ""
             self._relay.send(child.channel, frame(start._replace(disk=disk)))
         case.times["started"] = time.monotonic()
 
@@ -281,7 +289,7 @@ class Successions:
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
-        self._hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
+        self._launcher.hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
         promote = Promote(case.old.key, {k: x for agent in new for k, x in agent.workers.items()})
         self._relay.promote(promote, list(case.successors))
         everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
@@ -332,14 +340,16 @@ class Successions:
             self.counts["failed successors"] += bool(case.successors)
             self._failure = cause if case.repeats is None else cause._replace(suspect=suspect)
 
-    def _call_off(self, case: _Case, kind: str = "false alarms") -> None:
+    def _call_off(self, case: _Case, kind: str | None = "false alarms") -> None:
         del self._cases[case.old.key]  # The thread that starts them looks here when it has ended.
-        self.counts[kind] += not isinstance(case.started, Exception)
+        if kind and not isinstance(case.started, Exception):
+            self.counts[kind] += 1
         for child in case.successors:
             self._relay.drop(child)
-        for agent, _ in case.started if isinstance(case.started, list) else ():
+        for agent, channel in case.started if isinstance(case.started, list) else ():
+            channel.close()
             self._retire(agent)
-            self._hosts.dismiss(agent.key)
+            self._launcher.hosts.dismiss(agent.key)
 
     def _retire(self, agent: AgentInfo) -> None:
         self._retired.add(agent.key)

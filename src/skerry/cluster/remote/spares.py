@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from skerry.cluster import numerics
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
+from skerry.cluster.remote.allocation import hang_up
 from skerry.cluster.remote.protocol import Offer
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
@@ -68,7 +69,7 @@ class Spares(Hosts):
     def dismiss(self, agent: AgentKey) -> None:
         with self._lock:
             if link := self._links.pop(agent, None):
-                link.hang_up()
+                hang_up(link)
 
     def close(self) -> None:
         with self._lock:
