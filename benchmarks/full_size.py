@@ -61,6 +61,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--shard", type=shape_of, default="50x50x540x540", help="of the ensemble, as MxDxYxX")
     add("--memory-limit", help="for each worker")
     add("--machines", type=int, help="that share the ranks; by default, one for each")
+    add("--workers-per-core", type=int, default=1)
     add("--spares", type=int, default=0)
     add("--at", default="0.5", help='a share of the calm run\'s time, or "save" for its middle')
     add("--restarts", action="store_true", help="keep no logs, so that a fault restarts everyone")
@@ -103,6 +104,7 @@ def open_mesh(options: argparse.Namespace) -> sk.Mesh:
         cluster=options.cluster,
         machines=options.machines or math.prod(options.mesh),
         spares=options.spares,
+        workers_per_core=options.workers_per_core,
         store=options.store,
         memory_limit=options.memory_limit,
         spill=False,
@@ -198,8 +200,11 @@ def time_patch(options: argparse.Namespace) -> float:
     return round(time.perf_counter() - began, 2)
 
 
-def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> dict[str, Any]:
-    phases = Phases(asks=strike_at is None)
+def run_job(
+    options: argparse.Namespace, name: str, strike_at: float | None, into_save: float | None = None
+) -> dict[str, Any]:
+    """A machine may be destroyed so many seconds into the job, or into its save."""
+    phases = Phases(asks=name == "calm")
     with open_mesh(options) as mesh:
         phases.end("start", mesh)
         seats = [worker.machine for worker in mesh.workers]
@@ -210,7 +215,8 @@ def run_job(options: argparse.Namespace, name: str, strike_at: float | None) -> 
             results = reanalysis.run(sk, **inputs)
             del inputs
             phases.end("run", mesh)
-            sk.save(results, RESULTS)
+            with destroying(options, mesh, into_save):
+                sk.save(results, RESULTS)
             phases.end("save", mesh)
         del results
         time.sleep(3)  # the workers' figures reach the driver a few ticks late
@@ -324,7 +330,10 @@ def main(options: argparse.Namespace) -> None:
         calm = json.loads(options.record.read_text())
         remove_results(options)
         share = 1 - calm["save"] / calm["seconds"] / 2 if options.at == "save" else options.at
-        struck = run_job(options, "fault", calm["seconds"] * float(share))
+        if options.at == "save" and options.destroy:  # which needs no notice
+            struck = run_job(options, "fault", None, calm["save"] / 2)
+        else:
+            struck = run_job(options, "fault", calm["seconds"] * float(share))
         if struck["checksums"] != calm["checksums"]:
             raise SystemExit("WRONG: the bits differ from the calm run's")
         if not struck["recoveries"]:
