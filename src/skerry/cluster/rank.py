@@ -9,7 +9,6 @@ import re
 import signal
 import socket
 import sys
-import threading
 import traceback
 from collections.abc import Sequence
 from functools import partial
@@ -25,7 +24,6 @@ from skerry.cluster.messages import (
     AgentSettings,
     Done,
     Failed,
-    Fenced,
     Handover,
     Promote,
     Start,
@@ -33,6 +31,7 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.monitor import WorkerMonitor
+from skerry.cluster.standby import Standby
 from skerry.errors import MeshError, misuse
 from skerry.net import values
 from skerry.net.channel import Channel
@@ -41,17 +40,15 @@ from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
-from skerry.net.transport import Endpoint, LinkBroke, LinkCut, LinkFault, Peers, Transport
+from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.system.log_file import LogFile
-from skerry.system.threads import in_background
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
-from skerry.worker.repeating import BLANK, Note, Repeater
 from skerry.worker.spill import default_folder, spill
 
 Listeners = Sequence[socket.socket]
@@ -126,7 +123,8 @@ def _serve(
     aside: Channel | None,
     listeners: Listeners,
 ) -> None:
-    rank, board = monitor.rank, monitor.board
+    rank, board, standby = monitor.rank, monitor.board, None
+    done: Done | None
     while True:
         enter(board, State.IDLE)
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
@@ -144,8 +142,8 @@ def _serve(
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor, worker.disk = Executor(worker), message.disk
                 if aside and isinstance(worker.transport, LoggedTransport):
-                    repeater = Repeater(worker, logged := worker.transport)
-                    _Aside(aside, logged, monitor, settings.generation)
+                    report = partial(_report, monitor)
+                    standby = Standby(worker, worker.transport, settings.generation, aside, report)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 if message.setup:
@@ -153,71 +151,34 @@ def _serve(
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable
                 channel.send(frame(Done(message.number, {rank: values.encode(room)})))
-            elif isinstance(message, Promote):  # No later batch may begin before this is known.
-                logged.promote(message.workers)
-            elif isinstance(message, Handover):
-                repeater.heard = {k: choice for by, k, choice in message.choices if by == rank}
-                logged.owe([(peer, tally) for by, peer, tally in message.tallies if by == rank])
+            elif isinstance(message, Promote | Handover) and standby:
+                standby.hear(message)
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
                 interrupts.look_for_swallowed()
                 replies = {rank: values.encode(executor.inventory())}
                 channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):
-                worker.payloads = [pickle.loads(data) for _, data in message.payloads]
-                batch = pickle.loads(message.batch)
-                board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
-                board[Slot.FILED], board[Slot.BATCH] = 0, message.number
-                notes: dict[int, Note] = {}
-                worker.repeater = repeater if message.epoch else None
-                if isinstance(worker.transport, LoggedTransport):
-                    logged.begin_batch(message.number, message.epoch)
-                if message.epoch:
-                    repeater.begin(
-                        None if message.notes is None else message.notes.get(rank, BLANK)
-                    )
-                executor.run(batch)
-                if message.epoch and (note := repeater.end(executor.names)) != BLANK:
-                    notes[rank] = note
-                board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
-                is_silent = (
-                    worker.reply is None or worker.has_abandoned or message.notes is not None
-                )
-                replies = {} if is_silent else {rank: values.encode(worker.reply)}
+                done = _run_batch(worker, executor, standby, message)
                 worker.rests += not (messages or is_readable(channel.sock, 0))
-                channel.send(frame(Done(message.number, replies, notes)))
-                worker.payloads, worker.reply, replies = [], None, {}
-            message = batch = None  # its payloads may be large
+                channel.send(frame(done))
+            message = done = None  # its payloads may be large
 
 
-class _Aside:
-    """The worker's end of its second link to the agent, which a thread attends to."""
-
-    def __init__(
-        self, channel: Channel, transport: LoggedTransport, monitor: WorkerMonitor, generation: int
-    ) -> None:
-        self._channel, self._transport, self._monitor = channel, transport, monitor
-        self._generation, self._lock = generation, threading.Lock()
-        transport.sockets.on_break = self._report_break
-        in_background(self._attend)
-
-    def _attend(self) -> None:
-        with contextlib.suppress(OSError):  # The agent has ended, and so will this worker.
-            while True:
-                for order in self._channel.receive(Promote):
-                    promoted = max(x.generation for x in order.workers.values())
-                    taken = self._transport.promote(order.workers)
-                    self._tell(Fenced(promoted, self._monitor.rank, self._generation, *taken))
-
-    def _report_break(self, peer: Endpoint, error: LinkBroke) -> bool:
-        if may_wait := bool(self._transport.log):
-            report = _report(self._monitor, error)
-            self._tell(report._replace(about=(peer.machine, peer.generation)))
-        return may_wait
-
-    def _tell(self, message: Fenced | Failed) -> None:
-        with self._lock:
-            self._channel.send(frame(message))
+def _run_batch(worker: Worker, executor: Executor, standby: Standby | None, work: Work) -> Done:
+    worker.payloads, board = [pickle.loads(data) for _, data in work.payloads], worker.board
+    batch = pickle.loads(work.batch)
+    board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
+    board[Slot.FILED], board[Slot.BATCH] = 0, work.number
+    if standby:
+        standby.begin(work)
+    executor.run(batch)
+    notes = standby.end(executor.names) if standby else {}
+    board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
+    is_silent = worker.reply is None or worker.has_abandoned or work.notes is not None
+    replies = {} if is_silent else {worker.rank: values.encode(worker.reply)}
+    worker.payloads, worker.reply = [], None
+    return Done(work.number, replies, notes)
 
 
 def _run_setup(blob: bytes) -> None:
