@@ -14,7 +14,9 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
-from skerry.io.store.disks.volume import NODE_FILE, Folder, Folders, NotPrivate, is_further_drive
+from skerry.io.store.disks.drives import NODE_FILE, Folders, is_further_drive
+from skerry.io.store.disks.tree import NotPrivate
+from skerry.io.store.disks.volume import Folder
 from skerry.system.linux import interfaces
 
 _log = logging.getLogger(__name__)

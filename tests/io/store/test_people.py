@@ -14,7 +14,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store.disks.volume import Conflict, Folder, Folders
+from skerry.io.store.disks.drives import Folders
+from skerry.io.store.disks.volume import Conflict, Folder
 from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
 
 

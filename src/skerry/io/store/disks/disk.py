@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from skerry.io.store.disks.documents import RETIRED, StoredDocuments
+from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
     DRAFT,
     IN_VERSION,
@@ -37,7 +38,7 @@ from skerry.io.store.disks.keys import (
     split_version,
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
-from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Folders, Volume
+from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Volume
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter

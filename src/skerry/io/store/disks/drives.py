@@ -1,0 +1,255 @@
+"""One disk that is made of folders on several drives."""
+
+import contextlib
+import itertools
+import os
+import random
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from skerry.io.store.disks import beneath
+from skerry.io.store.disks.keys import VERSION, draft_of
+from skerry.io.store.disks.volume import Append, Bytes, Folder
+
+_OTHERS = "folders"
+_OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
+NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
+
+
+class Folders(Folder):
+    """A folder that may list others, such as one on each of a machine's drives.
+
+    The records stay in the first. A version has its folders in all, and each file in any one.
+    A copy of the first, such as a restored backup, has the original's list, and must not use it.
+    A further one may be given to another disk, so it has an empty list that names its first.
+    """
+
+    def __init__(self, root: str | Path, is_private: bool = False) -> None:
+        super().__init__(root, is_private)
+        # Each process begins its turns at another drive.
+        self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
+        self._choosing = threading.Lock()
+
+    def add(self, others: Sequence[Path], claim: Callable[[Path], bool]) -> list[str]:
+        """They are remembered, since chunks in a folder that was left out would count as lost.
+
+        Returns the remembered ones that have become other disks', and are now forgotten.
+
+        Args:
+            claim: Locks a remembered folder, or returns False if another server has.
+        """
+        (owner, listed), given = self._listed(), list(map(str, others))
+        is_ours = self._is_at(owner)
+        # It may also have been moved, copied alone to a new drive, or listed by an older release.
+        has_original = owner and os.path.exists(os.path.join(owner, _OTHERS))
+        if not is_ours and not (has_original and len(given) >= len(listed)):
+            self._refuse_doubtful(listed, given)
+        for path in map(os.path.realpath, given):
+            part = Folder(path, self._is_private)
+            is_listed = path in map(os.path.realpath, listed)
+            if not is_listed or (is_ours and self._is_named_otherwise(_owner_of(part))):
+                self._refuse_in_use(part)
+        locked = set(map(os.path.realpath, [str(self._root), *given]))
+        gone = []
+        for path in filter(os.path.isdir, listed * is_ours):
+            if (real := os.path.realpath(path)) in locked:
+                continue
+            if self._is_anothers(Folder(path, self._is_private)) or not claim(Path(path)):
+                gone.append(path)
+            else:
+                locked.add(real)
+        kept = [x for x in dict.fromkeys([*listed * is_ours, *given]) if x not in gone]
+        signature = f"{_OWNER}{self._root}"
+        # All name it as it is given now, since a link by which it once was may be removed.
+        if kept != listed or ((kept or owner) and owner != str(self._root)):
+            self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature])))
+        for part in (Folder(x, self._is_private) for x in kept if os.path.realpath(x) in locked):
+            try:
+                if _owner_of(part) != str(self._root):
+                    part.replace(_OTHERS, os.fsencode(signature))
+            except OSError:  # A drive that is full or has failed must not stop the server.
+                if self._is_anothers(part):
+                    raise
+        return gone
+
+    def renew_own_files(self, older_than: float) -> None:
+        """They are written once, so a purge of old files would take them before any save."""
+        if not self._is_private:
+            return
+        for part, name in itertools.product(self._parts("versions"), (NODE_FILE, _OTHERS)):
+            with contextlib.suppress(OSError), part._entry(name) as (root, _):
+                if part.age(name) > older_than:
+                    os.utime(name, dir_fd=root, follow_symlinks=False)
+
+    def _refuse_in_use(self, part: Folder) -> None:
+        """A repair would clear away the chunks of a disk whose server is only stopped."""
+        if not (owner := _owner_of(part)) or self._is_at(owner):
+            return
+        with contextlib.suppress(OSError):
+            theirs = map(os.path.realpath, Folders(owner)._listed()[1])
+            if str(part._root) in theirs and part.sizes("versions"):
+                raise ValueError(
+                    f"{part._root} has chunks of the disk in {owner}, which would be cleared away. "
+                    f"If that disk no longer needs them, delete {part._root / _OTHERS}"
+                )
+
+    def _is_named_otherwise(self, first: str | None) -> bool:
+        """Whether that folder is surely another disk's, and not this one or a copy of it."""
+        with contextlib.suppress(OSError):
+            names = [Folder(x).read(NODE_FILE) for x in (self._root, first or self._root)]
+            return all(names) and names[0] != names[1]
+        return False
+
+    def _is_anothers(self, part: Folder) -> bool:
+        """Whether a listed folder has become part of another disk, whose versions are not ours."""
+        if os.path.exists(part._root / "records"):
+            return True
+        if owner := _owner_of(part):
+            return owner != str(self._root) and not self._is_at(owner)
+        with contextlib.suppress(OSError):
+            return os.lstat(part._root / NODE_FILE).st_size > 0
+        return False
+
+    def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str]) -> None:
+        named = set(map(os.path.realpath, given))
+        for path in listed:
+            if os.path.realpath(path) not in named and os.path.isdir(f"{path}/versions"):
+                raise ValueError(
+                    f"{self._root} lists {path} as a further drive, but may be a copy of the disk "
+                    f"that uses it. If it is that disk, give --data {path} too, this once. If it "
+                    f"is a copy, delete {self._root / _OTHERS} and give only the copies' folders"
+                )
+
+    def _is_at(self, path: str | None) -> bool:
+        try:
+            return path is not None and self._root.samefile(path)
+        except OSError:
+            return False
+
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        return self._from_any(Folder.read, key, into)
+
+    def read_part(
+        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
+    ) -> Bytes:
+        return self._from_any(Folder.read_part, key, start, length, is_direct, into)
+
+    def age(self, key: str) -> float:
+        age: float = self._from_any(Folder.age, key)
+        return age
+
+    def _from_any(self, look: Callable[..., Any], key: str, *arguments: Any) -> Any:
+        *others, last = self._parts(key)
+        for part in others:
+            with contextlib.suppress(FileNotFoundError):
+                return look(part, key, *arguments)
+        return look(last, key, *arguments)
+
+    def append(self, key: str, where: Append, data: Bytes) -> str:
+        """A file stays on the drive that it begins on, and replaces any copy on another."""
+        draft, parts = draft_of(key, where.nonce), self._parts(key)
+        if where.start:
+            own = next((part for part in parts[1:] if (part._root / draft).exists()), parts[0])
+        else:
+            own = self._choose(key, len(data))
+        token = Folder.append(own, key, where, data)
+        for part in parts if where.is_last else ():
+            if part is not own and (part._root / key).exists():
+                Folder.remove(part, key)
+        return token
+
+    def create(self, key: str, data: Bytes) -> None:
+        Folder.create(self._choose(key, len(data)), key, data)
+
+    def replace(self, key: str, data: Bytes) -> None:
+        holders = [part for part in self._parts(key) if (part._root / key).exists()]
+        for part in holders or [self._choose(key, len(data))]:
+            Folder.replace(part, key, data)
+
+    def make_folder(self, key: str) -> None:
+        self._on_any(Folder.make_folder, key)
+
+    def sync_folder(self, key: str) -> None:
+        having = [part for part in self._parts(key) if (part._root / key).exists()]
+        for part in having or [self]:
+            Folder.sync_folder(part, key)
+
+    def sizes(self, key: str) -> dict[str, int]:
+        parts = reversed(self._parts(key))
+        return {name: size for part in parts for name, size in Folder.sizes(part, key).items()}
+
+    def remove(self, key: str) -> None:
+        self._on_any(Folder.remove, key)
+
+    def room(self) -> float:
+        parts = self._parts("versions")
+        return sum({part._nearest().stat().st_dev: Folder.room(part) for part in parts}.values())
+
+    def _parts(self, key: str) -> list[Folder]:
+        first, *others = self._all if key.startswith("versions") else [self]
+        return [first, *(x for x in others if not (x._has_failed() or self._is_anothers(x)))]
+
+    @cached_property
+    def _all(self) -> list[Folder]:
+        owner, listed = self._listed()
+        others = filter(os.path.isdir, listed) if owner is None or self._is_at(owner) else ()
+        return [Folder(path, self._is_private) for path in (str(self._root), *others)]
+
+    def _listed(self) -> tuple[str | None, list[str]]:
+        """The folder that the list was written in, if it says, and the further ones."""
+        try:
+            with self._opened(".") as root, beneath.opened(root, _OTHERS, os.O_RDONLY) as fd:
+                status, author = os.fstat(root), os.fstat(fd).st_uid
+                with open(fd, "rb", closefd=False) as file:
+                    listed = os.fsdecode(file.read()).splitlines()
+        except FileNotFoundError:
+            return None, []
+        if {status.st_uid, author} != {os.geteuid()} or status.st_mode & 0o022:
+            raise PermissionError(f"{self._root / _OTHERS} is not believed: others can change it")
+        owners = [line.removeprefix(_OWNER) for line in listed if line.startswith(_OWNER)]
+        return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
+
+    def _choose(self, key: str, size: int) -> Folder:
+        """In turns that go by their room, so that the drives work at once and fill up together."""
+        if len(parts := self._parts(key)) == 1:
+            return parts[0]
+        parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
+        rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
+        if not any(rooms):
+            return parts[0]
+        with self._choosing:
+            for part, room in zip(parts, rooms):
+                self._credits[part] += room / sum(rooms)
+            chosen = max(itertools.compress(parts, rooms), key=self._credits.__getitem__)
+            self._credits[chosen] -= 1
+        return chosen
+
+    def _on_any(self, action: Callable[[Folder, str], None], key: str) -> None:
+        """One drive that is full or has failed must not stop the rest."""
+        parts, errors = self._parts(key), []
+        for part in parts:
+            try:
+                action(part, key)
+            except OSError as error:
+                errors.append(error)
+        if len(errors) == len(parts):
+            raise errors[0]
+
+
+def is_further_drive(path: Path) -> bool:
+    """Whether it has a folder of nothing but versions, and no list of folders but the store's."""
+    with contextlib.suppress(OSError):
+        if all(map(VERSION.fullmatch, os.listdir(path / "versions"))):
+            return not os.path.lexists(path / _OTHERS) or bool(_owner_of(Folder(path)))
+    return False
+
+
+def _owner_of(part: Folder) -> str | None:
+    """The first folder of the disk that this one belongs to, if it says."""
+    with contextlib.suppress(OSError):
+        return Folders(part._root, part._is_private)._listed()[0]
+    return None
