@@ -20,8 +20,8 @@ from skerry.io.store.disks.guard import LONGEST_MANIFEST
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format import format2
+from skerry.io.store.homes import Homes
 from skerry.io.store.places import open_store
-from skerry.io.store.saving import Homes
 from skerry.layout import Layout, Spec
 from skerry.net import rpc, tls
 from skerry.tools.cli import main

@@ -98,7 +98,7 @@ def test_a_pin_lasts_while_its_driver_is_suspended_and_lapses_when_it_dies(tmp_p
 
 
 def test_a_pin_from_another_machine_lasts_for_as_long_as_it_is_renewed(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.io.store.catalog.is_holder_alive", lambda pin: None)
+    monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
     monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 0.1)
     with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
         mesh._store.close()
@@ -122,7 +122,7 @@ def test_a_pin_from_another_machine_lasts_for_as_long_as_it_is_renewed(tmp_path,
 def test_a_pin_from_a_silent_machine_is_kept_and_shown_until_somebody_says_otherwise(
     tmp_path, monkeypatch, capsys
 ):
-    monkeypatch.setattr("skerry.io.store.catalog.is_holder_alive", lambda pin: None)
+    monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
     monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
     with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
         sk.save(sk.asarray(field(0)), "x")

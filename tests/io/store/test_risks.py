@@ -136,7 +136,7 @@ def test_copies_that_share_a_machine_are_reported_and_moved_apart(own_surroundin
 
 
 def test_a_copied_pin_keeps_its_age(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.io.store.catalog.is_holder_alive", lambda pin: None)
+    monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
     monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
     with contextlib.closing(store_at(tmp_path, "AB")) as store:
         save(store, 1)

@@ -19,8 +19,9 @@ import skerry as sk
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.stalls import HUNG_AFTER
 from skerry.io.store.format.grids import grid_for
+from skerry.io.store.homes import Homes
 from skerry.io.store.repair import repair
-from skerry.io.store.saving import Draft, Homes
+from skerry.io.store.saving import Draft
 from skerry.layout import Layout, Spec
 from tests.io.store.support import chunk_files, field, is_whole, same_bits, version_folders
 from tests.support.lab import run_in_lab, script

@@ -19,7 +19,7 @@ from skerry.io.store.disks import direct, stalls, warm
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.format import shards
 from skerry.io.store.format.grids import PEERS
-from skerry.io.store.saving import Homes
+from skerry.io.store.homes import Homes
 from skerry.layout import Layout, Spec
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker

@@ -19,8 +19,10 @@ from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError, StoreError
-from skerry.io.store.catalog import RESTARTS, Catalog, nonce
+from skerry.io.store.access import nonce
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.keys import pin_name
+from skerry.io.store.lookup import RESTARTS
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Label, Version
 from skerry.system.threads import attended, in_background

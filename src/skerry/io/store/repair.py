@@ -12,7 +12,8 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
-from skerry.io.store.catalog import RENEWAL, Catalog, nonce
+from skerry.io.store.access import nonce
+from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.keys import DRAFT, namespace_of, split_version, version_folder

@@ -1,0 +1,267 @@
+"""Reaching a store: finding its disks and its roster, putting that right, and trying again."""
+
+import errno
+import logging
+import random
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from skerry.errors import StoreError
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.keys import (
+    split_version,
+)
+from skerry.io.store.disks.volume import FULL
+from skerry.io.store.owners import Person
+from skerry.io.store.protocol import membership, records, salvaging
+from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.succession import check_seats
+from skerry.io.store.protocol.terms import (
+    Awaited,
+    Busy,
+    NoQuorum,
+    Procedure,
+    Roster,
+    Unfounded,
+)
+from skerry.io.store.protocol.voter import is_from_before_salvage
+from skerry.io.store.versions import (
+    Version,
+)
+from skerry.system.watchdog import Watchdog
+
+if TYPE_CHECKING:
+    from skerry.io.store.places import Store
+
+_log = logging.getLogger("skerry")
+
+_T = TypeVar("_T")
+_PATIENCE, WHILE_BUSY = 0.5, 20.0  # seconds
+_UNWRITABLE = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES, errno.EPERM, errno.EIO}
+_UNFIT_FOR = 30.0  # seconds until such a disk is offered its vote again
+IN_DOUBT = (
+    "is damaged, and the sound copies may be an earlier save's. Start any disk that is away. If "
+    "that does not help, delete the damaged files, which gives up any later save"
+)
+PROVISIONAL = "provisional-"  # This begins the identity of a store that a checkpoint has begun.
+# Seconds of silence from a driver on another machine. It may only be suspended, and one that is
+# killed has its pins removed at once, so this is only for those that die with their machine or job.
+PIN_LAPSES = 7 * 24 * 3600.0
+
+
+class Access:
+    """It lasts for one operation. `copies` is how many disks each chunk must be on."""
+
+    def __init__(self, fleet: Fleet, copies: int, person: Person, store: "Store") -> None:
+        self.fleet, self.copies, self.person, self.store = fleet, copies, person, store
+        self.current: dict[str, str] = {}  # the folders that this operation's commits left current
+        self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
+        self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
+        self.place: Callable[[], str] = str  # gives the stamp that it took as it began, if any
+        self.gives_way = False  # to jobs, as nobody is waiting for this operation
+        self.collects = True  # a commit removes the version that it replaces before it returns
+        self.pin_lapses = PIN_LAPSES
+        self.patience = 0.0  # seconds of silence to bear from a disk that cannot be done without
+        self.founds = False  # a person has asked for a store to be begun here, if there is none
+        self.is_dry_run = False  # so no lost roster is made again
+        self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
+        self._is_checkpoint = False
+        self._view: View | None = None
+        self._opened: Version | None = None  # the last whose manifest was read
+
+    def view(self) -> View:
+        if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
+            view, fleet = self._survey(), self.fleet
+            is_whole = view.seats.keys() == fleet.addresses.keys() and not fleet.unlisted
+            if self.salvages and is_whole:
+                members = View(Roster(), view.seats).wanted(machine_of=fleet.machine_of)
+                fleet.run(salvaging.give_up_roster(view, members))
+            if not view.roster.epoch:
+                self.store.check_kind(self.fleet)
+            self.store.recognise(view.identity, self)
+            if not view.roster.epoch:
+                if view.identity or self._keys_with_chunks(list(view.seats)):
+                    view = self._restore_roster(view)
+                elif not (self.founds or self.store.is_begun_by_a_save):
+                    raise self._no_store()
+            self._view = view
+        return self._view
+
+    def _no_store(self) -> Unfounded:
+        return Unfounded(
+            f"there is no store at {self.store.where}. If there should be, check the spelling, and "
+            f"that its disks are mounted and its machines are up. To begin a new one, "
+            f"{self.store.how_to_begin()}"
+        )
+
+    def _restore_roster(self, view: View) -> View:
+        """Found the store again, which keeps its records. An only disk has them all, but only a
+        person can know that none of several disks has been left out."""
+        if self.copies == 1:
+            self._restore_only_roster(view)
+        elif self.salvages:
+            members = view.wanted(machine_of=self.fleet.machine_of)
+            self.fleet.run(salvaging.salvage(view, members, nonce()))
+        else:
+            raise NoQuorum(
+                "its disks hold chunks, but none has a sound roster. See that all its disks are "
+                "there, and run `skerry store repair STORE`. To begin again, move them away"
+            )
+        _log.warning(
+            "skerry: the store's roster was missing or damaged, and has been made again. If old "
+            "files are purged there, run `skerry store verify` to see what else has gone"
+        )
+        if not (view := self._survey()).roster.epoch:
+            raise Busy("the roster is being changed")
+        return view
+
+    def _restore_only_roster(self, view: View) -> None:
+        refusal = NoQuorum(
+            "it has no sound roster. `skerry store repair STORE` makes one, if whoever runs that "
+            "may write there"
+        )
+        # Work in the background must not fight with `rm -r`.
+        if self.is_dry_run or not self.patience:
+            raise refusal
+        held = self.fleet.ask(list(view.seats), "contents").values()
+        if not (self.salvages or any(x["entries"] for x in held)):
+            raise NoQuorum(  # A save that is cut off from its store leaves these under the mount.
+                f"{self.store.where} has chunks, but no sound roster, and every record is missing. "
+                f"See that it is mounted. If they were deleted, run `skerry store repair STORE`"
+            )
+        try:
+            self.fleet.run(salvaging.salvage(view, list(view.seats), nonce(), is_alone=True))
+        except Busy:
+            raise
+        except NoQuorum:
+            raise refusal from None
+
+    def _survey(self) -> View:
+        return self.fleet.run(membership.survey(list(self.fleet.addresses), self.fleet.unlisted))
+
+    def answering(self) -> list[str]:
+        """The disks that answer. Unlike `view`, it raises only the library's own errors."""
+        return list(self.persist("reach the store", self.view).seats)
+
+    def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
+        """Try a few times, since a refusal may only mean that the roster is being changed, that
+        a disk has paused, or that a machine has yet to join."""
+        waiting, pause = Watchdog(_PATIENCE, blocking=WHILE_BUSY), 0.01
+        while True:
+            try:
+                return attempt()
+            except NoQuorum as error:
+                self._view = None
+                waiting.limit = WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
+                if is_joining := isinstance(error, Awaited):
+                    waiting.limit = self.patience
+                may_wake = not isinstance(error, Busy) and self.fleet.ask_again(self.patience)
+                may_wake = may_wake or self.fleet.may_restart(self.patience)
+                if waiting.expired() and pause > 0.04 and not may_wake:
+                    raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
+            self.fleet.check()
+            time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
+            if is_joining or self.store.has_lost_a_server():
+                self.store.locate(self.fleet, self.patience)
+
+    def await_silent(self) -> bool:
+        """Give each silent disk the rest of `patience` to answer. False if none had any left."""
+        has_waited = False
+        while self.fleet.ask_again(self.patience):
+            self._view, has_waited = None, True
+            self.answering()
+            time.sleep(0.1)  # A stuck disk's server refuses at once.
+        return has_waited
+
+    def ready(self, without: Sequence[str] = (), dead: Sequence[str] = ()) -> Roster:
+        """The roster, once it has been founded, joined by new disks and put right if need be.
+
+        A disk that answers, but cannot store the records, is left out as an absent one would be.
+        """
+        for attempt in range(4):
+            view, unfit = self.view(), self.store.unfit
+            if (count := self.fleet.count_machines(view.seats)) < self.copies:
+                raise NoQuorum(
+                    f"two copies need two machines' disks, and only {count} answered"
+                    if self.copies > 1
+                    else "the store cannot be reached"
+                )
+            now = time.monotonic()
+            for disk in view.seats if attempt else ():
+                error = self.fleet.errors.get(disk)
+                if error and error.errno in _UNWRITABLE and not view.can_vote(disk):
+                    unfit[disk] = now + _UNFIT_FOR
+            left_out = [disk for disk, until in unfit.copy().items() if now < until]
+            members = view.wanted([*without, *dead], left_out, self.fleet.machine_of)
+            if view.is_ready(members):
+                self._enrol(view)
+                return view.roster
+            self._view = None
+            if self.person.is_guest:
+                self.delegate("convene")
+                return self.view().roster
+            if not view.roster.epoch:
+                self.store.found(self.fleet, is_asked=self.founds)
+                if self._is_checkpoint:
+                    view = view._replace(roster=Roster(PROVISIONAL + nonce()))
+            else:
+                self._need_no_doubts(view.roster)
+            self.fleet.run(membership.change(view, members, nonce(), dead))
+        raise NoQuorum("its disks could not all be brought up to date")
+
+    def _need_no_doubts(self, roster: Roster) -> None:
+        """A change of the roster writes over every damaged record."""
+        try:
+            census = self.fleet.run(records.look_up_all(roster))
+        except NoQuorum:
+            return  # The change says what it lacks.
+        if keys := self.in_doubt(census):
+            raise NoQuorum(f"records/{min(keys)} {IN_DOUBT}")
+
+    def in_doubt(self, census: records.Census) -> set[str]:
+        """The keys whose damaged record must not be mended yet. The few sound copies may be out of
+        date, as there are chunks of a later save."""
+        held = self.fleet.ask(list(self.view().seats), "versions") if census.doubtful else {}
+        versions = (split_version(folder) for folders in held.values() for folder in folders)
+        return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
+
+    def _enrol(self, view: View) -> None:
+        """Tell new disks that have no vote whose they are, or another store would take their
+        chunks for its own leavings. Those that missed a salvage are then compared no more."""
+        new = [disk for disk, seat in view.seats.items() if not Roster.of(seat["roster"]).epoch]
+        new += [disk for disk, x in view.seats.items() if is_from_before_salvage(x, view.roster)]
+        if new and not self.person.is_guest:
+            self.fleet.ask(new, "install", view.roster, {})
+
+    def delegate(self, method: str) -> Any:
+        """Have one of the servers do what a guest may not. None if that could not be done."""
+        disks = self.answering()
+        for disk in random.sample(disks, min(2, len(disks))):
+            for answer in self.fleet.ask([disk], method).values():
+                self._view = None
+                return answer
+        return None
+
+    def _keys_with_chunks(self, disks: Sequence[str]) -> set[str]:
+        """Everybody's. A guest is shown no versions of other people's, and must ask for more."""
+        held = self.fleet.ask(disks, "versions")
+        others = self.fleet.ask(list(held), "keys").values() if self.person.is_guest else ()
+        return {split_version(x)[0] for folders in held.values() for x in folders}.union(*others)
+
+    def _read(self, doing: str, procedure: Callable[[Roster], Procedure[_T]]) -> _T:
+        """Only a store that has shown its roster can say that nothing is saved."""
+
+        def attempt() -> _T:
+            roster, seats = self.view()
+            check_seats(roster, seats)
+            if not roster.epoch:
+                raise self._no_store()
+            return self.fleet.run(procedure(roster))
+
+        return self.persist(doing, attempt)
+
+
+def nonce() -> str:
+    return secrets.token_hex(4)

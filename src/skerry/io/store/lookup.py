@@ -1,0 +1,301 @@
+"""Finding and listing what is saved, and saying why a name cannot be read."""
+
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Callable, Container, Iterable
+
+from skerry.errors import NotSavedError, StoreError
+from skerry.io.store.access import IN_DOUBT, PROVISIONAL
+from skerry.io.store.disks.keys import (
+    CHECKPOINTS,
+    kept_key,
+    kept_name,
+    key_of,
+    readers_key,
+    readers_name,
+    split_version,
+    version_folder,
+)
+from skerry.io.store.format.schema import name_in_header
+from skerry.io.store.owners import VARIABLE, Name, readers_in_force
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.records import Found
+from skerry.io.store.protocol.terms import (
+    Busy,
+    Document,
+    NoQuorum,
+    Roster,
+)
+from skerry.io.store.retention import Retention
+from skerry.io.store.versions import (
+    NoManifest,
+    Unreadable,
+    Version,
+    manifest_risk,
+    read_manifest,
+)
+
+_log = logging.getLogger("skerry")
+
+RESTARTS = 20  # of a search for a version that keeps being saved over
+
+
+class Lookup(Retention):
+    def _is_provisional(self) -> bool:
+        """Whether only checkpoints have been saved here. Nobody asked for those, so the folder may
+        be mistyped or not mounted. Any other record, even a removal's, ends that."""
+        if not self.store.identity.startswith(PROVISIONAL):
+            return False
+        entries = self._read("list the store", records.look_up_all).entries.values()
+        names = filter(None, ((entry["record"] or {}).get("name") for entry in entries))
+        return all(str(name).startswith(f"{CHECKPOINTS}/") for name in names)
+
+    def find(self, name: str) -> Version:
+        def current() -> Version:
+            resolved, record = self._resolve(doing, name)
+            return Version.of(name, resolved.key, record)
+
+        doing = f"load {name!r}"
+        try:
+            return self.persist(doing, lambda: self._open_current(current(), current))
+        except NotSavedError:
+            if self._is_provisional():
+                raise StoreError(f"cannot {doing}: {self._no_store()}") from None
+            raise
+
+    def open(self, version: Version) -> Version:
+        """The version with its arrays. Raises `NoManifest`."""
+        if not self._opened or self._opened._replace(arrays={}) != version:
+            view = self._view or (self._survey() if self.is_dry_run else self.view())
+            self._opened = read_manifest(self.fleet, view, version)
+        return self._opened
+
+    def _open_current(self, version: Version, current: Callable[[], Version]) -> Version:
+        """A manifest goes with its version, which may be replaced once its record has been read."""
+        for _ in range(RESTARTS):
+            try:
+                return self.open(version)
+            except NoManifest:
+                if version.folder == (version := current()).folder:
+                    raise
+        raise Busy(f"it was saved over {RESTARTS} times while it was being found")
+
+    def set_aside_from(self, version: Version) -> list[Version]:
+        """The saves that had this version's name in stores which an earlier release has joined."""
+        if version.is_set_aside or not (self._view and self._view.roster.ancestors):
+            return []
+        with contextlib.suppress(StoreError):  # No load should fail for want of this.
+            key, kept = split_version(version.folder)[0], self.recorded()
+            return [x for x in kept if x.is_set_aside and split_version(x.folder)[0] == key]
+        return []
+
+    def current_folder(self, name: str) -> str | None:
+        """That of the version which a name has now, if it has any."""
+        target = self.person.parse(name)
+        record = self._record(f"look up {name!r}", target)
+        return None if record["arrays"] is None else version_folder(target.key, record["version"])
+
+    def versions(self) -> list[Version]:
+        """Everybody's, unless the disks show a guest only some."""
+        return [opened for version in self.recorded() if (opened := self.open_listed(version))]
+
+    def open_listed(self, version: Version) -> Version | None:
+        """One that is `recorded`, or its successor. None if it has gone, or is `unreadable`."""
+
+        def current() -> Version:
+            record = self.fleet.run(records.look_up(self.view().roster, key)).record
+            if record["arrays"] is None:
+                raise NotSavedError
+            return Version.of(version.name, key, record)
+
+        def attempt() -> Version | None:
+            try:
+                return self._open_current(version, current)
+            except NotSavedError:
+                pass
+            except NoManifest as error:
+                self.unreadable[key] = str(error)
+            except Unreadable as error:
+                self.unreadable[key] = error.why
+            return None
+
+        key = split_version(version.folder)[0]
+        return self.persist("reach the store", attempt)
+
+    def recorded(self) -> list[Version]:
+        """Like `versions`, but their manifests are yet to be read."""
+        self.unreadable = {}
+        census = self._read("list the store", records.look_up_all)
+        self.unreadable = dict.fromkeys(census.ruined, "its record is damaged")
+        return self._listed((key, entry["record"]) for key, entry in census.entries.items())
+
+    def unrecorded(self, among: Container[str] | None = None) -> set[str]:
+        """The keys that have chunks and no entry. Every save makes its entry first, so theirs
+        have been lost, as when a scratch file system removes old files."""
+        keys = self._keys_with_chunks(self.answering())
+        keys = {key for key in keys if among is None or key in among}
+        census = self._read("list the store", records.look_up_all) if keys else None
+        return keys - census.entries.keys() if census else set()
+
+    def ruins(self) -> dict[str, str]:
+        """The keys that can be loaded no more, for want of a record, each with the reason."""
+        missing = dict.fromkeys(self.unrecorded(), "its record is missing")
+        self.versions()
+        return missing | self.unreadable
+
+    def name_in_chunks(self, key: str) -> str | None:
+        """What a save was called, by the Zarr metadata beside its chunks. Anybody may have written
+        that, so only a name which has this key is believed."""
+        for disk, folders in self.fleet.ask(self.answering(), "versions").items():
+            for folder in (x for x in folders if split_version(x)[0] == key):
+                with contextlib.suppress(OSError, ValueError):
+                    name = name_in_header(self.fleet.call(disk, "get", f"{folder}/zarr.json", ""))
+                    parsed = self.person.parse(name)
+                    if key == parsed.key or (name == parsed.text and key.endswith(key_of(name))):
+                        return name
+        return None
+
+    def record_risk(self, version: Version) -> str:
+        """Why a current version's record is not safe from the loss of a machine, if it is not."""
+        (key, stamp), fleet = split_version(version.folder), self.fleet
+        key = kept_key(version.folder) if version.is_set_aside else key
+
+        def attempt() -> str:
+            roster, seats = self.view()
+            held = fleet.run(records.versions_by_member(roster, key))
+            if bad := [x for x in roster.members if x in seats.keys() - held.keys() - fleet.silent]:
+                return f"its record on {', '.join(bad)} is damaged or missing"
+            lists = fleet.run(records.versions_by_member(roster, readers_key(key)))
+            if bad := sorted(held.keys() - lists.keys() - fleet.silent):
+                return f"its list of readers on {', '.join(bad)} is damaged"
+            if self.copies == 1:
+                return ""
+            if fleet.count_machines(x for x in held if held[x] >= stamp) < self.copies:
+                return "its record is on one machine"
+            if len(held) - max(Counter(map(fleet.machine_of, held)).values()) < roster.to_read:
+                return "with one machine fewer, too few would be left to find its record"
+            return manifest_risk(fleet, self.view(), version, self.copies)
+
+        return self.persist("reach the store", attempt)
+
+    def retired(self) -> list[tuple[Version, float]]:
+        """The versions that only pins keep, each with the seconds since one was last renewed."""
+        doing = "list the store"
+        members = self.persist(doing, self.view).roster.members
+        replies = self.fleet.ask(members, "retired")
+        known = {folder: record for reply in replies.values() for folder, record in reply.items()}
+        ages = self.persist(doing, self.pinned) if known else {}
+        known = {folder: record for folder, record in known.items() if folder in ages}
+        # As with any record, whoever reads it brings it to the disks that lack it.
+        self.fleet.each(
+            [(d, "retire", *x) for x in known.items() for d in replies if x[0] not in replies[d]]
+        )
+        versions = []
+        for version in self._listed((_key_of(x, record), record) for x, record in known.items()):
+            with contextlib.suppress(NoQuorum, Unreadable):  # It may have been let go just now.
+                versions.append((self.open(version), ages[version.folder]))
+        return versions
+
+    def _listed(self, entries: Iterable[tuple[str, Document | None]]) -> list[Version]:
+        """One record that makes no sense must not hide the others."""
+        versions = []
+        for key, record in entries:
+            try:
+                if record and record["arrays"] is not None:
+                    versions.append(Version.of(self.person.calls(key, record), key, record))
+            except (StoreError, LookupError, TypeError, ValueError) as error:
+                _log.info("skerry: the store's record %s is passed over: %s", key, error)
+                self.unreadable[key] = getattr(error, "why", "its record makes no sense")
+        return sorted(versions, key=lambda version: (version.name, version.folder))
+
+    def _has_met_damage(self) -> bool:
+        return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
+
+    def _record(self, doing: str, name: Name) -> Document:
+        if self.person.is_nameless:
+            self._refuse_nameless(doing)
+        try:
+            latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        except StoreError:
+            if self.is_dry_run and (record := self._record_without_roster(name)):
+                return record
+            if not self.fleet.silent:
+                self._refuse_if_ruined(doing, name)
+            raise
+        if not latest.stamp:  # A disk that was refilled from a damaged one has no entry.
+            self._refuse_if_ruined(doing, name)
+        return latest.record
+
+    def _record_without_roster(self, name: Name) -> Document | None:
+        """A store's only disk needs no roster to say what a real load would find."""
+        disks = list(self.fleet.addresses) if self.copies == 1 else []
+        for held in self.fleet.ask(disks, "contents").values():
+            if not Roster.of(held["seat"]["roster"]).epoch:
+                record: Document | None = held["entries"].get(name.key, {}).get("record")
+                return record
+        return None
+
+    def _refuse_nameless(self, doing: str) -> None:
+        """By its number it would find nothing saved, and save where its owner will never look."""
+        entries = self._read(doing, records.look_up_all).entries.values()
+        owners = {str((entry["record"] or {}).get("owner", "")) for entry in entries} - {""}
+        some = ", ".join(f"{VARIABLE}={x}" for x in sorted(filter(str.isprintable, owners))[:8])
+        raise StoreError(
+            f"cannot {doing}: this machine has no name for the account {self.person.name}, so it "
+            f"is not known which saves are yours. Set {VARIABLE} to your name, and open the mesh "
+            f"again" + f". Those who have saved here include {some}" * bool(some)
+        )
+
+    def _refuse_if_ruined(self, doing: str, name: Name) -> None:
+        if not self._has_met_damage():
+            return
+        if name.key in (census := self._read(doing, records.look_up_all)).ruined:
+            advice = f". To use the name again, run `skerry store rm --force STORE {name.text}`"
+            if self.persist(doing, self.view).absent:
+                advice = " on the disks that answer"
+            raise StoreError(
+                f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
+            )
+        if name.key in self.persist(doing, lambda: self.in_doubt(census)):
+            raise StoreError(f"cannot {doing}: its record {IN_DOUBT}{self.fleet.troubles()}")
+
+    def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
+        """A name that this person has never used may be one from before names had owners."""
+        name = self.person.parse(text)
+        record = self._record(doing, name)
+        if name == (text, self.person.name) and not record["version"]:
+            record = self._record(doing, name := Name(text, ""))
+        is_anothers = record["arrays"] is not None and name.space != self.person.name
+        if is_anothers and (readers := self._readers(doing, name)) is not None:
+            record = record | {"readers": readers}
+        if not record["version"] and self.unrecorded({self.person.parse(text).key, name.key}):
+            raise StoreError(
+                f"cannot {doing}: the disks have chunks that were saved under that name, but its "
+                f"record is missing. `skerry store verify` says more"
+            )
+        if record["arrays"] is None or not self.person.may_read(name, record):
+            unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))
+            raise NotSavedError(f"nothing is saved as {text!r} in this store{unless}")
+        return name, record
+
+    def _readers(self, doing: str, name: Name) -> list[str] | None:
+        """None if they have no record of their own."""
+        if not (sharing := self._sharing(doing, name)):
+            return None
+        save = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        if save.record["arrays"] is None:
+            return list(sharing.record.get("readers", []))
+        return readers_in_force(save._asdict(), sharing._asdict())
+
+    def _sharing(self, doing: str, name: Name) -> Found | None:
+        if not name.space:
+            return None
+        key = Name(readers_name(name.key), name.space).key
+        latest = self._read(doing, lambda roster: records.look_up(roster, key))
+        return latest if latest.stamp else None
+
+
+def _key_of(folder: str, record: Document) -> str:
+    key, stamp = split_version(folder)
+    return kept_key(folder) if record.get("name") == kept_name(stamp) else key

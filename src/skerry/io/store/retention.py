@@ -1,0 +1,139 @@
+"""The pins on a store's disks, and removing the versions that neither they nor a record keep."""
+
+from collections import Counter
+from collections.abc import Container, Mapping
+
+from skerry.errors import StoreError
+from skerry.io.store.access import Access
+from skerry.io.store.disks.keys import (
+    is_holder_alive,
+    kept_key,
+    pinned_version,
+    split_version,
+    this_holder,
+)
+from skerry.io.store.disks.volume import FULL
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.records import Found
+from skerry.io.store.protocol.terms import (
+    NoQuorum,
+)
+
+
+class Retention(Access):
+    def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
+        """Remove those versions of one name that can never be current again, unless pinned."""
+        outdated = [
+            (disk, "drop", folder)
+            for disk, folders in held.items()
+            for folder in folders
+            if split_version(folder)[0] == key and latest.outdates(split_version(folder)[1])
+        ]
+        # The pins must be read after the record was settled; see pins.py.
+        pinned = self.pinned() if outdated else {}
+        unused = {folder for _, _, folder in outdated if folder not in pinned}
+        unused = {folder for folder in unused if not self._is_set_aside(folder)}
+        self.fleet.each([call for call in outdated if call[2] in unused])
+
+    def _is_set_aside(self, folder: str) -> bool:
+        if not (roster := self.view().roster).ancestors:
+            return False
+        latest = self.fleet.run(records.look_up(roster, key := kept_key(folder)))
+        if latest.record["version"] == split_version(folder)[1]:
+            return True
+        # Its removal must be settled, as any other is, before the chunks go.
+        return bool(latest.stamp) and not (
+            self.fleet.run(records.settle(roster, key, *latest[:2])).settled
+        )
+
+    def clear_replaced(self, key: str, latest: Found | None = None) -> None:
+        """Remove what a name's current record has replaced. A guest can, only if it is theirs."""
+        roster, seats = self.view()
+        if not (latest := latest or self.fleet.run(records.look_up(roster, key))).settled:
+            latest = self.fleet.run(records.settle(roster, key, *latest[:2]))
+        self.collect(key, latest, self.fleet.ask(list(seats), "versions"))
+
+    def pin(self, tickets: Mapping[str, str]) -> bool:
+        """Make or renew pins, each with its version's ticket. False if no disk may be written."""
+        roster = self.persist("reach the store", self.view).roster
+        takers = self.fleet.ask(roster.members, "pin", tickets)
+        self.fleet.try_reading()
+        if self.fleet.silent.issuperset(self.fleet.addresses):  # or the workers would wait again
+            raise StoreError(f"the store has stopped answering{self.fleet.troubles()}")
+        if not takers and any(error.errno in FULL for error in self.fleet.errors.values()):
+            raise StoreError(
+                f"the store is too full to note that a version is being read, so making room "
+                f"might destroy it. Make some room, then load again{self.fleet.troubles()}"
+            )
+        return bool(takers)
+
+    def unpin(self, wanted: Container[str]) -> bool:
+        """Remove this process's other pins, and what only they kept. False if a disk was missed.
+
+        The disks are asked what they have, so it does not matter how a pin came to be left there.
+        """
+        roster = self.view().roster
+        replies = self.fleet.ask(roster.members, "pins", this_holder())
+        names = sorted({pin for reply in replies.values() for pin in reply if pin not in wanted})
+        reached = self.fleet.ask(list(replies), "unpin", names) if names else replies
+        if names:  # A repair may have copied one just now; see `spread_pins`.
+            self.fleet.ask(list(reached), "unpin", names)
+        for key, stamp in {split_version(pinned_version(name)) for name in names}:
+            if (latest := self.fleet.run(records.look_up(roster, key))).record["version"] != stamp:
+                self.clear_replaced(key, latest)
+        return len(reached) == len(roster.members)
+
+    def pinned(self) -> dict[str, float]:
+        """The versions that are being read, each with the seconds since a pin was last renewed.
+
+        Pins that have lapsed are removed on the way.
+        """
+        roster, ages, versions = self.view().roster, dict[str, float](), dict[str, float]()
+        replies = self.fleet.ask(roster.members, "pins")
+        if len(replies) <= len(roster.members) - roster.to_write:
+            raise NoQuorum("too few disks answered to tell which versions are being read")
+        for name, age in (item for reply in replies.values() for item in reply.items()):
+            ages[name] = min(age, ages.get(name, age))
+        lapsed = []
+        for name in sorted(ages, key=ages.__getitem__):
+            is_alive = is_holder_alive(name)
+            if ages[name] < self.pin_lapses if is_alive is None else is_alive:
+                versions.setdefault(pinned_version(name), ages[name])
+            else:
+                lapsed.append(name)
+        if lapsed:
+            self.fleet.ask(list(replies), "unpin", lapsed)
+        return versions
+
+    def doubtfully_pinned(self) -> dict[str, list[str]]:
+        """The pins of each version that has only pins which a majority of the voters lack.
+
+        Such a pin was most likely let go while its disk was away.
+        """
+        roster = self.view().roster
+        replies = self.fleet.ask(roster.members, "pins")
+        counts = Counter(name for reply in replies.values() for name in reply)
+        sure = {pinned_version(x) for x in counts if len(replies) - counts[x] < roster.to_write}
+        doubtful: dict[str, list[str]] = {}
+        for name in (x for x in counts if pinned_version(x) not in sure):
+            doubtful.setdefault(pinned_version(name), []).append(name)
+        return doubtful
+
+    def spread_pins(self, versions: Container[str]) -> None:
+        """Bring these versions' pins to the voters that lack them, as their drivers may be asleep.
+
+        The driver may also be removing it. So a copy is taken back if an original has gone by the
+        time that it is made, and a driver removes each pin twice.
+        """
+        before = self.fleet.ask(self.view().roster.members, "pins")
+        ages: dict[str, float] = {}
+        for name, age in (item for reply in before.values() for item in reply.items()):
+            if pinned_version(name) in versions:
+                ages[name] = min(age, ages.get(name, age))
+        lacking = {disk: sorted(ages.keys() - reply.keys()) for disk, reply in before.items()}
+        if calls := [(d, "pin", x, [ages[name] for name in x]) for d, x in lacking.items() if x]:
+            self.fleet.each(calls)
+            after = self.fleet.ask(list(before), "pins")
+            gone = {name for disk in after for name in before[disk].keys() - after[disk].keys()}
+            taken_back = {disk: sorted(gone.intersection(x)) for disk, x in lacking.items()}
+            self.fleet.each([(disk, "unpin", x) for disk, x in taken_back.items() if x])
