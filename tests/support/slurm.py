@@ -60,7 +60,7 @@ def munge_command(folder):
 
 
 class Slurm:
-    def __init__(self, batch_only=False, prolog=None):
+    def __init__(self, batch_only=False, prolog=None, topology=None):
         self.lab, folder = Lab(nodes=False), Path("slurm").absolute()
         folder.mkdir()
         _add_users(folder)
@@ -75,6 +75,9 @@ class Slurm:
             (folder / "prolog").write_text(f"#!/bin/sh\n{prolog}\n")
             (folder / "prolog").chmod(0o755)
             config += f"Prolog={folder}/prolog\nPrologFlags=Alloc\n"
+        if topology:
+            (folder / "topology.conf").write_text(topology)
+            config += "TopologyPlugin=topology/tree\n"
         if batch_only:
             (folder / "job_submit.lua").write_text(BATCH_ONLY)
             config += "JobSubmitPlugins=lua\n"

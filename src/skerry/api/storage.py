@@ -1,7 +1,7 @@
 """Saving arrays in the mesh's store, and loading them again on any mesh."""
 
 from collections.abc import Iterable, Mapping
-from typing import Any, cast
+from typing import Any, SupportsIndex, cast
 
 import numpy as np
 
@@ -15,12 +15,18 @@ from skerry.driver.mesh import Mesh
 from skerry.layout import Layout
 
 
-def save(x: Array | Mapping[str, Array], name: str) -> None:
+def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None) -> None:
     """Save an array, or a dict of arrays as one unit, in place of whatever had this name.
 
     When it returns, the data is synced to disk, on two machines if the store is their own disks.
     If it does not return, `load` gives the old version or the new one, whole.
+
+    With `copies=3` it is on three machines, and outlives the loss of any two.
     """
+    if copies is not None:
+        if isinstance(copies, bool) or not isinstance(copies, SupportsIndex):
+            raise TypeError(f"copies must be 2 or 3; got {copies!r}")
+        copies = int(copies)
     items = (x, *x.values()) if isinstance(x, Mapping) else (x,)
     for item in items:
         _refuse_labels(item)  # here, since an operation is given only a DataArray's data
@@ -33,17 +39,21 @@ def save(x: Array | Mapping[str, Array], name: str) -> None:
     try:
         if (program := program_among(items)) and isinstance(name, str):
             place.keep(program, _plain(name))  # before the lock, which a recovery holds
-        _save({label: ticks_of(array) for label, array in arrays.items()}, name, times, place)
+        _save(
+            {label: ticks_of(array) for label, array in arrays.items()}, name, times, place, copies
+        )
     finally:
         place.settle()
 
 
 @operation
-def _save(arrays: dict[Any, Any], name: str, times: saving.Times, place: saving.Place) -> None:
+def _save(
+    arrays: dict[Any, Any], name: str, times: saving.Times, place: saving.Place, copies: int | None
+) -> None:
     values = {label: value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), _plain(name), values, times, place)
+    saving.save(running(), _plain(name), values, times, place, copies)
 
 
 def _bare(x: Any) -> Any:

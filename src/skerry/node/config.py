@@ -60,6 +60,7 @@ class Config:
     secret_file: Path
     patience: float
     repair_after: float
+    rack: str = ""
 
     def place(self, port: Port) -> Place:
         return self.address, self.ports[port]

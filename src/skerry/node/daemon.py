@@ -134,7 +134,9 @@ class Node:
         config = self._config
         settings = self._heads, config.name, config.data, *config.place(Port.DISK), config.ports[0]
         return subprocess.Popen(
-            python_command("skerry.node.run_disk", *map(str, (*settings, config.repair_after))),
+            python_command(
+                "skerry.node.run_disk", *map(str, (*settings, config.repair_after, config.rack))
+            ),
             stdin=subprocess.PIPE,
             env=os.environ | {secret.VARIABLE: str(config.secret_file)},
             process_group=0,

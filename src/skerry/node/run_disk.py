@@ -13,7 +13,7 @@ from skerry.io.store.repair import Scrubber
 
 
 def main() -> None:
-    heads, name, folder, host, port, first_port, grace = sys.argv[1:]
+    heads, name, folder, host, port, first_port, grace, rack = sys.argv[1:]
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     key = secret.read(secret.location())
 
@@ -22,7 +22,7 @@ def main() -> None:
         return best_head(ask_nodes([(host, int(first_port))], key)) is not None
 
     listener = socket.create_server((host, int(port)), backlog=4096)
-    DiskServer(name, folder, disk_secret(key), listener)
+    DiskServer(name, folder, disk_secret(key), listener, labels={"rack": rack})
     store = ClusterStore(heads)
     store.is_a_daemons = True
     Scrubber(store.catalog, float(grace), on_duty=is_head)

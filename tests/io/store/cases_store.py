@@ -408,14 +408,15 @@ def link_shows_the_current_version_after_two_saves():
 def disks_that_copy_from_one_another_do_not_deadlock():
     """Servers that each fetch many chunks from the other still answer. The callers are 16 repairs,
     of which half go through the chunks backwards, as different saves have different orders."""
-    from skerry.io.store import repair
+    from skerry.io.store import copies
     from skerry.tools import cli
 
-    def copy(catalog, version, saved, holders, *more, real=repair.copy):
+    def copy(catalog, site, arrays, disks, real=copies.make):
+        ((_, _, holders),) = arrays
         if together.wait(60) % 2:
             for index in reversed(list(holders)):
                 holders[index] = holders.pop(index)
-        return real(catalog, version, saved, holders, *more)
+        return real(catalog, site, arrays, disks)
 
     def start(*words):
         thread = threading.Thread(target=cli.main, args=(["store", *words],), daemon=True)
@@ -428,7 +429,7 @@ def disks_that_copy_from_one_another_do_not_deadlock():
             sk.save(sk.ones((192, 2**17)), "x")
         servers.lose("c")
         start("ls", url).join()
-        together, repair.copy = threading.Barrier(16), copy
+        together, copies.make = threading.Barrier(16), copy
         repairs = [start("repair", url) for _ in range(16)]
         if not until(lambda: not any(x.is_alive() for x in repairs), 40):
             (listing := start("ls", url)).join(35)

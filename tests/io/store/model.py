@@ -18,6 +18,7 @@ A scenario may begin with disks that have lost their rosters. In every state a r
 succeed, and a load after it. The first disk may go back to before the loss, after the salvage.
 
 `cut_short` does one thing at a time, and so can afford more disks, any of which may be missing.
+So does `lost_together`, in which a rack or two machines go for good.
 
 Clocks stand still, and later savers draw lower nonces, so neither helps.
 """
@@ -400,6 +401,54 @@ def cut_short(names: str, members: str, wanted: str) -> int:
             if wrong := (found | _answers(names, present)) - {None, version}:
                 raise Violation(f"{some} give {wrong}, with {emptied} emptied, in {disks}")
     return len(states)
+
+
+def lost_together(names: str, members: str, copies: int, losses: Sequence[str]) -> int:
+    """Each round of a save reaches any of the disks. If it returns, the disks of each loss go for
+    good. A load must then find it and its manifest: at once if the voters can spare those disks,
+    and otherwise once they are forgotten and Z is added.
+
+    It returns the number of states, or raises `Violation`.
+    """
+
+    def save() -> Generator[Any, Any, str]:
+        version = yield from records.reserve(roster, KEY, 2, "9")
+        yield from manifests.write(roster, version, ["text"], copies)
+        yield from records.commit(roster, KEY, {"version": version, "arrays": {}}, copies)
+        return version
+
+    def forget(dead: str) -> Generator[Any, Any, None]:
+        view = yield from membership.survey(f"{names}Z")
+        yield from membership.change(view, view.wanted(dead), "f", dead)
+
+    scenario, roster = Scenario(names, members, ()), roster_of(members)
+    ends = set(_ends(save, (), {name: _first_contents(scenario, name) for name in names}))
+    for (disks, version), dead in itertools.product(ends, losses):
+        left = {name: disk for name, disk in zip(names, disks) if name not in dead}
+        if len(set(dead) & set(members)) > roster.spare:
+            _run(forget(dead), left := left | {"Z": _text({})})
+        if not any(version in json.loads(disk).get(MANIFESTS, ()) for disk in left.values()):
+            raise Violation(f"without {dead} there is no manifest, in {disks}")
+        if (found := _load(left, is_alone=False)) != version:
+            raise Violation(f"without {dead} a load gives {found}, in {disks}")
+    return len(ends)
+
+
+def _ends(actor: Callable[[], Any], past: tuple[Any, ...], disks: dict[str, str]) -> Iterator[Any]:
+    """The disks, and the result, after each way in which it can succeed."""
+    procedure = actor()
+    try:
+        for replies in None, *past:
+            asked, method, arguments = procedure.send(replies)
+    except StopIteration as end:
+        yield tuple(disks.values()), end.value
+    except NoQuorum:
+        return
+    else:
+        after = {name: _deliver(disks[name], method, _text(arguments)) for name in asked}
+        for some in _subsets(asked):
+            replies = {name: json.loads(after[name][1]) for name in some}
+            yield from _ends(actor, (*past, replies), disks | {x: after[x][0] for x in some})
 
 
 def _subsets(names: Sequence[str]) -> list[str]:

@@ -1,5 +1,7 @@
 """The commit protocol, checked exhaustively on small models. `make store` runs the larger ones."""
 
+import itertools
+
 import pytest
 
 from skerry.io.store.protocol import manifests, records
@@ -137,6 +139,31 @@ def test_no_interleaving_loses_a_save(scenario):
 )
 def test_no_disks_give_an_old_version_after_a_change_is_cut_short(members, wanted):
     assert model.cut_short("".join(sorted({*members, *wanted})), members, wanted) > 10
+
+
+def lose_any_two(disks):
+    pairs = list(map("".join, itertools.combinations(disks, 2)))
+    return model.lost_together(disks, disks, 3, pairs)
+
+
+@pytest.mark.parametrize("disks", ["ABC", "ABCD"])
+def test_a_record_and_manifest_of_three_copies_outlive_any_two_disks(disks):
+    assert lose_any_two(disks)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("members", ["ABCDE", "ABCDEF"])
+def test_they_outlive_two_of_many_voters(members):
+    """The members are alike, and a round may miss any of them, so one pair stands for all."""
+    assert model.lost_together(f"{members}G", members, 3, ["ABG"]) > 1000
+
+
+@pytest.mark.parametrize(("module", "step"), [(records, "commit"), (manifests, "write")])
+def test_it_catches_a_step_that_makes_only_two_copies(monkeypatch, module, step):
+    real = getattr(module, step)
+    monkeypatch.setattr(module, step, lambda *arguments: real(*arguments[:3]))
+    with pytest.raises(Violation):
+        lose_any_two("ABC")
 
 
 def test_it_catches_a_commit_on_one_disk(monkeypatch):

@@ -63,11 +63,12 @@ class Servers:
     def url_of(self, *which):
         return "disks://" + ",".join(self._entries[k] for k in which)
 
-    def start(self, *which, more=lambda k: ()):
+    def start(self, *which, more=lambda k: (), options=lambda k: ()):
         for k in which:
             words = [f"--disks={','.join(self._entries)}", f"--name={self._name}-{k}"]
             words += [f"--data={x}" for x in (self.root / f"disks/machine-{k}", *more(k))]
             command = [sys.executable, *CLI, "store", "serve", "--repair-after=0", *words]
+            command += options(k)
             self.processes[k] = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         for k in which:
             assert "is serving" in self.processes[k].stderr.readline()

@@ -109,10 +109,18 @@ class Place:
 
 
 def save(
-    program: Program, name: str, values: Mapping[Label, Value], times: Times, place: Place
-) -> None:
+    program: Program,
+    name: str,
+    values: Mapping[Label, Value],
+    times: Times,
+    place: Place,
+    copies: int | None = None,
+) -> Version | None:
+    """It returns the version that it has committed, unless it is a dry run."""
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
+    if copies is not None and program.owner._store:
+        store_of(program).checked_copies(copies)
     dry_run.check_write(program)
     if program.checkpoints is None:
         program.flush()  # as a real save does
@@ -121,7 +129,7 @@ def save(
                 program.tell(*_aligned(batch, slab))
         _imagined.setdefault(program, {})[name] = _with_times(specs, times)
         dry_run.end_write(program)
-        return
+        return None
     store = store_of(program)
     if store.has_one_disk:
         store.has_one_disk = False
@@ -132,17 +140,19 @@ def save(
             stacklevel=6,
         )
 
-    stamps: list[str] = []
+    stamps, committed = list[str](), list[Version]()
 
     def attempt(pinned: bool) -> list[Source]:
         place.settle()
-        version = _commit(program, name, values, stamps, place.stamp, times)
+        version = _commit(program, name, values, stamps, place.stamp, times, copies)
+        committed.append(version)
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
     program.checkpoints.note_replaced(store.pins.replaced())
+    return committed[-1]
 
 
 def _pin_if_current(program: Program, version: Version) -> Pin | None:
@@ -193,6 +203,7 @@ def _commit(
     stamps: list[str] | None = None,
     place: Callable[[], str] = str,
     times: Times | None = None,
+    copies: int | None = None,
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
@@ -203,8 +214,8 @@ def _commit(
 
     specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
-        store = store_of(program)
-        return store.save(name, specs, _machines(program), write, _check(program), stamps, place)
+        store, check = store_of(program), _check(program)
+        return store.save(name, specs, _machines(program), write, check, stamps, place, copies)
 
 
 def _with_times(specs: Mapping[Label, Spec], times: Times) -> dict[Label, Spec]:

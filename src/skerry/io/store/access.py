@@ -1,5 +1,6 @@
 """Reaching a store: finding its disks and its roster, putting that right, and trying again."""
 
+import contextlib
 import errno
 import logging
 import random
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from skerry.errors import StoreError
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
+    GROUPS,
     split_version,
 )
 from skerry.io.store.disks.volume import FULL
@@ -27,6 +29,7 @@ from skerry.io.store.protocol.terms import (
     Unfounded,
 )
 from skerry.io.store.protocol.voter import is_from_before_salvage
+from skerry.io.store.site import GROUP, Groups, Site
 from skerry.io.store.versions import (
     Version,
 )
@@ -67,8 +70,13 @@ class Access:
         self.founds = False  # a person has asked for a store to be begun here, if there is none
         self.is_dry_run = False  # so no lost roster is made again
         self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
+        self.restarting = frozenset[str]()  # absent disks whose copies are not to be made again yet
+        self.census = records.Census({}, set(), set(), set())  # that of the latest listing
+        self._groups: Groups | None = None  # as they are recorded
+        self._site: tuple[View, Site] | None = None
         self._is_checkpoint = False
         self._view: View | None = None
+        self.surveyed: View | None = None  # the latest view of all the disks
         self._opened: Version | None = None  # the last whose manifest was read
 
     def view(self) -> View:
@@ -86,7 +94,7 @@ class Access:
                     view = self._restore_roster(view)
                 elif not (self.founds or self.store.is_begun_by_a_save):
                     raise self._no_store()
-            self._view = view
+            self._view = self.surveyed = view
         return self._view
 
     def _no_store(self) -> Unfounded:
@@ -145,6 +153,34 @@ class Access:
         """The disks that answer. Unlike `view`, it raises only the library's own errors."""
         return list(self.persist("reach the store", self.view).seats)
 
+    def copies_of(self, version: Version) -> int:
+        return max(self.copies, version.copies) if self.copies > 1 else 1
+
+    def site(self) -> Site:
+        """The machines, racks and groups of the disks that answer."""
+        view = self.persist("reach the store", self.view)
+        if not self._site or self._site[0] is not view:
+            racks = dict.fromkeys(view.seats, "") | view.racks
+            self._site = view, Site(racks, self.fleet.machine_of, self.groups())
+        return self._site[1]
+
+    def groups(self) -> Groups:
+        """As they are recorded. A small store is one group, and needs no record of that."""
+        if self._groups is None and len(self.fleet.addresses) > GROUP:
+            with contextlib.suppress(NoQuorum):  # Nothing fails for want of them.
+                found = self.fleet.run(records.look_up(self.view().roster, GROUPS))
+                self._groups = found.record.get("groups", [])
+        return self._groups or []
+
+    def record_groups(self) -> None:
+        """Without a record they would shift whenever a disk was away. Any groups are safe, so it
+        does not matter who wins if two record them at once."""
+        if len(groups := self.site().groups) > 1 and groups != self.groups():
+            roster = self.view().roster
+            stamp = self.fleet.run(records.reserve(roster, GROUPS, time.time_ns(), nonce()))
+            record = {"version": stamp, "arrays": None, "groups": groups}
+            self._groups = self.fleet.run(records.commit(roster, GROUPS, record)).record["groups"]
+
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
         """Try a few times, since a refusal may only mean that the roster is being changed, that
         a disk has paused, or that a machine has yet to join."""
@@ -184,7 +220,8 @@ class Access:
             view, unfit = self.view(), self.store.unfit
             if (count := self.fleet.count_machines(view.seats)) < self.copies:
                 raise NoQuorum(
-                    f"two copies need two machines' disks, and only {count} answered"
+                    f"{spelt(self.copies)} copies need {spelt(self.copies)} machines' disks, and "
+                    f"only {count} answered"
                     if self.copies > 1
                     else "the store cannot be reached"
                 )
@@ -261,6 +298,10 @@ class Access:
             return self.fleet.run(procedure(roster))
 
         return self.persist(doing, attempt)
+
+
+def spelt(copies: int) -> str:
+    return ("no", "one", "two", "three")[copies]
 
 
 def nonce() -> str:

@@ -3,12 +3,13 @@
 import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cache
 
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import PEERS, grid_for
 from skerry.io.store.format.manifest import Saved
+from skerry.io.store.site import Site
 from skerry.layout import Spec
 
 
@@ -19,8 +20,8 @@ class Homes:
     A save goes at the pace of the busiest link. So the idle disk of a spare or the head is sent no
     more than the others are, though it then holds less.
 
-    Disks are in groups of about nine, and a disk's peers are the next eight in its group. So it
-    has few links to make, and a second loss costs data only if it is in the same group.
+    A disk's peers are the next eight of its group that are in other racks, so it has few links to
+    make.
     """
 
     def __init__(
@@ -29,9 +30,10 @@ class Homes:
         own: Mapping[int, str],
         copies: int,
         turn: int,
-        machine_of: Callable[[str], str] = str,
+        site: Site | None = None,
     ) -> None:
-        self._room, self._own, self._copies, self._machine_of = room, own, copies, machine_of
+        self._room, self._own, self._copies = room, own, copies
+        self._site = site or Site(dict.fromkeys(room, ""))
         self._disks, self._turn = sorted(room), turn  # so that small saves do not all choose alike
         self.load, self._sent = Counter[str](), Counter[str]()  # bytes in all, and from others
         self._peers = cache(self._find_peers)
@@ -71,18 +73,12 @@ class Homes:
         return self.load[disk] + size <= self._room.get(disk, -1)
 
     def _find_peers(self, disk: str) -> list[str]:
-        """Disks with neighbouring names are apt to fail together, so they are dealt out."""
-        count = max(1, len(self._disks) // (PEERS + 1))
-        group = self._disks[self._disks.index(disk) % count :: count]
+        group = [x for x in self._site.group_of(disk) if x in self._room]
         start = group.index(disk)
-        peers = self._apart(group[start:] + group[:start], [disk])[:PEERS]
+        peers = self._site.apart(group[start:] + group[:start], [disk], by_rack=True)[:PEERS]
         # Ties go to the disk at one fixed distance from the first, so no two machines choose alike.
         skip = self._turn % max(1, len(peers))
         return peers[skip:] + peers[:skip]
-
-    def _apart(self, disks: Sequence[str], taken: Sequence[str]) -> list[str]:
-        used = set(map(self._machine_of, taken))
-        return [disk for disk in disks if self._machine_of(disk) not in used]
 
     def _least_loaded(
         self,
@@ -92,9 +88,10 @@ class Homes:
         given: Mapping[str, int] = {},
     ) -> str:
         """If a whole block fits nowhere, its files will overflow from the emptiest disk."""
-        for disks in (near, self._disks):
-            if roomy := [disk for disk in self._apart(disks, taken) if self._fits(disk, size)]:
+        for disks in self._site.choices(taken, near, self._disks, self._copies):
+            if roomy := [disk for disk in disks if self._fits(disk, size)]:
                 return min(
                     roomy, key=lambda disk: (given.get(disk, 0), self._sent[disk], self.load[disk])
                 )
-        return max(self._apart(self._disks, taken), key=lambda x: self._room[x] - self.load[x])
+        apart = self._site.apart(self._disks, taken, by_rack=False)
+        return max(apart, key=lambda x: self._room[x] - self.load[x])

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.access import IN_DOUBT, PROVISIONAL
@@ -32,8 +32,10 @@ from skerry.io.store.versions import (
     NoManifest,
     Unreadable,
     Version,
+    in_batches,
     manifest_risk,
     read_manifest,
+    read_manifests,
 )
 
 _log = logging.getLogger("skerry")
@@ -98,7 +100,15 @@ class Lookup(Retention):
 
     def versions(self) -> list[Version]:
         """Everybody's, unless the disks show a guest only some."""
-        return [opened for version in self.recorded() if (opened := self.open_listed(version))]
+        return [x for batch in in_batches(self.recorded()) for x in self.open_all(batch)]
+
+    def open_all(self, batch: Sequence[Version]) -> list[Version]:
+        """As `open_listed` would give them, but most take no request of their own."""
+        closed = [version for version in batch if not version.arrays]
+        view = self.persist("reach the store", self.view)
+        easy = read_manifests(self.fleet, view, closed) if closed else {}
+        opened = (x if x.arrays else easy.get(x.folder) or self.open_listed(x) for x in batch)
+        return list(filter(None, opened))
 
     def open_listed(self, version: Version) -> Version | None:
         """One that is `recorded`, or its successor. None if it has gone, or is `unreadable`."""
@@ -126,7 +136,7 @@ class Lookup(Retention):
     def recorded(self) -> list[Version]:
         """Like `versions`, but their manifests are yet to be read."""
         self.unreadable = {}
-        census = self._read("list the store", records.look_up_all)
+        census = self.census = self._read("list the store", records.look_up_all)
         self.unreadable = dict.fromkeys(census.ruined, "its record is damaged")
         return self._listed((key, entry["record"]) for key, entry in census.entries.items())
 
@@ -140,9 +150,14 @@ class Lookup(Retention):
 
     def ruins(self) -> dict[str, str]:
         """The keys that can be loaded no more, for want of a record, each with the reason."""
-        missing = dict.fromkeys(self.unrecorded(), "its record is missing")
         self.versions()
-        return missing | self.unreadable
+        return self.ruins_met()
+
+    def ruins_met(self) -> dict[str, str]:
+        """The same, just after `versions`."""
+        doubtful = self._keys_with_chunks(self.answering()) - self.census.entries.keys()
+        missing = self.unrecorded(doubtful) if doubtful else ()
+        return dict.fromkeys(missing, "its record is missing") | self.unreadable
 
     def name_in_chunks(self, key: str) -> str | None:
         """What a save was called, by the Zarr metadata beside its chunks. Anybody may have written

@@ -34,6 +34,7 @@ class Disks(NamedTuple):
     crowd: int = 0  # the workers who may all call one disk at once
     patience: float = 0.0  # seconds for which a save waits for a disk, if it has none to spare
     identity: str = ""  # the store's, if every worker is to find it in the folder or bucket first
+    groups: tuple[tuple[str, ...], ...] = ()  # in which repair makes a file's copies
 
     def courier(self, rank: int | None) -> Courier:
         """The one that reads."""
@@ -191,6 +192,7 @@ class Reader:
             lambda disk: request(courier.links[disk]),
             *(1, self.operation, self._source.disks.absent),
             hedges=self.hedges,
+            spare=max(1, len(self.saved.homes[0]) - 1),
         )
         damaged = [disk for disk, error in errors.items() if isinstance(error, ValueError)]
         known.lacking.update(damaged, (x for x in errors if type(errors[x]) is FileNotFoundError))
@@ -206,11 +208,11 @@ class Reader:
     def _order(self, courier: Courier, index: Index, known: _Known) -> Iterator[str]:
         """This machine's disk comes first. Otherwise the writer's disk has all of a block's files
         and each of its peers only some, so it is asked first only as often as each of them."""
-        rest = self.saved.preference(index, courier.links)
-        best = list(itertools.islice(rest, 2))
+        rest = self.saved.preference(index, courier.links, self._source.disks.groups)
+        homes = self.saved.homes[self.saved.block_of(index)]
+        best = list(itertools.islice(rest, max(2, len(homes))))
         if len(best) > 1 and next(self._turns) % (PEERS + 1):
             best.reverse()
-        homes = self.saved.homes[self.saved.block_of(index)]
         best = list(dict.fromkeys([*best, *[known.found] * (known.found in courier.links)]))
         best.sort(
             key=lambda x: (x in known.lacking, x not in (*homes, known.found), x != courier.own)
@@ -270,7 +272,7 @@ def _failure(key: str, errors: Mapping[str, Exception], courier: Courier) -> Sto
         return DiskAwayError(f"the store is not there; it may have been unmounted{lines}")
     return StoreError(
         f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
-        f"more than one disk is lost{lines}"
+        f"too many disks are lost{lines}"
     )
 
 

@@ -7,24 +7,31 @@ import math
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from skerry.errors import StoreError
+from skerry.io.store import copies, stock
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import may_pass
-from skerry.io.store.disks.keys import DRAFT, namespace_of, split_version, version_folder
+from skerry.io.store.disks.keys import (
+    DRAFT,
+    namespace_of,
+    readers_key,
+    split_version,
+    version_folder,
+)
 from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
-from skerry.io.store.versions import Version, mend_manifest
-from skerry.system.threads import in_background, in_parallel
+from skerry.io.store.versions import Version, mend_manifest, unevenly_held
+from skerry.system.threads import in_background
 
 _log = logging.getLogger("skerry")
 
@@ -34,7 +41,6 @@ _INTERVAL = 2.0  # seconds between looks, at least
 _DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
 _SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
 _LONGEST_WAIT = 300.0  # seconds between passes that have no cause, however costly they are
-_LONGEST_REST = 5.0  # seconds
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
@@ -46,27 +52,88 @@ class Health(NamedTuple):
     lost: int  # with none
     copied: int = 0
     unheard: tuple[str, ...] = ()  # disks that may have some of those, and did not answer
+    crowded: int = 0  # with several copies, which are all in one rack
+    wanted: int = 2  # copies of each
+
+    @property
+    def is_safe(self) -> bool:
+        return not (self.short or self.crowded)
 
 
-def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False) -> Health:
+def inspect(
+    catalog: Catalog,
+    version: Version,
+    *,
+    deep: bool,
+    fix: bool = False,
+    known: stock.Stock | None = None,
+) -> Health:
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
-    counts, chunks, copied, unheard = list[int](), 0, 0, set[str]()
+    site, wanted, unheard = catalog.site(), catalog.copies_of(version), set[str]()
+    counts, chunks, copied, crowded = list[int](), 0, 0, 0
     for saved in version.arrays.values():
-        holders, silent = _holders(catalog, saved, deep, fix)
+        holders, silent = _holders(catalog, saved, known or {}, deep, fix)
         if fix:
-            copied += copy(catalog, version, saved, holders, catalog.answering())
-        counts += map(catalog.fleet.count_machines, holders.values())
+            held = copies.Held(version, saved, holders)
+            copied += copies.make(catalog, site, [held], set(catalog.answering())).total()
+        counts += map(site.count_machines, holders.values())
+        crowded += sum(map(site.is_one_rack, holders.values()))
         chunks, unheard = chunks + math.prod(saved.grid), unheard | silent
-    short = chunks - sum(count >= catalog.copies for count in counts)
-    return Health(chunks, short, chunks - len(counts), copied, tuple(sorted(unheard) * bool(short)))
+    short = chunks - sum(count >= wanted for count in counts)
+    away = tuple(sorted(unheard) * bool(short))
+    return Health(chunks, short, chunks - len(counts), copied, away, crowded, wanted)
+
+
+def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Health]:
+    """The health, by folder, of the versions that `Catalog.versions` has just given, from a few
+    requests for them all. Those that need a closer look are left out."""
+    healths = {
+        version.folder: inspect(catalog, version, deep=False, known=known)
+        for batch, known in stock.take(catalog, versions)
+        for version in batch
+    }
+    if any(health.unheard for health in healths.values()) and catalog.await_silent():
+        return {}
+    unsafe = {folder for folder, health in healths.items() if not health.is_safe}
+    sure = unsafe and unsafe & {version.folder for version in catalog.recorded()}  # not saved over
+    whole = [x for x in versions if x.folder in healths and x.folder not in unsafe]
+    return {folder: healths[folder] for folder in (*sure, *_well_recorded(catalog, whole))}
+
+
+def _well_recorded(catalog: Catalog, versions: Sequence[Version]) -> list[str]:
+    """The folders of those whose record, manifest and metadata are surely in order."""
+    fleet, view = catalog.fleet, catalog.persist("list the store", catalog.view)
+    odd = catalog.census.uneven | catalog.census.ruined
+    doubtful = {version.folder for version in unevenly_held(fleet, view, versions)}
+    headers = [item for version in versions for item in _headers(catalog, version).items()]
+    asked = dict.fromkeys(view.seats if headers else (), tuple((key,) for key, _ in headers))
+    for texts in fleet.ask_many("get", asked).values():
+        bad = (
+            key for (key, x), text in zip(headers, texts) if not (text and is_header_of(x, text))
+        )
+        doubtful.update(key.partition("/")[0] for key in bad)
+    alike = [
+        version
+        for version in versions
+        if not (version.is_set_aside or version.folder in doubtful)
+        and odd.isdisjoint([key := split_version(version.folder)[0], readers_key(key)])
+    ]
+    # The same voters have each of these, so all are as safe as any one.
+    return [x.folder for x in alike] if alike and not catalog.record_risk(alike[0]) else []
+
+
+def _headers(catalog: Catalog, version: Version) -> dict[str, Saved | None]:
+    """Each `zarr.json` that other programs would read, with the array that it describes."""
+    if not catalog.store.location(version.folder):
+        return {}
+    nodes = {version.folder: None} | {saved.folder: saved for saved in version.arrays.values()}
+    return {f"{folder}/zarr.json": saved for folder, saved in nodes.items()}
 
 
 def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
     """Each unsound `zarr.json` that other programs would read, with its text or its error."""
-    if not catalog.store.location(version.folder):
+    if not (described := _headers(catalog, version)):
         return {}
-    nodes = {version.folder: None} | {saved.folder: saved for saved in version.arrays.values()}
-    described = {f"{folder}/zarr.json": saved for folder, saved in nodes.items()}
     calls = [(disk, "get", key) for disk in catalog.answering() for key in described]
     return {
         key: text
@@ -148,34 +215,74 @@ def repair(
 ) -> dict[str, Health]:
     """One whole pass. Absent members in `without` lose their votes, if a majority remains.
 
-    It returns the health of each version, by its folder.
+    Missing copies are made first, and only then, if `deep`, is every copy read. It returns the
+    health of each version, by its folder.
     """
     if not catalog.persist("repair the store", catalog.view).roster.epoch:
         return {}
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
-    healths, current = {}, catalog.recorded()
+    healths, current = dict[str, Health](), catalog.recorded()
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
     catalog.store.mend_links(catalog, current)
     queue = _in_fair_order([*current, *(old for old, _ in catalog.retired())])
-    for listed in queue:  # These go first, since the chunks may take hours.
+    view = catalog.persist("repair the store", catalog.view)
+    for listed in unevenly_held(catalog.fleet, view, queue):  # The chunks may take hours.
         mend_manifest(catalog.fleet, catalog.persist("repair the store", catalog.view), listed)
-    for listed in queue:
-        if not (version := listed if listed.arrays else catalog.open_listed(listed)):
-            continue
-        try:
-            healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
-            if deep and not health.lost:
-                _mend_metadata(catalog, version)
-        except StoreError:
-            raise
-        except Exception as error:  # such as a dtype that Zarr refuses, which its owner made up
-            _log.warning("%r cannot be repaired: %r", version.name, error)
-            continue
-        if health.copied:
-            _log.info("made %d lost copies of %r again", health.copied, version.name)
+    with contextlib.suppress(NoQuorum, records.Overtaken):
+        catalog.record_groups()
+    for batch, known in stock.take(catalog, queue):
+        healths |= _make_missing_copies(catalog, batch, known)
+    for batch, known in stock.take(catalog, queue if deep else ()):
+        for version in batch:
+            with _sparing_the_rest(version):
+                health = inspect(catalog, version, deep=True, fix=True, known=known)
+                before = healths.get(version.folder, Health(0, 0, 0)).copied
+                healths[version.folder] = health._replace(copied=before + health.copied)
+                if not health.lost:
+                    _mend_metadata(catalog, version)
+                _note_copies(version, health.copied)
     return healths
+
+
+def _make_missing_copies(
+    catalog: Catalog, versions: Sequence[Version], known: stock.Stock
+) -> dict[str, Health]:
+    """Those of many versions are made together, so that all the disks are at work."""
+    healths, arrays = {}, list[copies.Held]()
+    for version in versions:
+        with _sparing_the_rest(version):
+            healths[version.folder] = health = inspect(catalog, version, deep=False, known=known)
+            for saved in version.arrays.values():
+                sizes = stock.listing_of(catalog, saved, known).sizes
+                if untidy := [x for x in sizes if any(name.endswith(DRAFT) for name in sizes[x])]:
+                    catalog.fleet.ask(untidy, "finish", saved.folder)
+                if not health.is_safe:
+                    arrays.append(copies.Held(version, saved, _holders(catalog, saved, known)[0]))
+    made = copies.make(catalog, catalog.site(), arrays, set(catalog.answering()))
+    for batch, after in stock.take(catalog, [x for x in versions if made[x.folder]]):
+        for version in batch:
+            health = inspect(catalog, version, deep=False, known=after)
+            healths[version.folder] = health._replace(copied=made[version.folder])
+            _note_copies(version, made[version.folder])
+    return healths
+
+
+def _note_copies(version: Version, count: int) -> None:
+    if count:
+        _log.info("made %d lost copies of %r again", count, version.name)
+
+
+@contextlib.contextmanager
+def _sparing_the_rest(version: Version) -> Iterator[None]:
+    """Its owner may have made its manifest up."""
+    try:
+        yield
+    except StoreError:
+        raise
+    except Exception as error:
+        _log.warning("%r cannot be repaired: %r", version.name, error)
 
 
 def _in_fair_order(versions: Sequence[Version]) -> list[Version]:
@@ -203,6 +310,17 @@ def advice(view: View) -> str:
     )
 
 
+def advice_on_racks(view: View) -> str:
+    """What to do if there are too few racks to keep the voters apart."""
+    for rack, count in view.vital_racks.items():
+        return (
+            f"rack {rack} has {count} of the store's {len(view.roster.members)} voting disks, so "
+            f"saves, and perhaps loads, stop while it is off. To outlive any rack, a store needs "
+            f"two machines in each of three racks"
+        )
+    return ""
+
+
 def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
     """Finish removing what was let go while a disk was away, and spread the other pins.
 
@@ -220,7 +338,7 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
 
 
 def _holders(
-    catalog: Catalog, saved: Saved, deep: bool, fix: bool
+    catalog: Catalog, saved: Saved, known: stock.Stock, deep: bool = False, fix: bool = False
 ) -> tuple[dict[Index, list[str]], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
@@ -228,43 +346,49 @@ def _holders(
     """
     fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
-    listings = fleet.ask(catalog.answering(), "sizes", saved.folder)
+    heard, listings = stock.listing_of(catalog, saved, known)
     members = catalog.persist("reach the store", catalog.view).roster.members
-    unheard = {*fleet.addresses, *members} - listings.keys()
-    copies = [
+    unheard = {*fleet.addresses, *members} - heard
+    found = [
         (disk, index)
         for disk, sizes in listings.items()
         for name in sizes
         if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
     ]
-    if fix and (untidy := [x for x in listings if any(y.endswith(DRAFT) for y in listings[x])]):
-        fleet.ask(untidy, "finish", saved.folder)
     if deep:
-        copies, silent = _sound_copies(catalog, saved, copies, fix)
+        found, silent = _sound_copies(catalog, saved, found, fix)
         unheard |= silent
-    for disk, index in copies:
+    for disk, index in found:
         holders[index].append(disk)
+    for index in holders if catalog.restarting else ():
+        holders[index] += (
+            catalog.restarting.intersection(saved.homes[saved.block_of(index)]) - heard
+        )
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
-        unlisted = {disk for homes in saved.homes for disk in homes} - listings.keys()
+        unlisted = {disk for homes in saved.homes for disk in homes} - heard
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
 
 
 def _sound_copies(
-    catalog: Catalog, saved: Saved, copies: Sequence[tuple[str, Index]], fix: bool
+    catalog: Catalog, saved: Saved, found: Sequence[tuple[str, Index]], fix: bool
 ) -> tuple[list[tuple[str, Index]], set[str]]:
     """With them come the disks that could not say."""
-    calls = [(disk, "is_sound", *saved.file(index)) for disk, index in copies]
-    verdicts = dict(zip(copies, _paced(catalog, lambda call: catalog.fleet.call(*call), calls)))
-    sound = [copy for copy in copies if verdicts[copy] is True]
+    turns = defaultdict[str, Iterator[int]](itertools.count)
+    found = sorted(found, key=lambda copy: next(turns[copy[0]]))  # so that all disks read at once
+    calls = [(disk, "is_sound", *saved.file(index)) for disk, index in found]
+    readers = {disk for disk, _ in found}
+    answers = copies.paced(catalog, lambda call: catalog.fleet.call(*call), calls, readers)
+    verdicts = dict(zip(found, answers))
+    sound = [copy for copy in found if verdicts[copy] is True]
     safe, damaged = {index for _, index in sound}, defaultdict[Index, list[str]](list)
-    for disk, index in copies:
+    for disk, index in found:
         if verdicts[disk, index] is False and index not in safe:
             damaged[index].append(disk)
     for index, disks in damaged.items():
         if len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
             sound.append((disks[0], index))
-    return sound, {disk for disk, index in copies if may_pass(verdicts[disk, index])}
+    return sound, {disk for disk, index in found if may_pass(verdicts[disk, index])}
 
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
@@ -281,62 +405,6 @@ def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fi
     return False
 
 
-def copy(
-    catalog: Catalog,
-    version: Version,
-    saved: Saved,
-    holders: dict[Index, list[str]],
-    disks: Collection[str],
-) -> int:
-    """Have some of `disks` fetch the chunks that are short, and add them to `holders`."""
-    fleet = catalog.fleet
-    short = [x for x, homes in holders.items() if 0 < fleet.count_machines(homes) < catalog.copies]
-    if not short:
-        return 0
-    from skerry.io.store.format.zarr3 import metadata_files
-
-    alike = version.by_folded_case()[saved.folder.lower()]
-    metadata = metadata_files(version.name, version.folder, alike)
-    least = min(saved.file(index).size for index in short)
-    roomy = [disk for disk, room in fleet.ask(list(disks), "room").items() if room >= least]
-    disks = fleet.ask(roomy, "begin", metadata).keys()
-
-    def fetch(index: Index) -> str | None:
-        source = holders[index][0]
-        elsewhere = {x for x in disks if fleet.machine_of(x) != fleet.machine_of(source)}
-        file = saved.file(index)
-        server = fleet.addresses[source].server
-        for disk in itertools.islice(saved.preference(index, elsewhere), 3):
-            with contextlib.suppress(OSError):
-                if server:
-                    fleet.call(disk, "fetch", *file, {source: server})
-                else:
-                    copy_file(file, [partial(fleet.call, source)], partial(fleet.call, disk))
-                return disk
-        return None
-
-    takers = _paced(catalog, fetch, short)
-    synced = fleet.ask(list(disks), "finish", saved.folder)
-    copies = [(index, disk) for index, disk in zip(short, takers) if disk in synced]
-    for index, disk in copies:
-        holders[index].append(disk)
-    return len(copies)
-
-
-def _paced(catalog: Catalog, function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
-    """Work through chunks. In the background, and while jobs run, take few at once and rest."""
-    fleet, disks, results = catalog.fleet, catalog.answering(), list[Any]()
-    while len(results) < len(items):
-        is_busy = catalog.gives_way and any(fleet.ask(disks, "is_busy").values())
-        threads = min(64, max(1, len(disks) // 2) if is_busy else 4 * len(disks) + 1)
-        count = 8 * threads if catalog.gives_way else len(items)
-        began, some = time.monotonic(), items[len(results) : len(results) + count]
-        results += in_parallel(function, some, threads, fleet.check)
-        if is_busy:
-            time.sleep(min(time.monotonic() - began, _LONGEST_REST))
-    return results
-
-
 class Scrubber:
     """Repairs a store in the background. Any number may run at once.
 
@@ -344,7 +412,7 @@ class Scrubber:
     come or been emptied, and otherwise only so often that passes take a hundredth of a core.
 
     Args:
-        grace: Seconds for which a member may be absent before its vote and chunks are moved.
+        grace: Seconds for which each disk may be absent before its vote and chunks are moved.
         on_duty: Asked before each look, so that of many machines only one does the work.
     """
 
@@ -358,7 +426,9 @@ class Scrubber:
         self._last_seen: dict[str, float] = {}
         self._scrubbed = self._due = time.monotonic()
         self._has_scrubbed = False
-        self._disks: object = None  # as they were before the last pass
+        self._was_safe = False  # The last pass left no copy to be made.
+        self._disks: dict[str, object] = {}  # as they were before the last pass
+        self._missed = frozenset[str]()  # those that were restarting then
         self._advice = ""
         self._stopping = threading.Event()
         self._thread = in_background(self._run)
@@ -373,7 +443,7 @@ class Scrubber:
             pause = _INTERVAL
             try:
                 if not self._on_duty():
-                    self._last_seen, self._disks = {}, None
+                    self._last_seen, self._disks = {}, {}
                 else:
                     with self._open_catalog() as catalog:
                         catalog.gives_way = True
@@ -421,23 +491,30 @@ class Scrubber:
 
     def _look(self, catalog: Catalog) -> None:
         now, view = time.monotonic(), catalog.view()
-        seen = self._last_seen = dict.fromkeys(view.absent, now) | self._last_seen
+        seen = self._last_seen = (
+            dict.fromkeys([*view.absent, *catalog.fleet.addresses], now) | self._last_seen
+        )
         seen |= dict.fromkeys(view.seats, now)
-        if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):
-            return  # it may only be restarting
+        away = seen.keys() - view.seats.keys()
+        catalog.restarting = restarting = frozenset(x for x in away if now - seen[x] < self._grace)
         held = catalog.fleet.ask(list(view.seats), "versions")
-        disks = view.roster, {x: (view.can_vote(x), bool(held.get(x))) for x in view.seats}
-        if disks == self._disks and now < self._due:
+        disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
+        disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}
+        has_cause = disks != self._disks or not self._missed <= restarting
+        if not has_cause and (now < self._due or (restarting and self._was_safe)):
             return
-        self._disks, start, longest = disks, time.thread_time(), 10 * _INTERVAL
+        self._disks, self._missed = disks, restarting
+        start, longest = time.thread_time(), 10 * _INTERVAL
         try:
-            repair(catalog, deep=False, without=view.absent)
+            self._was_safe, lost = False, [x for x in view.absent if x not in restarting]
+            healths = repair(catalog, deep=False, without=lost).values()
+            self._was_safe = all(health.short == health.lost for health in healths)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
             self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
         if self._scrubbed < math.inf and self._since_scrub(catalog, now) > _SCRUB_INTERVAL:
             self._scrubbed = math.inf
             in_background(self._scrub, now)
-        said, self._advice = self._advice, advice(catalog.view())
+        said, self._advice = self._advice, advice(view := catalog.view()) or advice_on_racks(view)
         if self._advice not in (said, "") and catalog.person.has_namespace:
             _log.warning("saves are at risk, as %s", self._advice)

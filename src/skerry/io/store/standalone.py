@@ -159,7 +159,9 @@ class Standalone(Listed):
 _ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
 
 
-def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: float) -> None:
+def serve(
+    places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: float, rack: str
+) -> None:
     """Serve one disk for ever. The first of the list that answers also repairs the store."""
     store, turns = Listed(places, key), threading.Semaphore(4)
     store.is_a_daemons = True
@@ -187,9 +189,9 @@ def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: 
         "tidy": partial(do, repair.clear_drafts),
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
-    DiskServer(own.name, str(folder), key, listener, services)
+    DiskServer(own.name, str(folder), key, listener, services, labels={"rack": rack})
     repair.Scrubber(store.catalog, grace, on_duty=is_first)
-    _log.info("%s is serving %s", own.name, folder)
+    _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()
 
 

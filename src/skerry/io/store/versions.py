@@ -1,12 +1,14 @@
 """What one save wrote, and the copies of the manifest that lists its arrays."""
 
 import contextlib
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import kept_name, split_version, version_folder
+from skerry.io.store.disks.link import MANY
 from skerry.io.store.format import format2
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Digest, Record, TooNew
@@ -16,6 +18,7 @@ from skerry.io.store.protocol.terms import Document, NoQuorum, Roster
 
 Label = str | None  # an array's key in a saved dict, or None if it was saved alone
 
+MOST_COPIES = 3  # The voters can spare no more than two machines.
 MANIFEST_AWAY = "its manifest cannot be read for now"
 _MANIFEST_LOST = "its manifest is missing or damaged"
 
@@ -71,6 +74,12 @@ class Version(NamedTuple):
     def nbytes(self) -> int:
         return sum(saved.nbytes for saved in self.arrays.values())
 
+    @property
+    def copies(self) -> int:
+        """How many it was saved with. Every file has as many homes."""
+        homes = next((saved.homes[0] for saved in self.arrays.values() if saved.homes), ())
+        return min(len(homes), MOST_COPIES)
+
     def by_folded_case(self) -> dict[str, list[Saved]]:
         """Arrays that some file systems would give one folder. A disk is always told of them
         together, so that it can refuse; see `Disk.begin`."""
@@ -82,7 +91,7 @@ class Version(NamedTuple):
 
 def write_manifest(fleet: Fleet, roster: Roster, version: Version, copies: int) -> Digest:
     text = format2.encode(roster.store, version.folder, copies, version.arrays)
-    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text)))
+    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text), copies))
     return format2.digest_of(text)
 
 
@@ -95,6 +104,44 @@ def read_manifest(fleet: Fleet, view: View, version: Version) -> Version:
         return version._replace(arrays=format2.decode(text, version.folder))
     except ValueError as error:
         raise Unreadable.of(version.name, error) from None
+
+
+def in_batches(versions: Sequence[Version]) -> Iterator[list[Version]]:
+    """Those of one batch have manifests that fit in one part together, unless it has only one."""
+    batch, total = list[Version](), 0
+    for version in versions:
+        size = version.manifest.size if version.manifest else 0
+        if batch and (total + size > format2.PART or len(batch) == MANY):
+            yield batch
+            batch, total = [], 0
+        batch.append(version)
+        total += size
+    if batch:
+        yield batch
+
+
+def read_manifests(fleet: Fleet, view: View, batch: Sequence[Version]) -> dict[str, Version]:
+    """Those that the voters give with no trouble, by folder. `read_manifest` tries harder."""
+    opened: dict[str, Version] = {}
+    left = [x for x in batch if x.manifest and x.manifest.size <= format2.PART]
+    for disk in (member for member in view.roster.members if member in view.seats):
+        texts = fleet.ask_many("get_manifest", {disk: [(x.folder, 0, x.ticket) for x in left]})
+        for x, text in zip(left, texts[disk], strict=True):
+            if text and format2.digest_of(text) == x.manifest:
+                with contextlib.suppress(ValueError):
+                    opened[x.folder] = x._replace(arrays=format2.decode(text, x.folder))
+        if disk in fleet.silent or not (left := [x for x in left if x.folder not in opened]):
+            break
+    return opened
+
+
+def unevenly_held(fleet: Fleet, view: View, versions: Sequence[Version]) -> list[Version]:
+    """Those of whose manifest some voter in the view does not show a sound copy."""
+    digests = [(x, x.manifest) for x in versions if x.manifest]
+    asked = [(x.folder, format2.count_parts(digest)) for x, digest in digests]
+    voters = (member for member in view.roster.members if member in view.seats)
+    answers = fleet.ask_many("hash_manifest", dict.fromkeys(voters, asked)).values()
+    return [x for (x, digest), *held in zip(digests, *answers) if set(held) != {digest.sha256}]
 
 
 def mend_manifest(fleet: Fleet, view: View, version: Version) -> None:

@@ -38,6 +38,12 @@ data = option(
     metavar="DIR",
     help="For saved arrays, on a local drive. Repeat it for more, with the same one first.",
 )
+rack = option(
+    "--rack",
+    metavar="NAME",
+    help="Machines that may fail together share it, and copies are kept apart. By default, the "
+    "switch in Slurm's topology, if there is one; `slurm` insists on that.",
+)
 repair_after = option(
     "--repair-after",
     default=60.0,

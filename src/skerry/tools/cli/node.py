@@ -11,6 +11,7 @@ from skerry.cluster.remote import secret
 from skerry.cluster.remote.protocol import parse_places
 from skerry.node.config import Config, claim_all, lasting_name, own_address, parse_ports
 from skerry.node.daemon import Node
+from skerry.node.racks import own_rack
 from skerry.tools.cli import _options
 from skerry.tools.cli._options import count, option, size
 
@@ -26,6 +27,7 @@ from skerry.tools.cli._options import count, option, size
     "--memory", default=str(machine_memory() * 85 // 100), show_default="85%", help="For workers."
 )
 @option("--patience", default=20.0, metavar="SECONDS", help="How long the head may be silent.")
+@_options.rack
 @_options.repair_after
 @_options.secret_file
 def main(head: str, data: list[Path], interface: str, ports: range, name: str, **rest: Any) -> None:
@@ -44,7 +46,7 @@ def main(head: str, data: list[Path], interface: str, ports: range, name: str, *
     it, unless home folders are shared. Then, in Python: sk.Mesh((4, 8), cluster="alpha,beta")
     """
     _options.require_ray()
-    heads = parse_places(head, ports[0])
+    heads, rest["rack"] = parse_places(head, ports[0]), own_rack(rest["rack"])
     address, folder = own_address(interface, heads), claim_all(data)
     name = lasting_name(folder, address, ports, name)
     _options.exit_on_signals()

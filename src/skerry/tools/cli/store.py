@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -28,6 +28,7 @@ from skerry.io.store.format.schema import TooNew
 from skerry.io.store.places import Store
 from skerry.io.store.versions import MANIFEST_AWAY, Version
 from skerry.node.config import claim_all, lasting_name
+from skerry.node.racks import own_rack
 from skerry.tools.cli import _options
 from skerry.tools.cli._options import option
 from skerry.units import format_bytes
@@ -134,6 +135,7 @@ def init(store: Store, catalog: Catalog, names: list[str]) -> None:
     if names:
         raise click.UsageError("give one store, and no names")
     print(f"{'began a' if catalog.begin() else 'there is already a'} store at {store.where}")
+    _warn_of_racks(catalog)
 
 
 @main.command()
@@ -205,10 +207,14 @@ def share(store: Store, catalog: Catalog, names: list[str]) -> None:
 @option("--disks", required=True, metavar="HOST[:PORT],...", help="All of them, the same on each.")
 @option("--name", help="This machine's entry in --disks, if its address does not tell.")
 @_options.data
+@_options.rack
 @_options.repair_after
 @_options.secret_file
-def serve(disks: str, name: str | None, data: list[Path], repair_after: float) -> None:
+def serve(
+    disks: str, name: str | None, data: list[Path], rack: str | None, repair_after: float
+) -> None:
     """Serve this machine's disk. Run it on each machine of the store, under one account."""
+    rack = own_rack(rack)
     standalone.refuse_second_address(places := standalone.parse_places(disks))
     here, folder = standalone.own_place(places, name), claim_all(data)
     if (known_as := lasting_name(folder, here.name, None, None)) != here.name:
@@ -217,7 +223,7 @@ def serve(disks: str, name: str | None, data: list[Path], repair_after: float) -
             f"list it as {known_as}={here.host}:{here.port} on every machine"
         )
     key = disk_secret(secret.read_or_create(secret.location()))
-    standalone.serve(places, here, folder, key, repair_after)
+    standalone.serve(places, here, folder, key, repair_after, rack)
 
 
 @main.command()
@@ -243,20 +249,37 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
         states.append(state)
 
     versions = [catalog.find(name) for name in names] or catalog.versions()
-    unreadable = {} if names else catalog.ruins()
+    unreadable = {} if names else catalog.ruins_met()
     if not (versions or unreadable):
         print("nothing is saved in this store", file=sys.stderr)
+    own = [version for version in versions if not _is_only_shared(store, version)]
+    healths = {} if deep or names else repair.at_a_glance(catalog, own)
     for version in versions:
-        if store.person.is_guest and store.person.parse(version.name).space != store.person.name:
+        if _is_only_shared(store, version):
             states.append(_show_shared(version, deep, is_named=bool(names)))
             continue
         with contextlib.suppress(NotSavedError):  # it was removed meanwhile
-            version, state = _look_at(catalog, version, deep)
+            if health := healths.get(version.folder):
+                state = _state(health)
+            else:
+                version, state = _look_at(catalog, version, deep)
             say(version, state, _note_on(catalog, version, versions))
     for key, why in unreadable.items():
         if not store.person.is_guest or is_owned_by(key, store.person.name):
             states.append(state := _state_without_record(catalog, key, why))
             print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
+    for old in _old_versions(catalog, names, deep):
+        say(*old)
+    if unsafe := [state for state in states if state != _SAFE]:
+        _advise(catalog, unsafe)
+    _warn_of_racks(catalog)
+    return int(bool(unsafe))
+
+
+def _old_versions(
+    catalog: Catalog, names: list[str], deep: bool
+) -> Iterator[tuple[Version, str, str]]:
+    """Those that only readers keep, each with its state and a note."""
     chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
     retired = {version.folder: _inspect(catalog, version, deep) for version in chosen}
     let_go = catalog.persist("list the store", catalog.doubtfully_pinned) if retired else {}
@@ -265,10 +288,16 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
             health.short and version.folder in let_go
         ):
             note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
-            say(version, _state(health), note)
-    if unsafe := [state for state in states if state != _SAFE]:
-        _advise(catalog, unsafe)
-    return int(bool(unsafe))
+            yield version, _state(health), note
+
+
+def _is_only_shared(store: Store, version: Version) -> bool:
+    return store.person.is_guest and store.person.parse(version.name).space != store.person.name
+
+
+def _warn_of_racks(catalog: Catalog) -> None:
+    if catalog.surveyed and (advice := repair.advice_on_racks(catalog.surveyed)):
+        print(f"warning: {advice}", file=sys.stderr)
 
 
 def _show_shared(version: Version, deep: bool, is_named: bool) -> str:
@@ -349,7 +378,10 @@ def _state(health: repair.Health) -> str:
         return f"LOST: {health.lost} {of_all} have no sound copy"
     if health.short:
         why = f"; no answer from {unheard}" if unheard else ""
-        return f"AT RISK: {health.short} {of_all} have one sound copy{why}"
+        have = "one sound copy" if health.wanted < 3 else "fewer than three sound copies"
+        return f"AT RISK: {health.short} {of_all} have {have}{why}"
+    if health.crowded:
+        return f"AT RISK: {health.crowded} {of_all} have all their copies in one rack"
     return _SAFE
 
 

@@ -47,6 +47,11 @@ class Cursor:
     def close(self) -> None:
         os.close(self.fd)
 
+    def copy(self) -> "Cursor":
+        twin = object.__new__(Cursor)
+        twin.path, twin._links, twin.fd = self.path, self._links, os.dup(self.fd)
+        return twin
+
     def enter(self, name: str, fits: Callable[[int, int], bool] | None = None) -> None:
         """Go one level down, and never through a link. `fits` is asked of that folder and this."""
         try:

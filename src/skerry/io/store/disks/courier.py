@@ -78,12 +78,14 @@ class Courier:
         check: Callable[[], object] = bool,
         hedges: int = HEDGES,
         grace: float | None = None,
+        spare: int = 1,
     ) -> Outcome:
         """Make a request of `disks`, best first, until `needed` of them have done it.
 
         `FileNotFoundError` and `ValueError` speak of one chunk, and are not held against its disk.
         `check` is called while disks are slow, and may raise to end the wait. If a `grace` is
         given, a disk has that many more seconds, and is then left even if no other is to be asked.
+        The store is made to do without `spare` disks.
         """
         outcome, running, tried = Outcome({}, {}, []), dict[str, _Request](), 0
         answers = queue.SimpleQueue[tuple[str, bool, Any]]()
@@ -115,7 +117,7 @@ class Courier:
                     disk, is_done, answer = answers.get(timeout=_LEAST_PATIENCE / 3)
                 except queue.Empty:
                     check()
-                    is_lost = waiting.expired() and self._is_lost(outcome, operation)
+                    is_lost = waiting.expired() and self._is_lost(outcome, operation, spare)
                     if is_lost or self._is_hopeless(running.values(), operation):
                         outcome.errors.update(dict.fromkeys(running, TimeoutError("it is stuck")))
                         break
@@ -183,12 +185,12 @@ class Courier:
         when, during = self._hung.get(disk, (-math.inf, ""))
         return time.monotonic() - when < _AFTER_ERROR and operation in (during, None)
 
-    def _is_lost(self, outcome: Outcome, operation: str) -> bool:
+    def _is_lost(self, outcome: Outcome, operation: str, spare: int) -> bool:
         """Whether more disks have been silent than a store is made to do without."""
         silent = sum(isinstance(error, TimeoutError) for error in outcome.errors.values())
-        if 1 < silent == len(outcome.errors) and not outcome.results:
+        if spare < silent == len(outcome.errors) and not outcome.results:
             self.give_up(operation)
-        return silent > 1
+        return silent > spare
 
     def _is_hopeless(self, calls: Iterable[_Request], operation: str) -> bool:
         """A job may read many saves. Their waits for one stuck folder must not add up."""

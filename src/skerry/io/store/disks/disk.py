@@ -38,16 +38,20 @@ from skerry.io.store.disks.keys import (
     split_version,
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
+from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Volume
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
+from skerry.units import MiB
 
 _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
 _LEFT_BEHIND = 3600.0  # seconds since a file's draft was written to
+_LOOKS = "get", "sizes", "get_manifest", "hash_manifest"  # each begins with a path in a version
+_MOST_READ = 8 * MiB  # for one answer to many of those
 _CLOCK, _SCRUBBED = ".skerry-clock", ".skerry-scrubbed"
 
 
@@ -55,7 +59,7 @@ class Disk:
     _METHODS = frozenset(
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired", "append", "abandon"}
-        | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest"}
+        | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest", "many"}
     )
 
     def __init__(self, where: str, is_private: bool = False) -> None:
@@ -77,7 +81,8 @@ class Disk:
             versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
         if method in Voter.READS:
-            return self._voter.answer(method, *arguments)
+            with browsing():
+                return self._voter.answer(method, *arguments)
         if method not in Voter.WRITES:
             raise PermissionError(f"a disk has no method {method!r}")
         if method == "accept":
@@ -287,6 +292,26 @@ class Disk:
 
     def sizes(self, folder: str) -> dict[str, int]:
         return self._volume.sizes(_path(folder))
+
+    def many(self, method: str, requests: Sequence[Sequence[Any]]) -> list[Any]:
+        """The answer to each request, or None if it fails or there is no more room for it."""
+        if method not in _LOOKS:
+            raise PermissionError(f"{method!r} must be asked by itself")
+        answers, size = list[Any]([None] * len(requests)), 0
+        with browsing():
+            for number, arguments in enumerate(requests):
+                try:
+                    answer = self._call(method, tuple(arguments), None)
+                except (TimeoutError, ConnectionError):  # The waits for a bucket must not add up.
+                    raise
+                except OSError:
+                    continue
+                finally:
+                    advance()
+                if (size := size + len(answer) * (32 if method == "sizes" else 1)) > _MOST_READ:
+                    break
+                answers[number] = answer if isinstance(answer, str | dict) else bytes(answer)
+        return answers
 
     def put(self, key: str, _checksum: int, data: Bytes) -> None:
         """A whole file. The checksum is for a server, as the data has come a long way to it."""

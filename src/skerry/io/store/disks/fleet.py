@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.link import MANY, DiskAddress
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
@@ -144,6 +144,22 @@ class Fleet:
         """The answers of those that did as they were asked."""
         results = self.each([(disk, method, *arguments) for disk in disks])
         return {d: result for d, result in zip(disks, results) if not isinstance(result, OSError)}
+
+    def ask_many(
+        self, method: str, asked: Mapping[str, Sequence[Sequence[Any]]]
+    ) -> dict[str, list[Any]]:
+        """Each disk's answers to its own list of arguments, with None for any that failed."""
+
+        def ask(disk: str) -> list[Any]:
+            answers: list[Any] = []
+            while some := asked[disk][len(answers) : len(answers) + MANY]:
+                try:
+                    answers += self.call(disk, "many", method, some)
+                except OSError:
+                    answers += [None] * len(some)
+            return answers
+
+        return dict(zip(asked, in_parallel(ask, asked, waiting=self.check)))
 
     def run(self, procedure: Procedure[_T]) -> _T:
         try:

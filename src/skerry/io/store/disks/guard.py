@@ -22,6 +22,7 @@ from skerry.io.store.disks.keys import (
     split_version,
     version_folder,
 )
+from skerry.io.store.disks.link import MANY
 from skerry.io.store.format import format2
 from skerry.io.store.format.schema import Digest, Record
 from skerry.io.store.owners import EVERYONE, readers_in_force
@@ -75,6 +76,12 @@ class Guard:
                 self._need(0 <= number < LONGEST_MANIFEST // format2.PART)
             case ["hash_manifest", str(version), int()]:
                 self._need(self._owns(version))
+            case ["many", "get_manifest", list(requests)]:
+                self._need(
+                    len(requests) <= MANY and all(self._may_read(x[0], x[2]) for x in requests)
+                )
+            case ["many", str(), list(requests)]:
+                self._need(len(requests) <= MANY and all(self._owns(x[0]) for x in requests))
             case ["begin", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:

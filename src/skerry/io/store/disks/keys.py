@@ -22,6 +22,7 @@ IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 VERSION_FILE = re.compile(r"zarr\.json|c(\.\d+)*")
 DRAFT, _NONCE = ".draft", re.compile("[0-9a-f]{8}")
 CHECKPOINTS = "skerry-checkpoints"  # A mesh's own saves have names in this folder.
+GROUPS = "0" * 32  # the key of the record that lists the groups of disks, which no name has
 
 
 def draft_of(file: str, nonce: str) -> str:

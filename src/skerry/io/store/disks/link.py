@@ -9,7 +9,8 @@ from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
 
-PROTOCOL = 3  # Each request begins with it, as in "3/seat". Those of protocol 1 had no number.
+PROTOCOL = 4  # Each request begins with it, as in "4/seat". Those of protocol 1 had no number.
+MANY = 2000  # small requests that may go as one
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
 # A piece has about 4 MiB. The longest message is a record of format 1, which lists its arrays.
 EACH_PERSON = Limits(

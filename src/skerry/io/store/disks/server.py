@@ -47,6 +47,7 @@ class DiskServer:
     """It serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
+    `labels`, such as its rack, are given with its seat.
     """
 
     def __init__(
@@ -57,8 +58,9 @@ class DiskServer:
         listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
         is_private: bool = True,
+        labels: Mapping[str, object] | None = None,
     ) -> None:
-        self._services = services or {}
+        self._services, self._labels = services or {}, dict(labels or {})
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
@@ -81,7 +83,8 @@ class DiskServer:
         if method == "fetch":
             return self._fetch(*arguments)
         with self._stalls.watching(writes=method in _WRITES):
-            return self._disk.call(method, *arguments)
+            answer = self._disk.call(method, *arguments)
+        return answer | self._labels if method == "seat" else answer
 
     def _fetch(
         self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]

@@ -5,6 +5,7 @@ import errno
 import os
 import re
 import stat
+import threading
 from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
@@ -13,6 +14,20 @@ from skerry.io.store.disks import beneath, rights
 
 # The folders that a store makes for itself, in the one that its user has named.
 _OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
+
+
+_here = threading.local()
+
+
+@contextlib.contextmanager
+def browsing() -> Iterator[None]:
+    """Let this thread find and check each root only once, for the many reads of one request."""
+    _here.roots = {}
+    try:
+        yield
+    finally:
+        for cursor in vars(_here).pop("roots").values():
+            cursor.close()
 
 
 class NotPrivate(PermissionError):
@@ -56,8 +71,7 @@ class Tree:
             changes: Files in it are about to be replaced or removed.
             for_links: The names are a part of a saved array's, which anybody may have chosen.
         """
-        with contextlib.closing(self._above_root(makes)) as cursor:
-            self._enter_root(cursor, makes)
+        with contextlib.closing(self._at_root(makes)) as cursor:
             for depth, name in enumerate(names):
                 if makes and _is_to_be_made(cursor.fd, beneath.check_name(name)):
                     is_a_disk = not depth and _OWN_ROOT.fullmatch(name)  # A store is being founded.
@@ -71,6 +85,20 @@ class Tree:
                     is_checked = depth and (makes or changes)
                     cursor.enter(name, rights.could_be_made_in if is_checked else None)
             yield cursor.fd
+
+    def _at_root(self, makes: bool) -> beneath.Cursor:
+        roots: dict[Tree, beneath.Cursor] | None = getattr(_here, "roots", None)
+        if roots and self in roots:
+            return roots[self].copy()
+        cursor = self._above_root(makes)
+        try:
+            self._enter_root(cursor, makes)
+            if roots is not None:
+                roots[self] = cursor.copy()
+        except BaseException:
+            cursor.close()
+            raise
+        return cursor
 
     def _above_root(self, makes: bool) -> beneath.Cursor:
         nearest = above = self._root.parent

@@ -148,13 +148,18 @@ class Saved(NamedTuple):
         """How many files a box touches, if it is not empty."""
         return math.prod(-(-s.stop // n) - s.start // n for s, n in zip(box, self.chunk))
 
-    def preference(self, index: Index, disks: Collection[str]) -> Iterator[str]:
+    def preference(
+        self, index: Index, disks: Collection[str], groups: Sequence[Collection[str]] = ()
+    ) -> Iterator[str]:
         """Where a file's copies belong, best first. Writers, repair and readers agree on it
         without a word, so a file that went around a slow or full home needs no record of that."""
         homes, key = self.homes[self.block_of(index)], self.key(index)
         yield from (home for home in homes if home in disks)
-        others = (disk for disk in disks if disk not in homes)
-        yield from sorted(others, key=lambda disk: hashlib.sha1(f"{key} {disk}".encode()).digest())
+        near = {disk for group in groups if any(x in group for x in homes) for disk in group}
+        yield from sorted(
+            (disk for disk in disks if disk not in homes),
+            key=lambda disk: (disk not in near, hashlib.sha1(f"{key} {disk}".encode()).digest()),
+        )
 
 
 def _digits_for(chunks: int) -> int:

@@ -10,10 +10,10 @@ from typing import Any
 from skerry.io.store.protocol.terms import NoQuorum, Procedure, Roster, ask
 
 
-def write(roster: Roster, version: str, parts: Sequence[Any]) -> Procedure[None]:
-    """Every voter is given it. Like a chunk, it needs only two, as a full disk can still vote."""
+def write(roster: Roster, version: str, parts: Sequence[Any], copies: int = 1) -> Procedure[None]:
+    """Every voter is given it. Only as many must take it as take a chunk: a full disk can vote."""
     takers = yield from copy_to(roster.members, roster, version, parts)
-    if len(takers) < (needed := min(2, roster.to_write)):
+    if len(takers) < (needed := max(copies, min(2, roster.to_write))):
         raise NoQuorum(f"{needed} disks must take its manifest, and {len(takers)} did")
 
 

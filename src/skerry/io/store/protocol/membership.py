@@ -4,6 +4,8 @@ Accepting a next roster freezes a disk's records, so the new members start from 
 ones committed. An empty disk may help to choose its own refilling, but nothing is read from it.
 """
 
+import zlib
+from collections import Counter
 from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
@@ -28,6 +30,7 @@ from skerry.io.store.protocol.voter import (
 )
 
 MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
+_SPARED = 2  # of six members or seven
 
 
 class View(NamedTuple):
@@ -43,6 +46,17 @@ class View(NamedTuple):
     def absent(self) -> list[str]:
         return [member for member in self.roster.members if member not in self.seats]
 
+    @property
+    def racks(self) -> dict[str, str]:
+        """Of the disks whose servers name one with their seat. No disk stores its own."""
+        return {disk: seat["rack"] for disk, seat in self.seats.items() if seat.get("rack")}
+
+    @property
+    def vital_racks(self) -> dict[str, int]:
+        """Those whose loss would leave too few members, with how many they have."""
+        counts = Counter(filter(None, map(self.racks.get, self.roster.members)))
+        return {rack: count for rack, count in sorted(counts.items()) if count > self.roster.spare}
+
     def wanted(
         self,
         without: Sequence[str] = (),
@@ -56,12 +70,29 @@ class View(NamedTuple):
         members = [member for member in self.roster.members if member not in without]
         members.sort(key=lambda member: member not in self.seats)
         by_machine: dict[str, str] = {}
-        for disk in (*members, *sorted(self.seats)):
+        others = sorted(self.seats)
+        if self.racks:  # Racks are often given in order of name, and the votes must not run ahead.
+            others.sort(key=lambda disk: zlib.crc32(disk.encode()))
+        for disk in (*members, *others):
             if disk not in unfit:
                 by_machine.setdefault(machine_of(disk), disk)
         if len(kept := list(by_machine.values())) < 2 and unfit:
             return self.wanted(without, (), machine_of)
-        return tuple(sorted(kept[:MOST_MEMBERS] if len(kept) > 1 else self.roster.members or kept))
+        return tuple(sorted(self._spread(kept) if len(kept) > 1 else self.roster.members or kept))
+
+    def _spread(self, disks: Sequence[str]) -> list[str]:
+        """The racks take turns to give their first disks. Six members can spare as many as seven
+        can, so a seventh is left out if it alone would be a rack's third, or make it a majority."""
+        racks, members = self.racks, [disk for disk in disks if disk in self.roster.members]
+        if racks and len(members) >= MOST_MEMBERS - 1 and not self.seats.keys() >= set(members):
+            return members  # An absent member's rack is not known.
+        counts, turns = Counter[str](), dict.fromkeys(disks, 1)
+        for disk in filter(racks.__contains__, disks):
+            counts[racks[disk]] += 1
+            turns[disk] = counts[racks[disk]]
+        *first, last = sorted(disks, key=turns.__getitem__)[:MOST_MEMBERS]
+        is_odd = len(first) == MOST_MEMBERS - 1 and turns[first[-1]] < turns[last]
+        return first if is_odd and _SPARED < turns[last] <= _SPARED + 2 else [*first, last]
 
     def can_vote(self, disk: str) -> bool:
         seat = self.seats[disk]

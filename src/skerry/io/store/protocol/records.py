@@ -86,11 +86,15 @@ def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure
     return taken
 
 
-def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
-    """Settle `record`, or that of a save that began later and so replaces it."""
-    current = yield from settle(roster, key, record["version"], record)
+def commit(roster: Roster, key: str, record: Document, copies: int = 1) -> Procedure[Found]:
+    """Settle `record`, or that of a save that began later and so replaces it.
+
+    It must be on as many disks as its chunks have `copies`, which a majority of three is not.
+    """
+    least = max(copies, roster.to_write)
+    current = yield from settle(roster, key, record["version"], record, least)
     if not current.settled:
-        raise NoQuorum(f"fewer than {roster.to_write} of {_listed(roster)} took the commit")
+        raise NoQuorum(f"fewer than {least} of {_listed(roster)} took the commit")
     if current.record["version"] != record["version"] and not current.replaces(record["version"]):
         raise Overtaken
     return current
@@ -143,12 +147,13 @@ def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
     return {disk: (x["entry"]["record"] or NOTHING)["version"] for disk, x in replies.items()}
 
 
-def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Found]:
+def settle(roster: Roster, key: str, at: str, record: Document, least: int = 0) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
     while True:
         replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
-        if (settled := stamps.count(at) >= roster.to_write) or max(stamps, default="") <= at:
+        settled = stamps.count(at) >= max(least, roster.to_write)
+        if settled or max(stamps, default="") <= at:
             return Found(at, record, settled)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]

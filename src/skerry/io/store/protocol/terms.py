@@ -93,6 +93,11 @@ class Roster(NamedTuple):
         count = len(self.members)
         return max(1, min(count - 1, count - self.to_write + 2))
 
+    @property
+    def spare(self) -> int:
+        """How many members may be away while saves and loads go on."""
+        return len(self.members) - max(self.to_read, self.to_write)
+
 
 def stamp(counter: int, nonce: str) -> str:
     """Stamps order saves. They compare as text, and no two are equal."""
