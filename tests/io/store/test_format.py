@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks import link
 from skerry.io.store.disks.disk import Disk
@@ -112,7 +111,7 @@ def test_no_manifest_waits_for_the_repair_of_chunks(tmp_path, monkeypatch):
     for name in "xyz":
         save_as(name, store := store_at(tmp_path, "AB"), 1)
     shutil.rmtree(tmp_path / "A")
-    monkeypatch.setattr(repair, "copy", Mock(side_effect=KeyboardInterrupt))
+    monkeypatch.setattr("skerry.io.store.copies.make", Mock(side_effect=KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         mend(store)
     assert len(list(tmp_path.glob("A/manifests/*/0"))) == 3

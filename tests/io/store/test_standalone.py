@@ -335,6 +335,7 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("note_scrub",),
             ("since_scrub",),
         ]
+        attacks += [("many", x[0], [x[1:]]) for x in attacks if x[1:] and isinstance(x[1], str)]
         harmless = {"room", "is_busy", "pins", "versions", "retired"}
         assert {x[0] for x in attacks} >= (Disk._METHODS | Voter.WRITES) - harmless
         for attack in attacks:
@@ -803,7 +804,8 @@ def test_an_array_that_was_loaded_before_a_machine_was_added_is_read_from_that_t
         sk.save(sk.ones(3), "y")  # or else the next renewal of its pins tells it of the machine
         count = len(list(mesh._store.find("x").arrays[None].indices()))
         servers.stop(0)
-        eventually(lambda: len(chunk_files(servers.root / "disks/machine-2")) > count)
+        added = servers.root / "disks/machine-2"
+        eventually(lambda: sum(x.suffix != ".draft" for x in chunk_files(added)) > count)
         servers.stop(1)
         assert same_bits(x, data)
 

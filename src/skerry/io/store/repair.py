@@ -95,7 +95,12 @@ def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Heal
     if any(health.unheard for health in healths.values()) and catalog.await_silent():
         return {}
     unsafe = {folder for folder, health in healths.items() if not health.is_safe}
-    sure = unsafe and unsafe & {version.folder for version in catalog.recorded()}  # not saved over
+    sure = [  # They have not just been saved over, and the voters agree on that.
+        version.folder
+        for version in (catalog.recorded() if unsafe else ())
+        if version.folder in unsafe
+        and split_version(version.folder)[0] not in catalog.census.uneven
+    ]
     whole = [x for x in versions if x.folder in healths and x.folder not in unsafe]
     return {folder: healths[folder] for folder in (*sure, *_well_recorded(catalog, whole))}
 
@@ -255,9 +260,7 @@ def _make_missing_copies(
         with _sparing_the_rest(version):
             healths[version.folder] = health = inspect(catalog, version, deep=False, known=known)
             for saved in version.arrays.values():
-                sizes = stock.listing_of(catalog, saved, known).sizes
-                if untidy := [x for x in sizes if any(name.endswith(DRAFT) for name in sizes[x])]:
-                    catalog.fleet.ask(untidy, "finish", saved.folder)
+                _clear_old_drafts(catalog, saved, stock.listing_of(catalog, saved, known))
                 if not health.is_safe:
                     arrays.append(copies.Held(version, saved, _holders(catalog, saved, known)[0]))
     made = copies.make(catalog, catalog.site(), arrays, set(catalog.answering()))
@@ -346,7 +349,7 @@ def _holders(
     """
     fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
-    heard, listings = stock.listing_of(catalog, saved, known)
+    heard, listings = listing = stock.listing_of(catalog, saved, known)
     members = catalog.persist("reach the store", catalog.view).roster.members
     unheard = {*fleet.addresses, *members} - heard
     found = [
@@ -355,6 +358,8 @@ def _holders(
         for name in sizes
         if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
     ]
+    if fix:
+        _clear_old_drafts(catalog, saved, listing)
     if deep:
         found, silent = _sound_copies(catalog, saved, found, fix)
         unheard |= silent
@@ -368,6 +373,11 @@ def _holders(
         unlisted = {disk for homes in saved.homes for disk in homes} - heard
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, unheard
+
+
+def _clear_old_drafts(catalog: Catalog, saved: Saved, listing: stock.Listing) -> None:
+    if untidy := [x for x, names in listing.sizes.items() if any(y.endswith(DRAFT) for y in names)]:
+        catalog.fleet.ask(untidy, "finish", saved.folder)
 
 
 def _sound_copies(

@@ -296,7 +296,7 @@ class Disk:
     def many(self, method: str, requests: Sequence[Sequence[Any]]) -> list[Any]:
         """The answer to each request, or None if it fails or there is no more room for it."""
         if method not in _LOOKS:
-            raise PermissionError(f"{method!r} must be asked by itself")
+            raise PermissionError(f"{method!r} is not allowed among many")
         answers, size = list[Any]([None] * len(requests)), 0
         with browsing():
             for number, arguments in enumerate(requests):
