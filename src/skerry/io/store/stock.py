@@ -45,8 +45,8 @@ def take(catalog: Catalog, listed: Sequence[Version]) -> Iterator[tuple[list[Ver
                     asked[disk].append((saved.folder,))
         for disk, answers in catalog.fleet.ask_many("sizes", asked).items():
             for (folder,), sizes in zip(asked[disk], answers, strict=True):
-                if sizes is None:
-                    stock[folder] = stock[folder]._replace(heard=stock[folder].heard - {disk})
-                else:
+                if sizes is None:  # It may only have been too long to go with the others.
+                    stock.pop(folder, None)
+                elif folder in stock:
                     stock[folder].sizes[disk] = sizes
         yield versions, stock

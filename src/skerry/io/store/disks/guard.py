@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from skerry.io.store.disks.keys import (
+    IN_VERSION,
     is_made_by,
     is_owned_by,
     key_of,
@@ -47,9 +48,7 @@ class Guard:
             case ["seat" | "room" | "is_busy"]:
                 pass
             case ["pin", dict(tickets)]:
-                for pin, ticket in tickets.items():
-                    may_read = self._may_read(pinned_version(pin), ticket)
-                    self._need(may_read and is_made_by(pin, self._person))
+                self._admit_pins(tickets)
             case ["unpin", list(pins)]:
                 self._need(all(map(self._is_concerned, pins)))
             case ["versions" | "retired" | "pins", *_]:
@@ -76,12 +75,8 @@ class Guard:
                 self._need(0 <= number < LONGEST_MANIFEST // format2.PART)
             case ["hash_manifest", str(version), int()]:
                 self._need(self._owns(version))
-            case ["many", "get_manifest", list(requests)]:
-                self._need(
-                    len(requests) <= MANY and all(self._may_read(x[0], x[2]) for x in requests)
-                )
-            case ["many", str(), list(requests)]:
-                self._need(len(requests) <= MANY and all(self._owns(x[0]) for x in requests))
+            case ["many", str(each), list(requests)]:
+                self._admit_many(each, requests)
             case ["begin", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:
@@ -89,6 +84,21 @@ class Guard:
             case _:
                 self._need(False)
         return self._call(method, *arguments)
+
+    def _admit_pins(self, tickets: dict[str, str]) -> None:
+        for pin, ticket in tickets.items():
+            self._need(
+                self._may_read(pinned_version(pin), ticket) and is_made_by(pin, self._person)
+            )
+
+    def _admit_many(self, method: str, requests: list[Any]) -> None:
+        """The disk takes only methods that read, and whose first argument is a path."""
+        self._need(len(requests) <= MANY)
+        for path, *rest in requests:
+            self._need(IN_VERSION.fullmatch(path))
+            self._need(
+                self._may_read(path, rest[1]) if method == "get_manifest" else self._owns(path)
+            )
 
     def _read(self, roster: Any, key: str) -> Any:
         reply = self._call("read", roster, key)
