@@ -13,18 +13,22 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
 
+import numpy as np
+
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import dry_run
 from skerry.driver.program import sites
 from skerry.driver.program.program import Program
+from skerry.errors import PlanError
 from skerry.integrations.xarray.pending_fills import PendingFill, opener_of
 from skerry.integrations.xarray.without_dask import HAS_DASK, delayed
-from skerry.io.formats.netcdf import drafts, openers
+from skerry.io.formats import versions
+from skerry.io.formats.netcdf import drafts, hdf5_chunks, openers
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.writing.targets import IcechunkTarget, NetcdfTarget, NotShared
+from skerry.io.formats.writing.targets import IcechunkTarget, NetcdfTarget, NotShared, SpoolTarget
 from skerry.units import MiB
 
 Box = tuple[slice, ...]
@@ -338,37 +342,79 @@ def _to_icechunk(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
 
 
 def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
-    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
-    library makes room for it, and then the workers fill it in. They write only in a draft, since
-    nothing could stop one that had been paused from writing in a file that was in use."""
+    """Workers write only in a draft, since nothing could stop one that had been paused from writing
+    in a file that was in use."""
     store = target.datastore
+    if x.nbytes < MiB or any(side.start for side in ranges):
+        return False
     with store.lock:  # HDF5 allows one thread at a time
         variable = target.get_array(needs_lock=False)
-        path, name = variable.group().filepath(), f"{variable.group().path}/{variable.name}"
-        whole = all(side == range(n) for side, n in zip(ranges, target.shape, strict=True))
-        draft = drafts.drafts.get(path)
-        if not (draft and whole) or variable.chunking() not in (None, "contiguous"):
+        if x.dtype != np.dtype(variable.dtype).newbyteorder("="):
             return False
-        if x.nbytes < MiB or x.dtype != variable.dtype.newbyteorder("="):
+        is_netcdf4s = type(target).__name__ == "NetCDF4ArrayWrapper"
+        path, name, has_chunks = (_place_in_netcdf4 if is_netcdf4s else _place_in_h5netcdf)(
+            variable
+        )
+        if not (draft := drafts.drafts.get(path)) or not (has_chunks or x.shape == target.shape):
             return False
-        if variable.quantization() or "least_significant_digit" in variable.ncattrs():
-            return False  # the library rounds these as it writes them
-        last = (-1,) * x.ndim
-        variable[last] = variable[last]  # which changes no element, but makes the room
+        if not has_chunks:
+            last = tuple(size - 1 for size in x.shape)
+            variable[last] = variable[last]  # which changes no element, but makes the room
     store.close()  # xarray opens it again when it needs to
-    recoveries = x.mesh.recoveries
+    if not os.path.samefile(path, draft.shared_path):
+        return False
     # The file is locked if another of its groups is being written through a handle of its own.
     with contextlib.suppress(NotShared, BlockingIOError):
-        with store.lock:
-            extent = netcdf.extent(path, name)
-        if not (extent and os.path.samefile(path, draft.shared_path)):
-            return False
-        try:
-            filled = NetcdfTarget(draft.shared_path, os.stat(path).st_ino, extent, x.shape)
-            return bool(write_by_workers(x, filled, ranges))
-        finally:
-            draft.has_strays |= x.mesh.recoveries != recoveries
+        return (_by_spools if has_chunks else _in_place)(x, draft, name, store.lock)
     return False
 
 
-_BY_WORKERS = {"IcechunkStore": _to_icechunk, "NetCDF4ArrayWrapper": _to_netcdf}
+def _place_in_netcdf4(variable: Any) -> tuple[str, str, bool]:
+    """Its file's path, its own within that, and whether it has chunks. The first is empty if the
+    library rounds the values as it writes them."""
+    rounds = variable.quantization() or "least_significant_digit" in variable.ncattrs()
+    group, has_chunks = variable.group(), variable.chunking() not in (None, "contiguous")
+    return "" if rounds else group.filepath(), f"{group.path}/{variable.name}", has_chunks
+
+
+def _place_in_h5netcdf(variable: Any) -> tuple[str, str, bool]:
+    path = getattr(getattr(variable, "_root", None), "filename", "")
+    return path, variable.name, bool(variable.chunks)
+
+
+def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
+    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
+    library has made room for it, and the workers fill that in."""
+    with lock:
+        if not (extent := netcdf.extent(draft.own_path, name)):
+            return False
+    recoveries = x.mesh.recoveries
+    try:
+        filled = NetcdfTarget(draft.shared_path, os.stat(draft.own_path).st_ino, extent, x.shape)
+        return bool(write_by_workers(x, filled, tuple(map(range, x.shape))))
+    finally:
+        draft.has_strays |= x.mesh.recoveries != recoveries
+
+
+def _by_spools(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
+    """The workers encode a variable's chunks, and the driver only copies them into the file."""
+    if versions.is_held_open(draft.own_path):  # HDF5's locks may be off, and would not say so.
+        return False
+    with lock:
+        if not (encoding := hdf5_chunks.encoding_to_fill(draft.own_path, name, x.shape)):
+            return False
+    spools = SpoolTarget(draft.shared_path, os.stat(draft.own_path).st_ino, encoding)
+    try:
+        receipts = write_by_workers(x, spools, tuple(map(range, x.shape)))
+    except PlanError:  # A chunk may be too large for a worker's memory, and not for the driver's.
+        return False
+    with lock:
+        hdf5_chunks.unspool(draft.own_path, name, x.shape, receipts)
+    return True
+
+
+_BY_WORKERS = {
+    "IcechunkStore": _to_icechunk,
+    "NetCDF4ArrayWrapper": _to_netcdf,
+    "H5NetCDFArrayWrapper": _to_netcdf,
+}

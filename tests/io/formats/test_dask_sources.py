@@ -12,6 +12,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.driver.data import transfers
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -188,3 +189,40 @@ def test_workers_share_out_a_dask_archive_too_large_for_one():
     with sk.Mesh((8, 8), dry_run=True, memory_limit="2 GiB"):
         moved = lazy.chunk(from_array_kwargs={"unchanging": True}, **SKERRY)
         assert moved.mean("dim_0").data.persist().shape == (1800, 3600)
+
+
+@pytest.fixture
+def small_driver(monkeypatch):
+    """It has room for a chunk of `VALUES`, or to fetch them all, but not to move them."""
+    monkeypatch.setattr(transfers, "_driver_room", lambda: VALUES.nbytes)
+
+
+def test_workers_read_at_once_what_the_driver_has_no_room_for(tmp_path, small_driver):
+    paths = [tmp_path / f"{k}.data" for k in range(len(VALUES))]
+    for path, row in zip(paths, VALUES, strict=True):
+        row.tofile(path)
+    rows = [dask.array.from_delayed(dask.delayed(np.fromfile)(x), (6,), "f8") for x in paths]
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        moved = dataset(dask.array.stack(rows)).chunk(**SKERRY).v
+        for path in paths:
+            np.zeros(6).tofile(path)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert_array_equal(moved[2:5], VALUES[2:5])
+        assert_array_equal(moved, VALUES)
+        assert moved.chunks == ((1,) * 8, (6,))
+
+
+@pytest.mark.parametrize("way", OPENERS)
+def test_the_workers_reads_are_checked_too(mesh, store, small_driver, way):
+    opened = OPENERS[way](store)
+    moved = opened.chunk(**SKERRY)
+    dataset(-VALUES.astype(int)).to_zarr(store, mode="w", encoding={"v": {"chunks": (2, 6)}})
+    assert_array_equal(moved.v, VALUES)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        opened.chunk(**SKERRY)
+
+
+def test_workers_do_not_each_run_a_task_that_chunks_share(mesh, small_driver):
+    lazy = dask.array.from_array(VALUES, (2, 6))
+    with pytest.raises(sk.PlanError, match="unchanging=True"):
+        sk.asarray(lazy - lazy.mean(0))

@@ -27,8 +27,16 @@ from skerry.api.wrappers import is_dasks, is_wrapper
 from skerry.integrations import writing
 from skerry.integrations.dask import client as dask_client
 from skerry.integrations.wrapping import sk
+from skerry.integrations.xarray import (
+    alike,
+    layers,
+    lock_order,
+    on_driver,
+    opening,
+    records,
+    ufuncs,
+)
 from skerry.integrations.xarray import files as xarray_files
-from skerry.integrations.xarray import layers, lock_order, on_driver, opening, records, ufuncs
 from skerry.integrations.xarray.encoding import narrowed_if_exact
 from skerry.io.formats.reading import packing
 from skerry.io.formats.versions import NoVersion
@@ -87,7 +95,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             grain = tuple(max(1, *lengths) for lengths in own or asked)
             file, key = xarray_files.file_behind(data, grain, unchanging)
             array = from_file(file, placements, mesh, unchanging)
-            array = array if key is ... else array[key]
+            if key is not ...:
+                array = array[key]
+            elif many := alike.current.get():
+                many.note(file)
         except NoVersion:
             name = layers.name_of(layers.innermost(data))
             array = read_at_once(layers.unscrambled(data), name, placements, mesh)

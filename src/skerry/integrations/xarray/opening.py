@@ -13,12 +13,13 @@ from typing import Any
 
 from xarray import Dataset, DataTree
 from xarray.backends import BackendArray
+from xarray.backends.common import _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
 from skerry.driver import hooks
 from skerry.integrations.wrapping import Function, wraps
-from skerry.integrations.xarray import layers, records
+from skerry.integrations.xarray import alike, layers, records
 from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import reader as netcdf
@@ -65,7 +66,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
         return opened
 
     if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
-        return versions.until_steady(for_a_mesh)
+        steadily, many = partial(versions.until_steady, for_a_mesh), alike.current.get()
+        return many.open(filename_or_obj, kwargs, steadily) if many else steadily()
     scope = records.Scope(unchanging, True, _noted(filename_or_obj))
     with hooks.setting(records.current, scope):
         opened = call()
@@ -74,6 +76,22 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
         if isinstance(backend, BackendArray) and not layers.is_known(backend):
             scope.describe_foreign(backend)
     return opened
+
+
+@wraps(f"{_BACKENDS}.api:open_mfdataset", applies=lambda _, kwargs: is_for_a_mesh(kwargs))
+def _open_many(original: Function, paths: Any, *args: Any, **kwargs: Any) -> Any:
+    if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
+        return original(paths, *args, **kwargs)
+    paths = _find_absolute_paths(paths, **kwargs)
+    is_worthwhile = len(names := _names_in(paths)) >= alike.FEWEST and not kwargs.get("parallel")
+    with hooks.setting(alike.current, alike.Opening(names) if is_worthwhile else None):
+        return original(paths, *args, **kwargs)
+
+
+def _names_in(paths: Any) -> list[str]:
+    if isinstance(paths, list):
+        return [name for inner in paths for name in _names_in(inner)]
+    return [paths] if isinstance(paths, str) and os.path.isabs(paths) else []
 
 
 def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:

@@ -1,6 +1,7 @@
 """What every readable array looks like."""
 
 import contextlib
+import itertools
 import math
 import os
 from abc import ABC, abstractmethod
@@ -10,7 +11,9 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.layout.chunks import Positions
+from skerry.layout.tiles import Box, intersect
 
+Part = tuple[int, ...]
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
 
@@ -112,6 +115,23 @@ def oriented(block: np.ndarray, window: Sequence[Positions]) -> np.ndarray:
         elif positions.step < 0:
             block = np.flip(block, d)
     return block
+
+
+def chunks_in(key: Key, grain: Part) -> Iterator[tuple[Part, Box, Box]]:
+    """Each chunk that a box touches: its index, its own box, and what the two have in common."""
+    ranges = (range(s.start // n, -(-s.stop // n)) for s, n in zip(key, grain, strict=True))
+    for part in itertools.product(*ranges):
+        box = tuple(slice(k * n, (k + 1) * n) for k, n in zip(part, grain, strict=True))
+        yield part, box, intersect(box, key) or ()
+
+
+def padded(block: np.ndarray, grain: Part, fill: object) -> np.ndarray:
+    """A whole chunk, from the part of it that lies within its array."""
+    if block.shape == grain:
+        return block
+    chunk = np.full(grain, fill, block.dtype)
+    chunk[tuple(map(slice, block.shape))] = block
+    return chunk
 
 
 def location_of_file(path: str) -> str:

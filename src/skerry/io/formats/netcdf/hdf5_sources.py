@@ -65,7 +65,7 @@ def has_signature(path: str) -> bool:
 @functools.lru_cache(4096)
 def _references(path: str, version: int) -> list[_Reference]:
     try:
-        return reader_process.call(_list_references, path) if has_signature(path) else []
+        return reader_process.call(list_references, path) if has_signature(path) else []
     except (OSError, RuntimeError):  # It is damaged or has gone, which its reader will report.
         return []
 
@@ -85,7 +85,7 @@ def _contains(path: str, place: str) -> bool:
         return False
 
 
-def _list_references(path: str) -> list[_Reference]:
+def list_references(path: str) -> list[_Reference]:
     import h5py
 
     with open(path, "rb") as raw, h5py.File(raw) as file:  # A file object takes no lock.

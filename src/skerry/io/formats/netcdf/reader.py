@@ -1,6 +1,7 @@
 """NetCDF 3 and 4, through the netCDF4 package."""
 
 import contextlib
+import copy
 import functools
 import itertools
 import math
@@ -81,6 +82,14 @@ class NetcdfFile(File):
         self.is_relative = unchanging or bool(self._sources)
         self.has_index = isinstance(chunks, (list, tuple))
         self._number: int | None = None  # of its handle in the sandbox
+
+    def twin(self, path: str, version: int, location: str) -> "NetcdfFile":
+        """The same variable, stored alike in a file that has been inspected and has no sources."""
+        twin = copy.copy(self)
+        twin.path, twin.paths, twin.name = path, (path,), f"{path}:{self.variable}"
+        twin._sources, twin.locations, twin._inspected = (), (location,), version
+        twin.is_inspected = True
+        return twin
 
     def check(self) -> None:
         super().check()

@@ -3,8 +3,8 @@
 import io
 import pickle
 import sys
-from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from typing import Any
 
 import numpy as np
@@ -15,6 +15,7 @@ from skerry.io.formats.versions import NoVersion
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.arrays import Snapshot
 
+_MOST_CHUNKS = 2**18  # whose tasks are looked through
 _GRAPHS = "dask._task_spec", "dask.blockwise", "dask.highlevelgraph"  # modules
 # An adapter adds a context here, in which its library's reads are checked during `read_whole`.
 # It is given the objects in Dask's graph.
@@ -45,25 +46,60 @@ def numbers_of(array: Any, key: Key) -> np.ndarray:
 
 
 def read_whole(array: Any) -> np.ndarray:
-    """A Dask graph runs in this process, where its reads of files can be seen. Any parts that a
-    Dask `Client` already holds are fetched from it."""
-    dask, distributed = sys.modules.get("dask.array"), sys.modules.get("distributed")
+    """A Dask graph runs in this process, where its reads of files can be seen."""
+    with watched(array) as (array, held), ExitStack() as stack:
+        for check in checks:
+            stack.enter_context(check(held))
+        elements = np.asarray(array.compute(scheduler="threads") if _is_dasks(array) else array)
+    return _as_numbers(elements, array.dtype)
+
+
+@contextmanager
+def watched(array: Any) -> Iterator[tuple[Any, list[Any]]]:
+    """For a block that reads all of a lazy array, and must raise if a Zarr array behind it changes.
+    It gives the array to read, and the objects in Dask's graph. Any parts that a Dask `Client`
+    already holds are fetched from it."""
     held, snapshots = list[Any](), dict[int, Snapshot]()
-    if is_dasks := dask and isinstance(array, dask.Array):
+    if _is_dasks(array):
         graph = array.dask
         layers = {name: _with_snapshots(x, held, snapshots) for name, x in graph.layers.items()}
         graph = type(graph)(layers, graph.dependencies)
-        if futures := distributed and distributed.futures_of(array):
+        if futures := _futures_of(array):
             graph = dict(graph) | {x.key: (x.result,) for x in futures}
         array = type(array)(graph, array.name, array.chunks, meta=array._meta)
-    with ExitStack() as stack:
-        for check in checks:
-            stack.enter_context(check(held))
-        elements = np.asarray(array.compute(scheduler="threads") if is_dasks else array)
+    yield array, held
     for snapshot in snapshots.values():
         stores.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
         snapshot.check()
-    return _as_numbers(elements, array.dtype)
+
+
+def has_separate_chunks(array: Any) -> bool:
+    """Whether workers can share out a Dask array's chunks, and still run each task once."""
+    from dask.core import flatten, get_dependencies, istask
+
+    is_even = all(set(x[:-1]) <= {max(x)} for x in array.chunks)
+    if not is_even or array.npartitions > _MOST_CHUNKS or _futures_of(array):
+        return False
+    graph, owners = dict(array.dask), dict[Any, Any]()
+    for chunk in flatten(array.__dask_keys__()):  # type: ignore[no-untyped-call]
+        needed = [chunk]
+        while needed:
+            if (key := needed.pop()) in owners and istask(graph[key]):  # type: ignore[no-untyped-call]
+                if owners[key] != chunk:
+                    return False
+            else:
+                owners[key] = chunk
+                needed += get_dependencies(graph, key)
+    return True
+
+
+def _is_dasks(array: Any) -> bool:
+    return isinstance(array, getattr(sys.modules.get("dask.array"), "Array", ()))
+
+
+def _futures_of(array: Any) -> list[Any]:
+    distributed = sys.modules.get("distributed")
+    return distributed.futures_of(array) if distributed else []
 
 
 def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot]) -> Any:

@@ -2,6 +2,8 @@
 
 import math
 import os
+import secrets
+import threading
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import Any
@@ -9,9 +11,12 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats.base import Key
+from skerry.io.formats import codecs
+from skerry.io.formats.base import Key, chunks_in, padded
+from skerry.io.formats.netcdf.hdf5_chunks import Encoding, Spool
 from skerry.io.formats.netcdf.reader import Extent
 from skerry.io.formats.zarr import plain, stores
+from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
 
@@ -28,6 +33,7 @@ class Target(ABC):
     location: str  # see `zarrs.location`
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
+    cores: threading.Semaphore  # A thread holds one while it encodes. The worker sets this.
 
     @abstractmethod
     def open(self) -> None:
@@ -128,9 +134,7 @@ class NetcdfTarget(Target):
         self._strides = [extent.stride, *(row * extent.dtype.itemsize for row in rows[1:])]
 
     def open(self) -> None:
-        nfs.revalidate(self.location)
-        if not os.access(self.location, os.W_OK) or os.stat(self.location).st_ino != self._inode:
-            raise NotShared(f"{self.location} is not a file that every worker can write")
+        _check_is_shared(self.location, self._inode)
 
     def write(self, key: Key, block: np.ndarray) -> None:
         cut = (d for d, size in enumerate(self._shape) if block.shape[d] < size)
@@ -144,3 +148,35 @@ class NetcdfTarget(Target):
                 file.write(np.ascontiguousarray(block[index], self._extent.dtype).data)
             file.flush()
             os.fdatasync(file.fileno())  # the driver's own sync does not reach other machines
+
+
+class SpoolTarget(Target):
+    """All of a NetCDF 4 variable that has chunks, in a draft. No two workers write to one file."""
+
+    def __init__(self, path: str, inode: int, encoding: Encoding) -> None:
+        self.location, self._inode = os.path.abspath(path), inode
+        self._encoding, self.grain = encoding, encoding.grain
+
+    def open(self) -> None:
+        _check_is_shared(self.location, self._inode)
+        name = f"spool-{secrets.token_hex(8)}"
+        self._spool = Spool(os.path.join(os.path.dirname(self.location), name))
+        self._lock = threading.Lock()
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        grain, dtype, fill, pipeline = self._encoding
+        for _, box, common in chunks_in(key, grain):
+            chunk = padded(block[relative(common, key)].astype(dtype, copy=False), grain, fill)
+            with self.cores:
+                encoded = codecs.encode(pipeline, chunk)
+            with self._lock:
+                self._spool.add([side.start for side in box], encoded)
+
+    def receipt(self) -> str:
+        return self._spool.path
+
+
+def _check_is_shared(path: str, inode: int) -> None:
+    nfs.revalidate(path)
+    if not os.access(path, os.W_OK) or os.stat(path).st_ino != inode:
+        raise NotShared(f"{path} is not a file that every worker can write")

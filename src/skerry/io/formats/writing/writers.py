@@ -3,6 +3,7 @@
 import heapq
 import math
 import pickle
+import threading
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
@@ -80,11 +81,12 @@ def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
     rank writes until all have said that their operands are sound, and that they can see the target.
     """
     rank, streams, behind = worker.rank, [], _WriteBehind()
-    targets: dict[int, Target] = {}
+    targets, cores = dict[int, Target](), threading.Semaphore(worker.cores)
     try:
         for k, (shard, order) in enumerate(zip(shards, orders, strict=True)):
             if order.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
                 target = targets[k] = pickle.loads(order.target)
+                target.cores = cores
                 target.open()
                 place = order.spec.layout.box(rank)
                 streams.append(_writing(shard, place, target, order, behind, len(shards) > 1))

@@ -6,19 +6,17 @@ decoding it, and it fetches nothing before it is asked to.
 
 import contextlib
 import functools
-import itertools
 import os
 import sys
-from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 
-from skerry.io.formats.base import Key, advise_reading, span
+from skerry.io.formats.base import Key, advise_reading, chunks_in, span
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.stores import sync
-from skerry.layout.tiles import Box, intersect, relative
+from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.worker.chunked import BLOCK, blocks
 
@@ -44,7 +42,7 @@ class PlainZarr(ZarrFile):
     def read_into(self, key: Key, out: np.ndarray) -> bool:
         if out.dtype != self.array.dtype or any(side.step != 1 for side in key):
             return False
-        chunks = list(_chunks_in(key, self.grain))
+        chunks = list(chunks_in(key, self.grain))
         for k, (part, box, common) in enumerate(chunks):
             if self._folder is None:  # so that many small chunks share one wait
                 self._start([later for later, *_ in chunks[k : k + _AT_ONCE]])
@@ -76,7 +74,7 @@ class PlainZarr(ZarrFile):
     def read_ahead(self, key: Key) -> None:
         if any(side.step != 1 for side in key):
             return
-        parts = [part for part, *_ in _chunks_in(key, self.grain)]
+        parts = [part for part, *_ in chunks_in(key, self.grain)]
         if self._folder is not None:
             for part in parts:
                 advise_reading(os.path.join(self._folder, self._name(part)))
@@ -126,14 +124,6 @@ def _fetchers() -> ThreadPoolExecutor:
     return ThreadPoolExecutor(_AT_ONCE, "skerry-fetch")
 
 
-def _chunks_in(key: Key, grain: Part) -> Iterator[tuple[Part, Box, Box]]:
-    """Each chunk that a box touches: its index, its own box, and what the two have in common."""
-    ranges = (range(s.start // n, -(-s.stop // n)) for s, n in zip(key, grain, strict=True))
-    for part in itertools.product(*ranges):
-        box = tuple(slice(k * n, (k + 1) * n) for k, n in zip(part, grain, strict=True))
-        yield part, box, intersect(box, key) or ()
-
-
 def file_of(array: Any) -> ZarrFile:
     codec = _only_codec(array)
     return PlainZarr(array, codec) if codec else ZarrFile(array)
@@ -143,7 +133,7 @@ def assign(array: Any, key: Key, block: np.ndarray) -> None:
     """`array[key] = block`. Chunks that are cut, or that may be all fill, are left to zarr."""
     codec = _only_codec(array)
     is_plain = codec and codec.codec_id == "zstd" and block.dtype == array.dtype
-    chunks = list(_chunks_in(key, array.chunks)) if is_plain else []
+    chunks = list(chunks_in(key, array.chunks)) if is_plain else []
     if not 0 < len(chunks) <= _FEW or any(side.step != 1 for side in key):
         assign_each(array, key, block)
         return

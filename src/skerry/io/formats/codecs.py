@@ -1,0 +1,137 @@
+"""The usual ways in which other people's chunks are encoded, in Zarr and in HDF5 alike.
+
+A *pipeline* is a list of these, in the order of encoding. Decoding believes no length in a chunk,
+and raises `ValueError` for whatever is unusual, so that the format's own library can have its say.
+"""
+
+import sys
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import deflate
+import numpy as np
+
+from skerry.io.store.format import shards
+from skerry.io.store.format.shards import CHECKSUM, Bytes
+
+CHECKSUMS = "crc32c", "fletcher32"
+COMPRESSORS = "blosc", "gzip", "zlib", "zstd"
+_MARKS = 0xA5, 0x9A  # bytes with which numbers seldom end
+_FLETCHER = 2**16 - 1
+
+
+class Codec(NamedTuple):
+    name: str  # a checksum, a compressor, or "shuffle"
+    setting: Any = None  # a level of deflation, the size of what is shuffled, or numcodecs' options
+
+
+def is_usual(pipeline: Sequence[Codec]) -> bool:
+    """Whether we know each codec, and can tell how long the result of each should be."""
+    names = [codec.name for codec in pipeline]
+    is_known = set(names) <= {"shuffle", *CHECKSUMS, *COMPRESSORS}
+    return is_known and sum(name in COMPRESSORS for name in names) <= 1
+
+
+def encode(pipeline: Sequence[Codec], chunk: np.ndarray) -> Bytes:
+    data: Bytes = _bytes_of(np.ascontiguousarray(chunk))
+    for name, setting in pipeline:
+        if name == "shuffle":
+            data = _shuffled(data, setting)
+        elif name in CHECKSUMS:
+            data = b"".join([data, _checksum(name, data)])
+        elif name == "zlib":
+            data = deflate.zlib_compress(data, setting)
+        elif name == "gzip":
+            data = deflate.gzip_compress(data, setting)
+        else:
+            import numcodecs
+
+            data = numcodecs.get_codec({"id": name, **setting}).encode(data)
+    return data
+
+
+def decode(pipeline: Sequence[Codec], data: Bytes, out: np.ndarray) -> None:
+    """Fill `out`, which is contiguous, and as large as a chunk."""
+    flat = _bytes_of(out)
+    for k, (name, setting) in reversed(list(enumerate(pipeline))):
+        size = flat.size + CHECKSUM * sum(codec.name in CHECKSUMS for codec in pipeline[:k])
+        if name in CHECKSUMS:
+            data, checksum = memoryview(data)[:-CHECKSUM], bytes(data[-CHECKSUM:])
+            if _checksum(name, data) != checksum:
+                raise ValueError("the chunk fails its checksum")
+        elif name == "shuffle":
+            data = _unshuffled(data, setting, np.empty(size, np.uint8) if k else flat)
+        else:
+            try:
+                data = _decompressed(name, data, size, None if k else flat)
+            except (RuntimeError, deflate.DeflateError) as error:
+                raise ValueError(str(error)) from None
+    if data is not flat:
+        flat[...] = _exactly(data, flat.size)
+
+
+def _decompressed(name: str, data: Bytes, size: int, out: np.ndarray | None) -> Bytes:
+    if name == "zlib":
+        return deflate.zlib_decompress(data, size)
+    if name == "gzip":
+        return deflate.gzip_decompress(data, size)
+    from numcodecs import blosc, zstd
+
+    out = np.empty(size, np.uint8) if out is None else out
+    if name == "blosc":  # It would read past the end of a chunk that was cut short.
+        if np.frombuffer(data, "<u4", 4)[1::2].tolist() != [size, len(data)]:
+            raise ValueError("the chunk's header does not fit it")
+        blosc.decompress(data, out)
+        return out
+    # A chunk that decodes to too little leaves the last byte as it was, whatever that is.
+    for mark in _MARKS:
+        out[-1] = mark
+        zstd.decompress(data, out)
+        if out[-1] != mark:
+            return out
+    raise ValueError("the chunk is too short")
+
+
+def _shuffled(data: Bytes, width: int) -> np.ndarray:
+    """The first byte of each element, then the second, and so on. Any odd bytes stay at the end."""
+    given = np.frombuffer(data, np.uint8)
+    out, end = np.empty_like(given), given.size - given.size % width
+    planes, out[end:] = out[:end].reshape(width, -1), given[end:]
+    if width not in (2, 4, 8) or sys.byteorder != "little" or not end:
+        planes[...] = given[:end].reshape(-1, width).T
+        return out
+    for k, plane in enumerate(planes):  # NumPy narrows integers by vectors, but not a strided copy.
+        plane[:-1] = given[k : end - width + k].view(f"u{width}")
+    planes[:, -1] = given[end - width : end]
+    return out
+
+
+def _unshuffled(data: Bytes, width: int, out: np.ndarray) -> np.ndarray:
+    given, end = _exactly(data, out.size), out.size - out.size % width
+    for k, plane in enumerate(given[:end].reshape(width, -1)):
+        out[k:end:width] = plane
+    out[end:] = given[end:]
+    return out
+
+
+def _checksum(name: str, data: Bytes) -> bytes:
+    return (shards.crc if name == "crc32c" else _fletcher32)(data).to_bytes(CHECKSUM, "little")
+
+
+def _fletcher32(data: Bytes) -> int:
+    """As HDF5 has it: of big-endian pairs of bytes, and a sum is 0 only if all of them are."""
+    words, first, second = np.frombuffer(b"".join([data, bytes(len(data) % 2)]), ">u2"), 0, 0
+    for start in range(0, words.size, _FLETCHER):
+        sums = words[start : start + _FLETCHER].cumsum(dtype=np.int64)
+        first, second = first + int(sums[-1]), second + first * sums.size + int(sums.sum())
+    return first and ((second - 1) % _FLETCHER + 1) << 16 | (first - 1) % _FLETCHER + 1
+
+
+def _bytes_of(array: np.ndarray) -> np.ndarray:
+    return array.reshape(-1).view(np.uint8)
+
+
+def _exactly(data: Bytes, size: int) -> np.ndarray:
+    if len(data) != size:
+        raise ValueError(f"the chunk has {len(data)} bytes, and not {size}")
+    return np.frombuffer(data, np.uint8)

@@ -1,0 +1,98 @@
+"""Workers encode and decode the chunks of NetCDF 4 themselves. The library is the reference."""
+
+import os
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+from skerry.io.formats.netcdf import hdf5_chunks
+
+VALUES = np.random.default_rng(0).integers(-99, 99, (23, 211, 223)).astype("f4")
+DIMS = "t", "y", "x"
+ENCODINGS = [
+    {"zlib": True},
+    {"zlib": True, "complevel": 1, "shuffle": False, "chunksizes": (5, 100, 223)},
+    {"zlib": True, "fletcher32": True, "chunksizes": (23, 31, 33), "dtype": "f8"},
+    {"fletcher32": True, "chunksizes": (3, 211, 223), "dtype": "i1", "_FillValue": -128},
+    {"zlib": True, "dtype": "i2", "scale_factor": 0.5, "_FillValue": -999},
+    {"chunksizes": (4, 200, 200)},
+]
+
+
+def dataset(values):
+    return xr.Dataset({"v": (DIMS, values), "w": (DIMS, -values)})
+
+
+@pytest.mark.parametrize(
+    ("engine", "encoding", "options"),
+    [
+        *(("netcdf4", encoding, {}) for encoding in ENCODINGS),
+        ("netcdf4", {"compression": "zstd"}, {}),
+        ("netcdf4", ENCODINGS[1], {"format": "NETCDF4_CLASSIC", "unlimited_dims": ["t"]}),
+        ("netcdf4", ENCODINGS[1], {"group": "a/b", "unlimited_dims": ["t", "y"]}),
+        ("h5netcdf", ENCODINGS[2], {"group": "a"}),
+        ("h5netcdf", ENCODINGS[1], {"unlimited_dims": ["t"]}),
+        ("h5netcdf", {}, {}),
+    ],
+)
+def test_no_value_passes_through_the_driver(mesh, tmp_path, downloads, engine, encoding, options):
+    options = options | {"engine": engine, "encoding": {"v": encoding, "w": encoding}}
+    dataset(sk.asarray(VALUES)).to_netcdf(tmp_path / "ours.nc", **options)
+    assert max(downloads, default=0) < 100
+    assert os.listdir(tmp_path) == ["ours.nc"]
+    dataset(VALUES).to_netcdf(tmp_path / "plain.nc", **options)
+    for reader in {"netcdf4", engine}:
+        ours, plain = (
+            xr.load_dataset(tmp_path / name, engine=reader, group=options.get("group"))
+            for name in ("ours.nc", "plain.nc")
+        )
+        xr.testing.assert_identical(ours, plain)
+        np.testing.assert_equal(ours.v.encoding | {"source": 0}, plain.v.encoding | {"source": 0})
+
+
+def test_the_rest_of_a_last_chunk_is_gaps_once_the_file_grows(mesh, tmp_path):
+    options = {"encoding": {"v": ENCODINGS[1]}, "unlimited_dims": ["t"]}
+    dataset(sk.asarray(VALUES)).to_netcdf(path := tmp_path / "a.nc", **options)
+    with netCDF4.Dataset(path, "a") as file:
+        file["v"][24] = 1
+    assert np.isnan(xr.load_dataset(path).v[23]).all()
+
+
+def test_a_variable_may_have_the_name_of_a_dimension(mesh, tmp_path):
+    named = xr.Dataset({"n": (DIMS, sk.asarray(VALUES)), "other": (("t", "n"), VALUES[:, 0])})
+    named.to_netcdf(path := tmp_path / "a.nc", encoding={"n": {"zlib": True}})
+    assert_array_equal(xr.load_dataset(path).n, VALUES)
+    assert_array_equal(sk.open_netcdf(path, "n").to_numpy(), VALUES)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_the_groups_of_a_tree_are_all_written(mesh, tmp_path, engine):
+    tree = xr.DataTree.from_dict({name: dataset(sk.asarray(VALUES)) for name in "ab"})
+    encoding = {f"/{name}": {"v": ENCODINGS[1]} for name in "ab"}
+    tree.to_netcdf(path := tmp_path / "a.nc", engine=engine, encoding=encoding)
+    for name in "ab":
+        xr.testing.assert_equal(xr.load_dataset(path, group=name), dataset(VALUES))
+
+
+@pytest.mark.parametrize("position", [3, 12, 5000, None])
+def test_a_damaged_spool_leaves_the_old_file(mesh, tmp_path, monkeypatch, position):
+    def damaging(path, variable, shape, receipts):
+        with open(os.path.join(os.path.dirname(path), receipts[0][0]), "r+b") as spool:
+            if position is None:
+                spool.truncate(0)
+            else:
+                byte = os.pread(spool.fileno(), 1, position)[0]
+                os.pwrite(spool.fileno(), bytes([byte ^ 5]), position)
+        unspool(path, variable, shape, receipts)
+
+    unspool = hdf5_chunks.unspool
+    monkeypatch.setattr(hdf5_chunks, "unspool", damaging)
+    (path := tmp_path / "a.nc").write_text("old")
+    with pytest.raises(sk.StoreError, match="damaged"):
+        dataset(sk.asarray(VALUES)).to_netcdf(path, encoding={"v": ENCODINGS[1]})
+    assert path.read_text() == "old"
+    assert os.listdir(tmp_path) == ["a.nc"]
