@@ -81,7 +81,7 @@ def test_the_groups_of_a_tree_are_all_written(mesh, tmp_path, engine):
 @pytest.mark.parametrize("position", [3, 12, 5000, None])
 def test_a_damaged_spool_leaves_the_old_file(mesh, tmp_path, monkeypatch, position):
     def damaging(path, variable, shape, receipts):
-        with open(os.path.join(os.path.dirname(path), receipts[0][0]), "r+b") as spool:
+        with open(receipts[0], "r+b") as spool:
             if position is None:
                 spool.truncate(0)
             else:

@@ -122,7 +122,7 @@ def _copy_of(model: _Model, header: Header, path: str, options: Mapping[str, Any
     variables, indexes = {}, dict(model.dataset._indexes)
     for name, like in given.items():
         attributes, encoding = like.attrs, like.encoding | {"source": path}
-        data = arrays.get(name, like._data)
+        data: Any = arrays.get(name, like._data)
         if name in decoded:
             own = decoded[name]
             attributes, encoding = _updated(attributes, own.attrs), _updated(encoding, own.encoding)
