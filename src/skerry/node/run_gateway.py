@@ -49,6 +49,7 @@ def main() -> None:
     while not probes.all_answer([(host, ray_port), (host, raylet_port)], 1.0):
         time.sleep(0.1)
     ray.init(f"{host}:{ray_port}", log_to_driver=False, _node_ip_address=host)
+    ray_group.be_sole_user()
     listener = socket.create_server((host, port), backlog=1024)
     key = secret.read(secret.location())
     connections.serve_each(listener, tls.issue(key, GATEWAY), partial(_serve, key))

@@ -62,6 +62,7 @@ _TITLE = (
 _EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and should still be listed
 _RAYS_FILES = "RAY_AUTH_TOKEN_PATH", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY", "RAY_TLS_CA_CERT"
 _removing = threading.Lock()
+_made, _is_sole_user = set[Any](), False  # this process's groups, and whether there are no others
 _closing = set["RayGroup"]()  # those whose cores are about to be free
 # The machines of the last mesh of each size, in order of rank. What it saved is on their disks, and
 # the head's holders share this, so the next such mesh need not start twice to be beside its chunks.
@@ -178,7 +179,25 @@ def has_arrived(stay: str) -> bool:
 
 @_shared
 def _groups() -> list[dict[str, Any]]:
-    return [group for group in placement_group_table().values() if group["state"] != "REMOVED"]
+    """Ray's own list has every group that there has ever been, and takes ever longer to read."""
+    tables = map(placement_group_table, list(_made)) if _is_sole_user else None
+    return [x for x in tables or placement_group_table().values() if x["state"] != "REMOVED"]
+
+
+def be_sole_user() -> None:
+    """Say that no other process makes placement groups on this cluster."""
+    global _is_sole_user
+    _is_sole_user = True
+
+
+def _make(*arguments: Any, **options: Any) -> Any:
+    _made.add(group := placement_group(*arguments, **options))
+    return group
+
+
+def _is_being_placed(table: dict[str, Any]) -> bool:
+    is_scheduling = table["stats"]["scheduling_state"] in ("QUEUED", "SCHEDULING_STARTED")
+    return is_scheduling or table["state"] == "PREPARED"
 
 
 @_shared
@@ -228,7 +247,7 @@ def booking(title: str, cores: int, labels: dict[str, str]) -> Iterator[None]:
     if not (parts := re.fullmatch(_TITLE, title, re.DOTALL)):
         raise wire.Garbled(f"{title!r:.40} is not the title of a mesh")
     name = f"{title[: parts.start('mark')]}{secrets.token_hex(8)} {parts['created']} [] adopted"
-    group = placement_group([{"CPU": cores}], name=name, bundle_label_selector=[labels])
+    group = _make([{"CPU": cores}], name=name, bundle_label_selector=[labels])
     try:
         yield
     finally:
@@ -241,11 +260,10 @@ def _remove(group: Any, anyway: bool = False) -> bool:
     One removal can start the placing of another group, so they take turns.
     """
     with _removing:
-        table = placement_group_table(group)
-        is_placing = table["stats"]["scheduling_state"] in ("QUEUED", "SCHEDULING_STARTED")
-        if (is_placing or table["state"] == "PREPARED") and not anyway:
+        if _is_being_placed(placement_group_table(group)) and not anyway:
             return False
         remove_placement_group(group)
+        _made.discard(group)
         time.sleep(_SETTLE)
     return True
 
@@ -335,9 +353,12 @@ class RayGroup:
         if now - self._looked < min((now - self._began) / 20, _FRESH):
             return state
         self._looked = now
-        if self._group and (table := placement_group_table(self._group))["state"] == "CREATED":
-            self._launch(table)
-            return Waiting("its machines are starting", placed=True)
+        if self._group:
+            if (table := placement_group_table(self._group))["state"] == "CREATED":
+                self._launch(table)
+                return Waiting("its machines are starting", placed=True)
+            if _is_being_placed(table):  # It cannot be changed, so no machine need be called.
+                return state
         shape = self._shape_now(now - self._began)
         first = [] if self._has_turn else self._going_first()
         self._has_turn = not first
@@ -380,7 +401,7 @@ class RayGroup:
         allowed = "nowhere" if is_held_back else f"!in({','.join(shape.excluded)})"
         selectors = [{"ray.io/node-id": allowed}] * len(shape.bundles)
         excluded = " ".join(key[:8] for key in shape.excluded)
-        self._group = placement_group(
+        self._group = _make(
             [{"CPU": cores} for cores in shape.bundles],
             shape.strategy,
             name=f"{self._title} #{secrets.token_hex(4)} {time.time():.0f} [{excluded}]"
