@@ -27,6 +27,7 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Heartbeat,
+    Overdue,
     Start,
     Stop,
     Work,
@@ -58,7 +59,7 @@ from skerry.system.watchdog import (
     retry_in_time,
 )
 from skerry.worker import interrupts
-from skerry.worker.context import Slot
+from skerry.worker.context import Slot, State
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
@@ -191,6 +192,8 @@ class Agent:
                     return Stop(failure.reason)
             if isinstance(message, Cancel):
                 self._cancel(message)
+            if isinstance(message, Overdue) and self._has_rank_at_work():
+                self._tell(message.failure)
             if isinstance(message, Work):
                 for monitor in self._monitors.values():
                     monitor.passed_on = message.number
@@ -205,6 +208,9 @@ class Agent:
         if cancel.limit < 0:
             time.sleep(0.001)  # boards have no locks, so this lets each side see the other's writes
             self._tell(Entered(max(x.board[Slot.ENTERED] for x in self._cancelled)))
+
+    def _has_rank_at_work(self) -> bool:
+        return any(x.board[Slot.STATE] == State.WORKING for x in self._monitors.values())
 
     def _nudge(self) -> float:
         """Interrupt workers at cancelled work of their own. Returns how soon to do so again."""

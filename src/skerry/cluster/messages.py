@@ -142,11 +142,18 @@ class Failed(NamedTuple):
     ends: tuple[int, ...] = ()  # if links failed: the machine that says so, then the far ends
 
 
+class Overdue(NamedTuple):
+    """A rank has timed out in a `local_map`, as it would if a link were cut. The driver passes this
+    to every agent. One that has a rank at work knows that that rank is late, and reports it."""
+
+    failure: Failed
+
+
 class Stop(NamedTuple):
     """From above it is an order. From below it is an agent's last word, on why it is ending."""
 
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel
-FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue

@@ -19,7 +19,16 @@ import numpy as np
 
 from skerry import booting
 from skerry.cluster.cuts import TIME_TO_DOUBT
-from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
+from skerry.cluster.messages import (
+    FROM_ABOVE,
+    AgentSettings,
+    Done,
+    Failed,
+    Overdue,
+    Start,
+    Stop,
+    Work,
+)
 from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
 from skerry.net import values
@@ -119,6 +128,7 @@ def _serve(
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
                 worker.fail = partial(_fail, monitor, channel)
+                worker.tell_overdue = lambda x: channel.send(frame(Overdue(_report(monitor, x))))
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor = Executor(worker)

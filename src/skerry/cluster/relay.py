@@ -13,6 +13,7 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Heartbeat,
+    Overdue,
     Start,
     Stop,
     Work,
@@ -110,7 +111,7 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed | Entered]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)

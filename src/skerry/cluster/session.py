@@ -20,6 +20,7 @@ from skerry.cluster.messages import (
     Done,
     Entered,
     Failed,
+    Overdue,
     Reading,
     Start,
     Stop,
@@ -324,6 +325,8 @@ class Session:
                     self._finished, self._replies = message
                     self._progress.feed()
                     self._ring()
+                elif isinstance(message, Overdue):
+                    self._relay.broadcast(message)
                 elif isinstance(message, Entered):
                     self._entered.append(message.sequence)
                     if len(self._entered) == len(self.agents):

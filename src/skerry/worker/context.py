@@ -66,6 +66,7 @@ def enter(board: memoryview, state: State) -> None:
 class Worker:
     transport: Transport
     fail: Callable[[BaseException], NoReturn]  # tells the agent, and ends the process
+    tell_overdue: Callable[[BaseException], None]  # see `cluster.messages.Overdue`
 
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board

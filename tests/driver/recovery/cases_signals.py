@@ -318,13 +318,9 @@ def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
         assert np.array_equal(x.to_numpy(), data + 1)
 
 
-@known_bug
 @case("promise", seconds=60, measured=True)
 def short_timeout_of_local_map_is_reported_in_time_on_a_mesh_that_recovers():
-    """Cause: ranks listen for 6 s, so that the driver can tell a cut link from a late rank.
-
-    Fix: on a timeout, have every rank test its links at once.
-    """
+    """A rank that is at work is late, so the mesh need not take 6 s to rule out a cut link."""
 
     def late(comm):
         while comm.rank:

@@ -117,6 +117,8 @@ class Allocation:
                 link.silence.feed()
                 if isinstance(message, Renewed):
                     link.answered, self.wanted, time_left = message
+                    if not time_left and math.isinf(self.ends) and self._engine.is_quick:
+                        _log.warning("skerry: a mesh that has waited longer needs these cores now")
                     self.ends = time.monotonic() + time_left
                 else:
                     self.state = message

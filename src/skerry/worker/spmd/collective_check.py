@@ -73,6 +73,8 @@ class CollectiveCheck:
                     f"{TIMED_OUT}: rank {worker.rank} {intended}, and after {timeout:g} s "
                     f"{who} had not reached it. If that rank is only slow, raise timeout="
                 )
+                if not greeted and timeout < worker.time_to_doubt:  # No rank has got past it.
+                    worker.tell_overdue(late)
             if late and watchdog.silence >= worker.time_to_doubt:
                 raise late
 
