@@ -1,6 +1,6 @@
 # A cancelled Slurm job is submitted again if the controller is slow
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the fixes to Slurm's cancellations.
 
@@ -14,12 +14,16 @@ submits another job and goes on. Its answers are right, but it should have raise
 The holder gives each question to Slurm 3 s, and the driver gives the holder 4 s, twice. No answer is taken for "it was not cancelled".
 To learn how a completing job ended takes four questions, so a controller that needs over a second for each can be enough.
 
-## What a fix needs
+## Fix
 
-None has been tried. A mesh must recover within its job with no controller, so only the step to a new job may wait.
-That step needs the controller anyway. Before it, the driver should ask the old holder for the job's state, and wait as long as that takes.
-The holder would have to ask on its own thread, so as not to seem lost meanwhile.
+A mesh must recover within its job with no controller, so only the step to a new job waits. That step needs the controller anyway.
+Before it, the driver tells the old holder that it is leaving. The holder asks for the job's state on its own thread, so as not to seem lost, and answers only once Slurm has.
+It does the same if the job's step ends and Slurm does not say why. This is the wait that there was already for an epilog, so after two minutes the mesh raises.
+
+## Cost
+
+One more question to Slurm before a job that is still running is replaced.
 
 ## Tests
 
-`tests/cluster/cases_clusters.py`: `cancelled_job_is_not_replaced_if_the_controller_is_slow`, which is expected to fail.
+`tests/cluster/cases_clusters.py`: `cancelled_job_is_not_replaced_if_the_controller_is_slow`.

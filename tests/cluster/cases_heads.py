@@ -276,9 +276,10 @@ def store_follows_the_cluster_to_its_next_head():
         with sk.Mesh(2, cluster=cluster.hosts[0], on_failure="recover") as mesh:
             x = sk.arange(1000) * 2
             mesh.wait()
+            had_workers = cluster.hosts[0] in [worker.machine for worker in mesh.workers]
             cluster.stop(0)
             cluster.wait()
-            assert int(x.sum()) == 999_000 and mesh.recoveries
+            assert int(x.sum()) == 999_000 and bool(mesh.recoveries) == had_workers
             sk.save(x, "results")
 
 
