@@ -124,6 +124,7 @@ class MemoryMonitor:
         if self.remaining():
             return None
         used = {w: max(0, _private_bytes(w.pid) - self._inherited) for w in self._workers}
+        used = {w: own + w.board[Slot.SHARED] for w, own in used.items()}
         left = self._most - sum(used.values())
         self._due = watchdog.now() + max(_SOONEST, left / self._rate)
         if left >= 0:

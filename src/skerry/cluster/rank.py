@@ -32,7 +32,7 @@ from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
-from skerry.worker import interrupts
+from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
@@ -164,6 +164,8 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
+    may_be_repeated = start.awaits_links and start.agents[1:]  # from its peers' messages alone
+    replicas.machines[:] = [] if may_be_repeated else [x.machine for x in endpoints]
     sockets = SocketTransport(
         peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )

@@ -24,7 +24,7 @@ class Slot(NamedTuple):
 
     def read(self, into: np.ndarray) -> bool:
         """Fill a contiguous array. Returns whether that could be done."""
-        with contextlib.suppress(OSError), self._opened() as fd:
+        with contextlib.suppress(OSError), self.opened() as fd:
             target = into.reshape(-1, copy=False).view(np.uint8).data
             return os.preadv(fd, [target], self.offset) == into.nbytes
         return False
@@ -32,14 +32,14 @@ class Slot(NamedTuple):
     def write(self, tile: np.ndarray) -> bool:
         """Through a mapping, since the system lets only one process at a time write to a file."""
         skipped, flags = self.offset % mmap.PAGESIZE, mmap.MAP_SHARED | mmap.MAP_POPULATE
-        with contextlib.suppress(OSError), self._opened() as fd:
+        with contextlib.suppress(OSError), self.opened() as fd:
             with mmap.mmap(fd, skipped + tile.nbytes, flags, offset=self.offset - skipped) as pages:
                 np.ndarray(tile.shape, tile.dtype, pages, skipped)[...] = tile
             return True
         return False
 
     @contextlib.contextmanager
-    def _opened(self) -> Iterator[int]:
+    def opened(self) -> Iterator[int]:
         # On another machine, or once the driver has moved on, the path may lead to any file. So it
         # is held without being opened until its random name has been checked.
         with contextlib.ExitStack() as stack:

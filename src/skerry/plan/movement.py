@@ -15,6 +15,7 @@ from skerry.layout.overlap import can_overlap
 from skerry.plan.costs import price
 from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
 from skerry.plan.policy import Policy
+from skerry.plan.steps import Allocate
 
 Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
@@ -24,6 +25,17 @@ _SMALL = 4  # tiny shards. To gather so few bytes, few links matter more
 # route may multiply it by as much.
 _MARGIN = 2
 _UNEVEN = 2  # a stop may have shards so many times the best, if it is on the way
+
+
+class _AllocateTogether(Allocate):
+    """Ranks on one machine may then share the array; see `worker.replicas`."""
+
+    name, alone = "allocate", False
+
+
+def room_for(upload: Spec, policy: Policy) -> Allocate:
+    is_large_replica = upload.shard_bytes > policy.floor and upload.all_bytes > upload.nbytes
+    return (_AllocateTogether if is_large_replica else Allocate)((upload,))
 
 
 def resolved(spec: Spec, policy: Policy) -> Layout:

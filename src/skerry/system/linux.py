@@ -158,9 +158,13 @@ def sleep_until_used(clock: int) -> None:
 def map_over(
     start: int, nbytes: int, descriptor: int, is_private: bool = False, offset: int = 0
 ) -> None:
-    """Put a file in the place of some mapped memory. Unlike `mmap.mmap`, it keeps no descriptor."""
+    """Put a file in the place of some mapped memory. Unlike `mmap.mmap`, it keeps no descriptor.
+
+    A `descriptor` of -1 puts fresh memory there.
+    """
     access = mmap.PROT_READ | mmap.PROT_WRITE
     flags = _MAP_FIXED | (mmap.MAP_PRIVATE | MAP_NORESERVE if is_private else mmap.MAP_SHARED)
+    flags |= mmap.MAP_ANONYMOUS if descriptor < 0 else 0
     place = ctypes.c_void_p(start), ctypes.c_size_t(nbytes)
     if _mmap(*place, access, flags, descriptor, ctypes.c_long(offset)) != start:
         raise OSError(code := ctypes.get_errno(), os.strerror(code))

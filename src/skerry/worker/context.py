@@ -50,6 +50,7 @@ class Slot(IntEnum):
     READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
     CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
     DOUBTED = 24  # the same, if it is too soon to be sure
+    SHARED = 25  # its share of the bytes that it holds with others; see `replicas`
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))

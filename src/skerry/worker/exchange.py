@@ -45,6 +45,9 @@ class Exchanger:
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
+        return [self._fill(shards)]
+
+    def _fill(self, shards: list[Any], given: np.ndarray | None = None) -> np.ndarray:
         step = self._step
         donated: dict[int, list[int]] = {}  # the sources that are views of each buffer
         for index in range(len(step.sources)):
@@ -52,7 +55,7 @@ class Exchanger:
                 donated.setdefault(memory.address(memory.owner(shards[index])), []).append(index)
         releases = [self._release(shards, sharing) for sharing in donated.values()]
         growing = bool(releases) and not step.onto
-        out = self._result(shards, growing)
+        out = self._result(shards, growing) if given is None else given
         targets = [(piece, piece.target.of(out)) for piece in self._incoming]
         small_pages = growing and self._needs_small_pages(targets)
         if small_pages:
@@ -67,7 +70,7 @@ class Exchanger:
                     memory.usage.adjust(out, written)
                 for release in releases:
                     release.after_round(index)
-        return [out]
+        return out
 
     def _release(self, shards: list[Any], sharing: list[int]) -> Release:
         operand = sharing[0]

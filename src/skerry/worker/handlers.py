@@ -16,7 +16,7 @@ from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import CombiningExchange, Halo, SlabExchange
-from skerry.worker import bundles, memory, pieces
+from skerry.worker import bundles, memory, pieces, replicas
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
@@ -65,7 +65,16 @@ def _generate(step: steps.Generate, worker: Worker) -> Handler:
 @prepare.register
 def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
     wanted = _wanted(step, worker)
-    return lambda *_: [memory.empty(*result) for result in wanted]
+    (spec,) = step.results
+    team = (
+        replicas.Team(spec, worker) if not step.alone and replicas.has_teams(spec.layout) else None
+    )
+
+    def run(*_: object) -> Sequence[Local]:
+        shared = team.allocate()[1] if team else None
+        return [memory.empty(*wanted[0]) if shared is None else shared]
+
+    return run
 
 
 @prepare.register
@@ -76,12 +85,15 @@ def _upload(step: steps.Upload, worker: Worker) -> Handler:
             return ()
         shards[0].flags.writeable = True
         for box, data in worker.payloads:
-            into = inside(shards[0], box)
-            tile = np.empty_like(into) if pages_of(into) else into
-            if type(data) is not Slot:
-                tile[...] = data
-            else:
-                worker.reply = data.read(tile)
+            with replicas.filling(shards[0]) as shard:  # A team's ranks all write the same bytes.
+                into = inside(shard, box)
+                tile = np.empty_like(into) if pages_of(into) else into
+                if shard is not shards[0] and into.flags.c_contiguous:
+                    memory.populate(into)
+                if type(data) is not Slot:
+                    tile[...] = data
+                else:
+                    worker.reply = data.read(tile)
             if tile is not into:
                 spill.write(into, tile)
         shards[0].flags.writeable = False
@@ -135,6 +147,8 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
         pieces.forget()
         return exchanger.run(shards, arguments)
 
+    if replicas.is_large_gather(step) and replicas.has_teams(step.results[0].layout):
+        return replicas.SharingExchanger(step, worker).run
     return run_and_forget if step.rounds.is_crowded else Exchanger(step, worker).run
 
 

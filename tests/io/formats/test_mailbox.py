@@ -16,8 +16,8 @@ def test_an_array_comes_back_whole_whichever_workers_can_open_the_mailbox(
 ) -> None:
     def lose_the_way(comm, shard):  # type: ignore[no-untyped-def]
         if comm.rank in unreachable:  # as on another machine
-            opened = Slot._opened
-            Slot._opened = lambda slot: opened(slot._replace(name="another"))  # type: ignore
+            opened = Slot.opened
+            Slot.opened = lambda slot: opened(slot._replace(name="another"))  # type: ignore
         return shard
 
     data = np.random.default_rng(0).random((1301, 1103))

@@ -31,8 +31,9 @@ from skerry.ops import indexing, placing, points, views
 from skerry.ops.creation import pick, stretches
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
+from skerry.plan.movement import room_for
 from skerry.plan.operation import Rule
-from skerry.plan.steps import Allocate, Download, Upload
+from skerry.plan.steps import Download, Upload
 from skerry.units import KiB, MiB, format_bytes
 from skerry.worker.shards import CHECK
 
@@ -69,7 +70,7 @@ def upload_by_tiles(
     failures: list[MeshError] = []
 
     def fill() -> Value:
-        (value,) = program.emit(Allocate((spec,)))
+        (value,) = program.emit(room_for(spec, program.policy))
         program.compute([value])
         holders = _holders(spec.layout)
         for box in tiles(spec.shape, _CARRIED // dtype.itemsize) if program.session else ():
@@ -292,7 +293,7 @@ def uploader(spec: Spec) -> Callable[[np.ndarray, Program], Value]:
 
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
-    (value,) = program.emit(Allocate((spec,)))
+    (value,) = program.emit(room_for(spec, program.policy))
     program.compute([value])
     if program.session:
         _fill(value, data)
