@@ -132,13 +132,23 @@ def tally(source: Dim, target: Dim, mapping: DimMap | None) -> np.ndarray:
         k = np.repeat(np.arange(len(lengths)), high - low)
         away = cuts[np.arange(len(k)) + (high - np.cumsum(high - low))[k]] - start[k]
         breaks.append(begins[k] + np.where(step[k] > 0, -(-away // step[k]), away // step[k] + 1))
-    edges = np.unique(np.concatenate(breaks))
+    edges = np.sort(np.concatenate(breaks), kind="stable")  # which only merges a few sorted runs
+    edges = edges[np.diff(edges, prepend=-1) > 0]
     k = ends.searchsorted(edges[:-1], "right")
     parts = (
         cuts.searchsorted(start[k] + step[k] * (edges[:-1] - begins[k]), "right") - 1
         for cuts, start, step in sides
     )
     return np.array([*parts, np.diff(edges)])
+
+
+def positions_of_cuts(source: Dim, target: Dim, mapping: DimMap | None) -> list[np.ndarray]:
+    """If the map is one ascending run, how many of its indices come before each cut of each side."""
+    segments = mapping.segments if mapping else [Segment(range(source.size), range(source.size))]
+    if len(segments) != 1 or segments[0].source.step < 0:
+        return []
+    sides = zip((source.cut_array, target.cut_array), segments[0], strict=True)
+    return [(-((run.start - cuts) // run.step)).clip(0, len(run)) for cuts, run in sides]
 
 
 def _normal(source: range, target: range) -> Segment:

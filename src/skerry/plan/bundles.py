@@ -113,6 +113,8 @@ def _forwarded(step: Exchange, policy: Policy) -> Part | None:
             return Part(step, 2 * found.most_held, forwarding=found) if found else None
     if share > ranks * policy.tiny or step.rounds.total == 1:
         return None
+    if step.moved > _UNEVEN * share * step.senders:  # Some sender would hold too much.
+        return None
     found = forwarding_for(step, crowd, longest)
     if not found or found.most_held > _UNEVEN * share:
         return None

@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN, relatives
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import can_overlap, overlap, tally
+from skerry.layout.overlap import can_overlap, overlap, positions_of_cuts, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
@@ -82,6 +82,7 @@ class Exchange(Step):
         counts = sum(_counts(source, target) for source in self.sources) * dtype.itemsize
         received, kept, sent = np.asarray(counts)
         self.moved, self.most_received = int(received.sum()), int(received.max())
+        self.senders = int(np.count_nonzero(sent))
         shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
         if self.in_place and self._is_boxes():
             self._see_as_view()
@@ -298,6 +299,9 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
     ours, theirs = (parts_by_rank(mesh, dim.axes) for dim in (old, new))
     if old is new and not mapping:
         return np.broadcast_to(np.array(old.lengths)[ours], (3, len(ours)))
+    if old.plain and new.plain and (along := positions_of_cuts(old, new, mapping)):
+        (a, b), (c, d) = ((x[own], x[1:][own]) for x, own in zip(along, (ours, theirs)))
+        return np.array([d - c, np.maximum(0, np.minimum(b, d) - np.maximum(a, c)), b - a])
     if old.plain and new.plain:
         i, j, n = tally(old, new, mapping)
         order = np.argsort(keys := i * new.parts + j)

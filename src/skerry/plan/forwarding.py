@@ -34,7 +34,8 @@ class Table(NamedTuple):
 
 
 class Forwarding:
-    def __init__(self, exchange: Exchange, longest: int) -> None:
+    def __init__(self, exchange: Exchange, longest: int, few: int = 0) -> None:
+        """It has no hops if no rank has more than `few` peers."""
         ((target, dtype),) = exchange.results
         self._mesh = target.mesh
         cut = [(a, side) for a, n in enumerate(self._mesh) for side in _sides(n, longest)]
@@ -44,6 +45,9 @@ class Forwarding:
         every = range(len(self.grid))
         fan_out, fan_in = (int(self._held(x, np.sign).max()) for x in ((), every))
         self.most_peers = max(fan_out, fan_in) - 1  # but for a rank that keeps nothing
+        self.hops: list[int] = []
+        if 0 < self.most_peers <= few:
+            return
         total = int(self._held(()).sum())
         crossing = {k: total - int(self._held((), level=k).sum()) for k in every}
         self.moved = sum(crossing.values()) * dtype.itemsize
@@ -105,11 +109,13 @@ def forwarding_for(exchange: Exchange, most_peers: int, longest: int) -> Forward
     ranks = math.prod(target.mesh)
     if all(ranks // target.ways(_uncrossed(x, target)) <= most_peers + 1 for x in sources):
         return None
+    if sum(len(_sides(n, longest)) for n in target.mesh) < 2:  # A prime mesh is no grid.
+        return None
     dims = (pair for x in sources for pair in zip(x.layout.dims, target.dims, strict=True))
     if any(_is_too_long(old, new, ranks) for old, new in dims):
         return None
-    found = Forwarding(exchange, longest)
-    return found if found.most_peers > most_peers and len(found.hops) > 1 else None
+    found = Forwarding(exchange, longest, most_peers)
+    return found if len(found.hops) > 1 else None
 
 
 def _uncrossed(source: Source, target: Layout) -> set[int]:

@@ -172,12 +172,12 @@ def _end_to_end(
 
     # A map goes along each dimension by itself, so there is one for each block of the others.
     runs: dict[Maps, list[tuple[range, range]]] = {}
+    across, known = cut.keys() - {along}, dict[tuple[int, ...], Maps]()
     for rank, place in enumerate(itertools.product(*map(range, ways))):
-        maps = (
-            DimMap([run(d, place)]) if d in cut.keys() - {along} else None
-            for d in range(len(shape))
-        )
-        runs.setdefault(tuple(maps), []).append(run(along, place, rank * widths[along]))
+        if (block := tuple([place[cut[d]] for d in across])) not in known:
+            maps = (DimMap([run(d, place)]) if d in across else None for d in range(len(shape)))
+            known[block] = tuple(maps)
+        runs.setdefault(known[block], []).append(run(along, place, rank * widths[along]))
     ends = (min(rank, math.prod(ways)) * widths[along] for rank in range(math.prod(mesh) + 1))
     layout = Layout.replicated(mesh, widths).with_dim(along, Dim.cut(range(len(mesh)), ends))
     return layout, tuple((*x[:along], DimMap(own), *x[along + 1 :]) for x, own in runs.items())

@@ -147,7 +147,7 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
         pieces.forget()
         return exchanger.run(shards, arguments)
 
-    if replicas.is_large_gather(step) and replicas.has_teams(step.results[0].layout):
+    if replicas.is_shared(step):
         return replicas.SharingExchanger(step, worker).run
     return run_and_forget if step.rounds.is_crowded else Exchanger(step, worker).run
 

@@ -38,18 +38,20 @@ _FEWEST = 4  # in a team. Shared pages are small, and cost more time than a few 
 machines: list[int] = []
 
 
-def has_teams(layout: Layout) -> bool:
+def has_teams(layout: Layout, fewest: int = _FEWEST) -> bool:
     """Whether some machine has enough ranks with the same box. Every rank answers alike."""
-    return bool(machines) and max(Counter(_teams(layout).tolist()).values()) >= _FEWEST
+    return bool(machines) and max(Counter(_teams(layout).tolist()).values()) >= fewest
 
 
-def is_large_gather(step: Exchange) -> bool:
+def is_shared(step: Exchange) -> bool:
+    """Whether it is a large gather for teams. Even a team of two spares its machine's link."""
     (result,), (source, *others) = step.results, step.sources
     return (
         result.shard_bytes > step.floor
         and not (others or step.onto or step.panel or step.rounds.phases > 1)
         and bool(step.moved and copied_axes(source.layout, result.layout))
         and source.layout.partial == result.layout.partial
+        and has_teams(result.layout, 2 if len(set(machines)) > 1 else _FEWEST)
     )
 
 

@@ -5,6 +5,7 @@ value that is stored. One row of a mean over a split dimension would then read t
 bounds inference goes through every step that has a map, and each is done on its region alone.
 """
 
+import math
 from collections.abc import Sequence
 
 from skerry.driver.passes import regions
@@ -119,7 +120,8 @@ def _infer(
         waiting = panels.get(term, [])
         taken = sum(step.results[0].layout.size for step in {x.step for x in waiting})
         for x in waiting:
-            ask(x, narrowable if taken * _WORTHWHILE <= term.spec.layout.size else set())
+            is_little = taken * _WORTHWHILE <= term.spec.layout.size
+            ask(x, narrowable if is_little and x.exchange and x.exchange.reads_boxes else set())
         if term not in reached:
             continue
         if term in narrowable:
@@ -137,7 +139,9 @@ def _infer(
 
 def _asked(term: Term, region: Region | None, narrowable: set[Term]) -> list[Region | None]:
     is_selecting = type(term.step) is Exchange and not narrowable.isdisjoint(term.operands)
-    if region is None and not (is_selecting and term.spec.layout.size):
+    # One that gives as much as its only operand has is taken to need all of that.
+    most = term.operands[0].spec.layout.size if len(set(term.operands)) == 1 else math.inf
+    if region is None and not (is_selecting and 0 < term.spec.layout.size < most):
         return [regions.own_region(x.spec) for x in term.operands]
     indexing = term.map
     box = regions.with_terms(indexing, region or regions.own_region(term.spec))
