@@ -143,7 +143,7 @@ def tally(source: Dim, target: Dim, mapping: DimMap | None) -> np.ndarray:
 
 
 def positions_of_cuts(source: Dim, target: Dim, mapping: DimMap | None) -> list[np.ndarray]:
-    """If the map is one ascending run, how many of its indices come before each cut of each side."""
+    """If the map is one ascending run, how much of it comes before each cut of each side."""
     segments = mapping.segments if mapping else [Segment(range(source.size), range(source.size))]
     if len(segments) != 1 or segments[0].source.step < 0:
         return []
