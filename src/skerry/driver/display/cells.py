@@ -29,7 +29,7 @@ class Cells:
         """A mesh is about to open. On a cluster, it might queue for the old one's cores."""
         for mesh in [mesh for mesh, cell in self._cell_of.items() if cell == self._running]:
             _log.warning("skerry: closing the mesh that this cell opened before, with its arrays")
-            mesh.close()
+            mesh._close()
 
     def opened(self, mesh: "Mesh") -> None:
         shell: Any = (ipython := sys.modules.get("IPython")) and ipython.get_ipython()

@@ -33,7 +33,7 @@ _LONG_PLAN = 64
 def admit(old: Value, new: Value) -> None:
     """Raise `PlanError` unless an array can safely give up its `old` value for the `new`."""
     program, node = old.program, new.node
-    if program.ledger.limit is None or node.name is not None:
+    if program.ledger.limit is None or node.name is not None or node.is_passed:
         return
     bound = _bounds.get(program)
     if bound is None or bound.next_name != program.next_name:

@@ -53,6 +53,8 @@ class Node:
     lacks_source = False  # a recovery has left it out, since a file has changed or gone
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
+    key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
+    is_passed = False  # an earlier run got past it, so it is computed only when it is needed
     pin: Any = None  # keeps what it reads in the store
     renew: "Callable[[Program], Step] | None" = None  # makes its step again, for new workers
 
@@ -141,6 +143,7 @@ class Graph:
         self.stored: dict[Node, None] = {}
         self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
         self.pinned: dict[Node, None] = {}  # held for lack of a copy; see `recovery.only_copies`
+        self.gaps: list[Node] = []  # pending ones that are fetched, or else cannot be computed
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
         self.waited_at = -1  # a serial; the program has waited for all that is older

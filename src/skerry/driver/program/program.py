@@ -50,6 +50,7 @@ from skerry.worker.shards import DIGESTS
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
     from skerry.driver.recovery.policy import CheckpointPolicy
+    from skerry.driver.recovery.resuming.job import Job
 
 _T = TypeVar("_T")
 Replies = dict[int, Any]
@@ -107,6 +108,7 @@ class Program:
         self.graph, self.halos = Graph(), HaloCache()
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
+        self.job: Job | None = None  # under `resume=`
         self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
         # For `recovery.cancelling`: how to start a cancellation, how to end one if there is one,
         # and how to get the pending nodes that it has left with no operands.
@@ -315,6 +317,8 @@ class Program:
         payloads: Sequence[Payload] = (),
     ) -> None:
         """Send a step that is run for its effect."""
+        for value in operands if payloads else ():  # Their keys know nothing of these.
+            value.node.key, value.node.is_passed = b"", False
         self._call(step, operands, arguments, payloads)
 
     def ask(
@@ -393,7 +397,7 @@ class Program:
         self._collect()
         self.graph.waited_at = next_serial()
         wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
-        self._flush([], wanted, everything=True)
+        self._flush([], [node for node in wanted if not node.is_passed], everything=True)
 
     def flush_if_idle(self) -> None:
         """Called now and then from another thread, so that work starts without being waited for."""
@@ -455,7 +459,12 @@ class Program:
             self.ledger.bounds += step.moved_is_bound
         if self.on_call:
             self.on_call(step)
-        return self.graph.add(step, operands, arguments, self.site)
+        if not self.job or self._aside:
+            return self.graph.add(step, operands, arguments, self.site)
+        first = len(fresh := self.graph.fresh)
+        results = self.graph.add(step, operands, arguments, self.site)
+        fresh[first:] = self.job.note(fresh[first:])
+        return results
 
     def _nodes(self, values: Sequence[Value]) -> tuple[Node, ...]:
         if any(x.program is not self for x in values):
@@ -591,6 +600,8 @@ class Program:
         if self.fill_gaps:
             optional = self.fill_gaps(required, [node for node in optional if node.holds])
             self.graph.collect()
+        if self.job:
+            self.job.send_ahead(required + optional, lambda nodes: self._flush([], nodes))
         return optional, later
 
     def _report_unfit(self, nodes: list[Node], wished: passes.Batch, run: passes.Batch) -> None:

@@ -59,9 +59,16 @@ def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
         )
 
 
+def note_gap(program: Program, node: Node) -> None:
+    """A new node is to be fetched from its sources."""
+    program.graph.gaps.append(node)
+    program.fill_gaps = partial(_fill_gaps, program)
+
+
 def _note_gaps(program: Program) -> None:
-    gaps = [x for x in program.graph.pending if x.is_cut or x.sources or x.lacks_source]
-    program.fill_gaps = partial(_fill_gaps, program, gaps)
+    graph = program.graph
+    graph.gaps = [x for x in graph.pending if x.is_cut or x.sources or x.lacks_source]
+    program.fill_gaps = partial(_fill_gaps, program)
 
 
 def _past_lost_sources(
@@ -113,14 +120,12 @@ def unsure_origins(program: Program, unfinished: float) -> list[str]:
     return list(lines)[:5]
 
 
-def _fill_gaps(
-    program: Program, gaps: list[Node], required: list[Node], optional: list[Node]
-) -> list[Node]:
+def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> list[Node]:
     """Fetch what these need from checkpoints, saves and the driver's copies, as a replay would.
 
     Returns the optional nodes that can be computed. Raises if a required one cannot.
     """
-    gaps[:] = [node for node in gaps if node.holds and node.name is None]
+    program.graph.gaps = gaps = [x for x in program.graph.gaps if x.holds and x.name is None]
     if not gaps:
         program.fill_gaps = None
         return optional
@@ -165,5 +170,7 @@ def _fetch(program: Program, node: Node) -> str | None:
         else:
             with interrupts.held_back():
                 program.graph.hand_over(twin.node, node)
+                if node.is_passed and is_safe(node):  # Nothing behind it was ever computed.
+                    node.cut()
             return None
     return reason

@@ -42,7 +42,9 @@ def checkpoint(
 ) -> dict[Node, Exception]:
     """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed. Each copy
     takes the place of its node's lineage, unless it is given to `use`."""
-    values = sorted((Value(program, node) for node in nodes), key=lambda x: _flat(x.spec).nbytes)
+    values = sorted(
+        (Value(program, node) for node in nodes), key=lambda x: flat_spec(x.spec).nbytes
+    )
     others = set(lineage.nodes()).difference(nodes)
     room = _ROOM - sum(x.nbytes for node in others for x in node.sources if x.nbytes <= _SMALL)
     errors: dict[Node, Exception] = {}
@@ -58,7 +60,6 @@ def checkpoint(
                 return
         else:
             for value, source in zip(lot, sources, strict=True):
-                source.fetch = partial(_restore, source.fetch, value.spec)
                 (use or lineage.cut)(value.node, source)
             return
         copy(lot[::2], to)
@@ -66,7 +67,7 @@ def checkpoint(
 
     lots, size, large = list[list[Value]](), math.inf, list[Value]()
     for value in values:
-        nbytes = _flat(value.spec).nbytes
+        nbytes = flat_spec(value.spec).nbytes
         is_on_driver = nbytes <= min(_SMALL, max(0, room))
         if not (is_on_driver or shelve) or (budget := budget - nbytes) < 0:
             break
@@ -79,7 +80,7 @@ def checkpoint(
         lots[-1].append(value)
         room -= nbytes
     for lot in lots:
-        copy(lot, _on_driver)
+        copy(lot, _copied)
     for value in large:
         copy([value], partial(_shelved, cast(Shelve, shelve)))
     return errors
@@ -87,14 +88,26 @@ def checkpoint(
 
 def is_small(spec: Spec) -> bool:
     """Whether a checkpoint of it can do without a store."""
-    return _flat(spec).nbytes <= _SMALL
+    return flat_spec(spec).nbytes <= _SMALL
 
 
 def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
-    return [shelve(x.program.emit(_flatten(_flat(x.spec)), [x])[0]) for x in values]
+    sources = [shelve(flattened(x)) for x in values]
+    for value, source in zip(values, sources, strict=True):
+        source.fetch = partial(restored, source.fetch, value.spec)
+    return sources
 
 
-def _on_driver(values: list[Value]) -> list[Source]:
+def flattened(value: Value) -> Value:
+    return value.program.emit(_flatten(flat_spec(value.spec)), [value])[0]
+
+
+def on_driver(shards: np.ndarray, spec: Spec) -> Source:
+    fetch = partial(restored, partial(_uploaded, shards, flat_spec(spec)), spec)
+    return Source(fetch, shards.nbytes, shards=shards)
+
+
+def _copied(values: list[Value]) -> list[Source]:
     """One question fetches them all, since a job may keep thousands."""
     replicas = tuple(tuple(x.layout.replicas) for x in values)
     replies = values[0].program.ask(shards.FIRST_COPIES, values, replicas)
@@ -102,7 +115,7 @@ def _on_driver(values: list[Value]) -> list[Source]:
     for k, value in enumerate(values):
         pieces = (replies[rank][k] for rank in _holders(value.layout))
         data = np.concatenate([np.frombuffer(x, value.dtype) for x in pieces])
-        sources.append(Source(partial(_uploaded, data, _flat(value.spec)), data.nbytes))
+        sources.append(on_driver(data, value.spec))
     return sources
 
 
@@ -112,7 +125,7 @@ def _uploaded(data: np.ndarray, flat: Spec, program: Program) -> Value:
     return transfers.upload(program, data, flat.layout)
 
 
-def _restore(fetch: Fetch, spec: Spec, program: Program) -> Value:
+def restored(fetch: Fetch, spec: Spec, program: Program) -> Value:
     step = Task(shards.unflattened, (spec,), overwrites=True)
     return program.emit(step, [fetch(program)], (spec.layout,))[0]
 
@@ -123,7 +136,7 @@ def _flatten(flat: Spec) -> Task:
 
 
 @lru_cache(maxsize=1024)
-def _flat(spec: Spec) -> Spec:
+def flat_spec(spec: Spec) -> Spec:
     layout = spec.layout
     axes = tuple(axis for axis in range(len(layout.mesh)) if axis not in layout.replicas)
     sizes = (math.prod(layout.local_shape(rank)) for rank in _holders(layout))

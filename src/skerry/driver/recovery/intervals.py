@@ -7,6 +7,13 @@ from collections import deque
 # machines, but then checkpoints are cheap, and their time grows only with the square root.
 MEAN_UPTIME = 3600.0
 _REMEMBERED = 8
+_LEAST_GAIN, _MOST_REDONE = 4, 1 / 3
+
+
+def for_a_rerun(cost: float, worked: float) -> float:
+    """The interval under `resume=`. A script also ends by its own bugs, at any age. So a young job
+    risks only a share of its work so far, if a checkpoint spares several times its own `cost`."""
+    return max(_LEAST_GAIN * cost, min(_MOST_REDONE * worked, math.sqrt(2 * cost * MEAN_UPTIME)))
 
 
 class Uptimes:

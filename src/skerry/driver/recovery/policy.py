@@ -15,6 +15,7 @@ from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
+from skerry.driver.recovery.intervals import for_a_rerun
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
 from skerry.driver.recovery.only_copies import OnlyCopies
 from skerry.driver.recovery.supervisor import Supervisor
@@ -25,6 +26,7 @@ from skerry.worker.shards import CHECK
 _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
 _LEAST_FREED = 16 * MiB  # in the store, for a checkpoint to be worth its time
 _LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where that is cheap
+_IDLE = 1.0  # seconds
 _HARVEST_EVERY = 1.0  # seconds, at least
 _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
@@ -43,6 +45,7 @@ class CheckpointPolicy:
         self._has_room = has_room
         self._slowness = 1.0  # how many times its estimate the last periodic checkpoint took
         self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
+        self._idle_at: tuple[Session, int] | None = None  # its batches, at the last idle look
         self._program, self._supervisor, self._shelve = program, supervisor, shelve
         self.lineage = Lineage(program.graph)
         self.only_copies = OnlyCopies(program, self.lineage)
@@ -66,6 +69,8 @@ class CheckpointPolicy:
         def attempt() -> Value:
             value, most = put(data, self._program), lineage.MOST_BYTES
             self.lineage.cut(value.node, None)
+            if job := self._program.job:
+                job.note_upload(value.node, data)
             if data.nbytes <= min(most, 2 * most - self.lineage.nbytes):
                 self.lineage.offer(value.node, copies.in_memory(data, put))
                 self.note_batch(0, 0)
@@ -181,6 +186,8 @@ class CheckpointPolicy:
         """Checkpoint the live values. Returns whether all can now be had, whatever others do."""
 
         def prepare() -> bool:
+            if job := self._program.job:
+                job.checkpoint()
             unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
             errors = self._checkpoint(unsafe)
             self._measure()
@@ -273,9 +280,25 @@ class CheckpointPolicy:
     def _is_due(self, session: Session, runner: Program) -> bool:
         tried = self._tried[1] if self._tried and self._tried[0] is session else 0.0
         cost = self._slowness * _estimate(runner.graph.nbytes + runner.graph.disk_bytes)
-        interval = self._supervisor.uptimes.interval(cost, session.worked)
-        at_risk = session.worked - max(session.secured, tried)
-        return self._supervisor.automatic and at_risk > interval
+        uptimes, worked = self._supervisor.uptimes, session.worked
+        if (job := runner.job) and job.may_checkpoint and worked - tried > _SAVE_LATENCY:
+            own = self._slowness * _estimate(sum(x.nbytes for x in job.worth_keeping()))
+            if worked - tried > for_a_rerun(own, worked):
+                return True
+        at_risk = worked - max(session.secured, tried)
+        return self._supervisor.automatic and at_risk > uptimes.interval(cost, worked)
+
+    def when_idle(self) -> None:
+        """A notebook's next operation may be long in coming. This is called from another thread."""
+        program, session = self._program, self._supervisor.current
+        is_idle = time.monotonic() - self._supervisor.last_used > _IDLE and not session.busy
+        if program.job and is_idle and not session.failure and program.lock.acquire(blocking=False):
+            try:
+                if not program.settle and self._idle_at != (session, session.sent):
+                    self._periodic()
+                    self._idle_at = session, session.sent
+            finally:
+                program.lock.release()
 
     def _periodic(self) -> None:
         if not (self._shelve and self._is_due(self._supervisor.current, self._program)):
@@ -283,7 +306,14 @@ class CheckpointPolicy:
         with self._program.aside():
             self._program.ask(CHECK)  # so that work which was under way is not timed
         unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
-        self._timed(self._supervisor.current, unsafe, self.secure)
+        job = self._program.job
+        nodes = {*unsafe, *(job.worth_keeping() if job else ())}
+        is_for_a_rerun = job and not self._supervisor.automatic
+        self._timed(
+            self._supervisor.current,
+            nodes,
+            job.checkpoint if job and is_for_a_rerun else self.secure,
+        )
 
     def _timed(self, session: Session, nodes: Collection[Node], copy: Callable[[], bool]) -> bool:
         """Make a checkpoint that is due, if there is room, and learn what one costs."""

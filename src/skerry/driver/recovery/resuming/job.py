@@ -1,0 +1,293 @@
+"""One run of a named job: what it takes from the last run, and what it leaves for the next."""
+
+import hashlib
+import logging
+import math
+import pickle
+import weakref
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+
+import numpy as np
+
+from skerry.driver.data import saving, transfers
+from skerry.driver.program import interrupts
+from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
+from skerry.driver.program.program import BATCH_LENGTH, Program
+from skerry.driver.recovery import cancelling, checkpoints
+from skerry.driver.recovery.lineage import Source
+from skerry.driver.recovery.resuming import keys
+from skerry.driver.recovery.resuming.claim import Claim
+from skerry.driver.recovery.resuming.functions import Functions
+from skerry.driver.recovery.resuming.record import Record
+from skerry.driver.verdicts import Application
+from skerry.errors import MeshError, StoreError
+from skerry.io.store.pins import Pin
+from skerry.io.store.versions import Label
+from skerry.layout import Spec
+from skerry.layout.defaults import default_layout
+from skerry.plan.steps import Step
+from skerry.units import KiB, MiB
+from skerry.worker.chunked import Read
+from skerry.worker.shards import CHECK
+
+_RECORD = "record"  # its label in a checkpoint. The others are keys
+_PREFIX = 8  # bytes of a key, in `Record.calls`
+_TINY, _MOST_READ = 1 * KiB, 128 * MiB  # Larger reads are kept until they come to so much in all.
+_BLOCK = 2**20  # elements that are hashed at a time
+_log = logging.getLogger("skerry")
+
+
+class Job:
+    def __init__(self, program: Program, name: str, settings: object) -> None:
+        """`settings` is all that decides a step's bits, besides the step and its operands."""
+        assert program.checkpoints
+        self._program, self._name = program, name
+        self._lineage, self._restartable = (
+            program.checkpoints.lineage,
+            program.checkpoints.restartable,
+        )
+        self._store, self._check = saving.store_of(program), saving._check(program)
+        root = keys.digest((program.mesh, program.policy, settings))
+        assert root
+        self._root = root.bits
+        self._steps = weakref.WeakKeyDictionary[Step, keys.Digest | None]()
+        self._functions: Functions | None = None
+        self._calls, self._reads, self._bytes_read = bytearray(), dict[bytes, bytes](), 0
+        self._forget_earlier_run()
+        self._is_catching_up = self._is_sending_ahead = False
+        self.claim, self.has_name = Claim(self._store, name), True
+
+    def open(self, knows_functions: bool) -> None:
+        """Take the name, and read its checkpoint. If not `knows_functions`, users' functions may
+        depend on more than their pickles and the files that they open."""
+        program, restartable = self._program, self._restartable
+        claim, is_there = self.claim, self.claim.take(program.look)
+        try:
+            if is_there:
+                claim.hold(pin := self._store.pin(claim.name, program.look))
+                restartable(partial(self._read_record, pin))
+        except (StoreError, KeyError, ValueError) as error:
+            _log.warning(
+                "skerry: %r starts afresh, as its checkpoint is unreadable: %s", self._name, error
+            )
+        if knows_functions:
+            is_local = program.owner.cluster is None
+            self._functions = Functions(self._earlier.salt, self._earlier.files, is_local)
+        if not (claim.pin or restartable(partial(self._commit, {}, {}))):
+            self._give_up_name()
+
+    def note(self, nodes: list[Node]) -> list[Node]:
+        """Give keys to the nodes of a new call. Returns those that may be started unasked."""
+        eager = []
+        for node in nodes:
+            if key := self._key(node):
+                self._identify(node, key)
+            if node.is_passed and len(node.step.results) == 1 and (found := self._found(node)):
+                node.sources = (found,)
+                cancelling.note_gap(self._program, node)
+            if node.sources or not node.is_passed:
+                eager.append(node)
+        return eager
+
+    def note_upload(self, node: Node, data: np.ndarray) -> None:
+        hashed = hashlib.sha256()
+        for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
+            self._program.look()
+            hashed.update(np.ascontiguousarray(block).view(np.uint8))
+        if form := keys.digest((node.spec, data.dtype, data.shape)):
+            node.key = keys.joined(self._root, form.bits, hashed.digest())
+
+    def recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
+        """The answer to a `kind` of question about some values, from the last run if it has it."""
+        if not all(own := [x.node.key for x in values]):
+            return ask()
+        if (answer := self._earlier.reads.get(key := keys.joined(*own, kind))) is None:
+            answer = ask()
+        if key not in self._reads:
+            self._reads[key], self._bytes_read = answer, self._bytes_read + len(answer)
+        return answer
+
+    def keeps_read(self, value: Value) -> bool:
+        nbytes = value.spec.nbytes
+        return nbytes <= _TINY or self._bytes_read + nbytes <= _MOST_READ
+
+    def send_ahead(self, wanted: list[Node], send: Callable[[list[Node]], None]) -> None:
+        """Calls that were passed over are needed after all, and may be too many for one batch."""
+        if self._is_sending_ahead or len(self._program.graph.pending) <= 2 * BATCH_LENGTH:
+            return
+        route = [x for x in ancestors(wanted, _is_given) if x.is_passed and not _is_given(x)]
+        try:
+            self._is_sending_ahead, start = True, 0
+            while len(route) - start > BATCH_LENGTH:
+                cut, _ = quietest_cut(route[start : start + BATCH_LENGTH])
+                send(route[start : (start := start + cut)])
+        finally:
+            self._is_sending_ahead = False
+
+    @property
+    def may_checkpoint(self) -> bool:
+        """A run that is on its way to the last one's checkpoint must not replace that."""
+        is_behind = self._is_catching_up and len(self._calls) < len(self._earlier.calls)
+        return self.has_name and not is_behind
+
+    def worth_keeping(self) -> list[Node]:
+        given = (x for x in self._program.graph.gaps if x.holds and x.name is None and x.sources)
+        return [x for x in (*self._lineage.stored(), *given) if x.key and not x.rereadable]
+
+    def checkpoint(self) -> bool:
+        """Replace the name's checkpoint, which then serves this run's recoveries too."""
+        try:
+            if self.may_checkpoint:
+                return self._restartable(self._checkpoint)
+        except MeshError:
+            raise
+        except Exception as error:  # The job itself can do without.
+            _log.warning("skerry: %r could not be checkpointed: %s", self._name, error)
+        return False
+
+    def _checkpoint(self) -> bool:
+        program, nodes, copies = self._program, self.worth_keeping(), dict[Node, Source]()
+        if self.claim.is_lost(self._check):
+            return self._give_up_name()
+        held = [Value(program, node) for node in nodes]  # Another thread may drop one.
+        try:
+            with program.aside():
+                failed = checkpoints.checkpoint(
+                    program, self._lineage, nodes, None, math.inf, copies.__setitem__
+                )
+                large = [x for x in nodes if x not in copies and x not in failed]
+                large = [x for x in large if _is_sound(program, x)]
+            small = {x.key: copy.shards.tobytes() for x, copy in copies.items()}
+            if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
+                return self._give_up_name()
+            with interrupts.held_back():
+                for node, source in (copies | {x: _in_store(pin, x) for x in large}).items():
+                    if node.name is not None:
+                        self._lineage.cut(node, source)
+        finally:
+            held.clear()
+        if len(self._calls) >= len(self._earlier.calls):
+            self._forget_earlier_run()
+        return True
+
+    def _commit(self, small: dict[bytes, bytes], large: dict[Label, Node]) -> Pin | None:
+        """None if a later driver's checkpoint stands."""
+        program, claim, functions = self._program, self.claim, self._functions
+        salt, files = (functions.salt, functions.files) if functions else (b"", {})
+        data = Record(self._root, bytes(self._calls), self._reads, small, salt, files).encoded()
+        with program.aside():
+            record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
+            try:
+                values = _Flattened(program, large | {_RECORD: record.node})
+                version = saving._commit(program, claim.name, values, claim.stamps)
+            finally:
+                del record  # A traceback must not keep it on the workers.
+        if (pin := self._store.pin(claim.name, self._check)).version.folder != version.folder:
+            return None
+        claim.hold(pin)
+        return pin
+
+    def _give_up_name(self) -> bool:
+        self.has_name = False
+        self.claim.end()
+        _log.warning(
+            "skerry: another driver has taken resume=%r, so this one goes on without it", self._name
+        )
+        return False
+
+    def _spec_of_record(self, length: int) -> Spec:
+        return Spec(default_layout(self._program.mesh, (length,), 1, 4 * MiB), np.dtype(np.uint8))
+
+    def _read_record(self, pin: Pin) -> None:
+        program, spec = self._program, self._spec_of_record(*pin.version.arrays[_RECORD].shape)
+        with program.aside():
+            data = transfers.download(saving._fetch(pin.version, _RECORD, spec.layout, program))
+        if record := Record.decoded(data, self._root):
+            self._earlier, self._earlier_pin, calls = record, pin, record.calls
+            self._passed = {calls[k : k + _PREFIX] for k in range(0, len(calls), _PREFIX)}
+            _log.info(
+                "skerry: %r has a checkpoint after %d calls", self._name, len(calls) // _PREFIX
+            )
+        else:
+            _log.warning(
+                "skerry: %r starts afresh, as its checkpoint was made with another mesh, "
+                "instruction set or software",
+                self._name,
+            )
+
+    def _forget_earlier_run(self) -> None:
+        self._earlier, self._passed = Record(self._root, b"", {}, {}, b"", {}), set[bytes]()
+        self._earlier_pin: Pin | None = None
+
+    def _key(self, node: Node) -> bytes:
+        """Empty if the node has no dependable identity."""
+        step, arguments, salt = node.step, node.arguments, b""
+        if not all(operands := [x.key for x in node.operands]):
+            return b""
+        if step not in self._steps:
+            self._steps[step] = keys.digest(step)
+        if type(step) is Read:
+            arguments = tuple(pickle.loads(x) if type(x) is bytes else x for x in arguments)
+        own, given = self._steps[step], keys.digest(arguments) if arguments else _NO_ARGUMENTS
+        if not (own and given):
+            return b""
+        if own.has_users_code or given.has_users_code:
+            is_watched = arguments and type(arguments[0]) is Application
+            if not (
+                is_watched and self._functions and (salt := self._functions.salt_for(arguments[0]))
+            ):
+                return b""
+        return keys.joined(salt or self._root, own.bits, given.bits, *operands)
+
+    def _identify(self, node: Node, key: bytes) -> None:
+        node.key = key
+        self._calls += key[:_PREFIX]
+        node.is_passed = self._is_catching_up = key[:_PREFIX] in self._passed
+
+    def _found(self, node: Node) -> Source | None:
+        if (shards := self._earlier.small.get(node.key)) is not None:
+            return checkpoints.on_driver(np.frombuffer(shards, node.spec.dtype), node.spec)
+        pin = self._earlier_pin
+        return _in_store(pin, node) if pin and node.key.hex() in pin.version.arrays else None
+
+
+_NO_ARGUMENTS = keys.digest(())
+
+
+class _Flattened(Mapping[Label, Value]):
+    """Each is flattened as it is asked for. That may take a copy, so they are not all kept."""
+
+    def __init__(self, program: Program, nodes: dict[Label, Node]) -> None:
+        self._program, self._nodes = program, nodes
+
+    def __getitem__(self, label: Label) -> Value:
+        return checkpoints.flattened(Value(self._program, self._nodes[label]))
+
+    def __iter__(self) -> Iterator[Label]:
+        return iter(self._nodes)
+
+    def __len__(self) -> int:
+        return len(self._nodes)
+
+
+def _in_store(pin: Pin, node: Node) -> Source:
+    fetch = partial(
+        saving._fetch, pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout
+    )
+    return Source(partial(checkpoints.restored, fetch, node.spec), pin=pin)
+
+
+def _is_given(node: Node) -> bool:
+    return node.name is not None or bool(node.sources)
+
+
+def _is_sound(program: Program, node: Node) -> bool:
+    """A value that carries an error is computed again, so that the next run raises it too."""
+    try:
+        program.ask(CHECK, [Value(program, node)])
+    except MeshError:
+        raise
+    except Exception:
+        return False
+    return True

@@ -1,0 +1,119 @@
+"""Digests of what is sent to the workers, which are the same in every run of a script.
+
+All of an object's pickle counts, unless a rule here says otherwise. So a field that is added to a
+step is covered at once, and one that varies from run to run can only cost time.
+"""
+
+import contextlib
+import functools
+import hashlib
+import marshal
+import os
+import pickle
+import platform
+import sys
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+from skerry.cluster import numerics
+from skerry.driver.verdicts import Application
+from skerry.io.formats.reading.archives import Watched
+from skerry.io.store import reading
+from skerry.shipping.capture import Captured
+from skerry.shipping.packages import LISTED
+from skerry.shipping.pickling.owners import package_of
+
+LENGTH = 24  # bytes
+# These choose the loops of NumPy, BLAS and the C library, and local workers inherit them.
+_TUNING = "NPY_", "OPENBLAS_", "MKL_", "GLIBC_TUNABLES", "LD_PRELOAD"
+
+
+class Digest(NamedTuple):
+    bits: bytes
+    has_users_code: bool
+    has_file: bool  # with versions
+
+
+def digest(thing: object) -> Digest | None:
+    """None if it refers to anything that could change while its pickle stays the same."""
+    hashed = hashlib.sha256()
+    pickler = _Pickler(SimpleNamespace(write=hashed.update), 5)
+    pickler.fast = True  # A memo would tell equal objects from identical ones.
+    try:
+        pickler.dump(thing)
+    except Exception:
+        return None
+    return Digest(hashed.digest()[:LENGTH], pickler.has_users_code, pickler.has_file)
+
+
+def joined(*parts: Any) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()[:LENGTH]
+
+
+def software(instruction_set: str | None) -> object:
+    """What decides a step's bits without being sent. None is this machine's own instruction set."""
+    packages = []
+    for folder in sys.path:
+        with contextlib.suppress(OSError):
+            names = os.listdir(folder or ".")
+            packages += sorted(x for x in names if x.endswith((".dist-info", ".egg-info")))
+    return (
+        *(numerics.versions(), sys.version, platform.libc_ver(), packages, numerics.HASH_SEED),
+        *(instruction_set or numerics.instruction_sets()[0], numerics.sample()),
+        sorted(item for item in os.environ.items() if item[0].startswith(_TUNING)),
+    )
+
+
+class _Pickler(pickle.Pickler):
+    """What it writes is never loaded, so a rule may give any tuple that tells objects apart."""
+
+    has_users_code = has_file = False
+
+    def reducer_override(self, x: Any) -> Any:
+        kind = type(x)
+        home = x.__name__ if kind is ModuleType else callable(x) and getattr(x, "__module__", None)
+        if package_of(home or kind.__module__) not in LISTED:
+            raise pickle.PicklingError("a name says nothing of the user's code behind it")
+        if isinstance(x, Captured):
+            self.has_users_code |= x.kind != "ours"
+        elif kind is FunctionType and "<" in x.__qualname__:
+            cells = [cell.cell_contents for cell in x.__closure__ or ()]
+            return _as(home, marshal.dumps(x.__code__, 2), cells, x.__defaults__, x.__kwdefaults__)
+        elif kind is Application:  # Its number and its share of the audit change no bits.
+            return _as(kind, x.function)
+        elif kind is reading.Source:  # A version never changes, wherever its disks are.
+            return _as(kind, x.saved.folder, x.saved.shape, x.saved.dtype)
+        elif kind is Watched:
+            self.has_file = True
+            return _as(kind, vars(x) | {"_pickled": _of_file(x)})
+        elif cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
+            reduced = x.__reduce_ex__(5)
+            if len(reduced) > 2 and type(reduced[2]) is dict:
+                state = {name: own for name, own in reduced[2].items() if name not in cached}
+                return *reduced[:2], state or None, *reduced[3:]
+        return NotImplemented
+
+
+def _as(*parts: object) -> Any:
+    return tuple, (parts,)
+
+
+@functools.cache
+def _cached_properties(kind: type) -> frozenset[str]:
+    """Those of our own classes follow from their fields, and may not have been asked for yet."""
+    ours = (base for base in kind.__mro__ if package_of(base.__module__) == "skerry")
+    members = (item for base in ours for item in vars(base).items())
+    return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
+
+
+def _of_file(watched: Watched) -> bytes:
+    """One that xarray reads may have its versions in another, within it."""
+    found = _of_pickled_file(watched._pickled)
+    if not found or found.has_users_code or not (found.has_file or watched._stamps.any()):
+        raise pickle.PicklingError("nothing would tell if this file changed")
+    return found.bits
+
+
+@functools.lru_cache(maxsize=4096)
+def _of_pickled_file(pickled: bytes) -> Digest | None:
+    return digest(pickle.loads(pickled))
