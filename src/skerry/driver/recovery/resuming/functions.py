@@ -77,7 +77,7 @@ def _version_as_of(path: str, stamp: int) -> str:
 def _last_change(path: str) -> float:
     """When the file or its link last changed. If it is absent, the latest that it can have gone."""
     try:
-        there = next(x for x in (path, *Path(path).parents) if os.path.exists(x))
+        there = next(x for x in (Path(path), *Path(path).parents) if os.path.exists(x))
         return max(os.stat(there).st_ctime_ns, os.lstat(there).st_ctime_ns)
     except OSError:
         return float("inf")

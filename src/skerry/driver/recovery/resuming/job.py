@@ -39,6 +39,8 @@ _log = logging.getLogger("skerry")
 
 
 class Job:
+    _earlier_pin: Pin | None  # of the last run's checkpoint
+
     def __init__(self, program: Program, name: str, settings: object) -> None:
         """`settings` is all that decides a step's bits, besides the step and its operands."""
         assert program.checkpoints
@@ -94,11 +96,25 @@ class Job:
         hashed = hashlib.sha256()
         for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
             self._program.look()
-            hashed.update(np.ascontiguousarray(block).view(np.uint8))
+            hashed.update(np.ascontiguousarray(block).view(np.uint8).data)
         if form := keys.digest((node.spec, data.dtype, data.shape)):
             node.key = keys.joined(self._root, form.bits, hashed.digest())
 
-    def recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
+    def read(self, value: Value, download: Callable[[Value], np.ndarray]) -> np.ndarray:
+        nbytes = value.spec.nbytes
+        if not value.node.key or nbytes > max(_TINY, _MOST_READ - self._bytes_read):
+            return download(value)
+        elements = self._recalled([value], lambda: download(value).tobytes(), b"read")
+        return np.frombuffer(elements, value.dtype).reshape(value.shape).copy()
+
+    def raise_errors_of(self, values: Sequence[Value]) -> None:
+        def check() -> bytes:
+            self._program.ask(CHECK, values)
+            return b""
+
+        self._recalled(values, check, b"check")
+
+    def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
         """The answer to a `kind` of question about some values, from the last run if it has it."""
         if not all(own := [x.node.key for x in values]):
             return ask()
@@ -107,10 +123,6 @@ class Job:
         if key not in self._reads:
             self._reads[key], self._bytes_read = answer, self._bytes_read + len(answer)
         return answer
-
-    def keeps_read(self, value: Value) -> bool:
-        nbytes = value.spec.nbytes
-        return nbytes <= _TINY or self._bytes_read + nbytes <= _MOST_READ
 
     def send_ahead(self, wanted: list[Node], send: Callable[[list[Node]], None]) -> None:
         """Calls that were passed over are needed after all, and may be too many for one batch."""
@@ -218,7 +230,7 @@ class Job:
 
     def _forget_earlier_run(self) -> None:
         self._earlier, self._passed = Record(self._root, b"", {}, {}, b"", {}), set[bytes]()
-        self._earlier_pin: Pin | None = None
+        self._earlier_pin = None
 
     def _key(self, node: Node) -> bytes:
         """Empty if the node has no dependable identity."""

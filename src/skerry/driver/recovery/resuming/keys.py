@@ -7,6 +7,7 @@ step is covered at once, and one that varies from run to run can only cost time.
 import contextlib
 import functools
 import hashlib
+import io
 import marshal
 import os
 import pickle
@@ -70,23 +71,26 @@ class _Pickler(pickle.Pickler):
     has_users_code = has_file = False
 
     def reducer_override(self, x: Any) -> Any:
-        kind = type(x)
+        kind: Any = type(x)
         home = x.__name__ if kind is ModuleType else callable(x) and getattr(x, "__module__", None)
         if package_of(home or kind.__module__) not in LISTED:
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
-        if isinstance(x, Captured):
+        if kind is Captured:
             self.has_users_code |= x.kind != "ours"
-        elif kind is FunctionType and "<" in x.__qualname__:
+            # The root has every package's version. Which are imported by now is a matter of timing.
+            imports = pickle.load(blob := io.BytesIO(x.blob))._replace(versions={})
+            return _as(kind, x.name, x.kind, imports, blob.read())
+        if kind is FunctionType and "<" in x.__qualname__:
             cells = [cell.cell_contents for cell in x.__closure__ or ()]
             return _as(home, marshal.dumps(x.__code__, 2), cells, x.__defaults__, x.__kwdefaults__)
-        elif kind is Application:  # Its number and its share of the audit change no bits.
+        if kind is Application:  # Its number and its share of the audit change no bits.
             return _as(kind, x.function)
-        elif kind is reading.Source:  # A version never changes, wherever its disks are.
+        if kind is reading.Source:  # A version never changes, wherever its disks are.
             return _as(kind, x.saved.folder, x.saved.shape, x.saved.dtype)
-        elif kind is Watched:
+        if kind is Watched:
             self.has_file = True
             return _as(kind, vars(x) | {"_pickled": _of_file(x)})
-        elif cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
+        if cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
             reduced = x.__reduce_ex__(5)
             if len(reduced) > 2 and type(reduced[2]) is dict:
                 state = {name: own for name, own in reduced[2].items() if name not in cached}
