@@ -260,13 +260,17 @@ def test_what_has_no_dependable_identity_is_never_reused(tmp_path):
     assert not any(is_reused for _, is_reused in second.values())
 
 
-@pytest.mark.parametrize("what", ["shape", "source", "package", "hash seed", "setup", "imports", "cpu"])
+@pytest.mark.parametrize(
+    "what", ["shape", "source", "package", "hash seed", "setup", "imports", "cpu"]
+)
 def test_another_mesh_or_other_software_starts_afresh(tmp_path, monkeypatch, caplog, what):
     table = {"x": INGREDIENTS["a scalar"]}
     monkeypatch.syspath_prepend(tmp_path)
     reads(tmp_path, table)
     if what == "source":
-        monkeypatch.setattr(keys, "numerics", SimpleNamespace(**vars(numerics) | {"versions": dict}))
+        monkeypatch.setattr(
+            keys, "numerics", SimpleNamespace(**vars(numerics) | {"versions": dict})
+        )
     elif what == "hash seed":
         monkeypatch.setattr(numerics, "HASH_SEED", numerics.HASH_SEED + 1)
     elif what == "package":
@@ -274,7 +278,9 @@ def test_another_mesh_or_other_software_starts_afresh(tmp_path, monkeypatch, cap
     elif what == "cpu":
         monkeypatch.setattr(sk.Mesh, "instruction_set", "other")
     options = {"shape": (2, 1), "setup": dict, "imports": ["json"]}
-    assert reads(tmp_path, table, **{k: options[k] for k in {what} & {*options}}) == {"x": (9, False)}
+    assert reads(tmp_path, table, **{k: options[k] for k in {what} & {*options}}) == {
+        "x": (9, False)
+    }
     assert "starts afresh" in caplog.text
 
 
@@ -341,7 +347,9 @@ def test_a_damaged_checkpoint_costs_only_time(tmp_path, pattern):
         assert checkpoint(mesh)
 
 
-def test_a_long_run_of_calls_that_is_needed_after_all_goes_in_several_batches(tmp_path, monkeypatch):
+def test_a_long_run_of_calls_that_is_needed_after_all_goes_in_several_batches(
+    tmp_path, monkeypatch
+):
     monkeypatch.setattr(job, "BATCH_LENGTH", 16)
     with unfinished(tmp_path):
         cycles(sk, start(sk, 9), 60)

@@ -100,7 +100,7 @@ class _SourceFailed(Exception):
 def computed(value: Value) -> Value:
     """Reduced, and stored unless it is a view."""
     value = operations.resolve(value)
-    if value.node.name is None and not value.node.step.view:
+    if value.node.name is None and not (value.node.step.view or value.node.is_passed):
         value.program.compute([value])
     return value
 
@@ -197,7 +197,10 @@ def _few_runs(
 def raise_errors_of(values: Sequence[Value]) -> None:
     """Wait for some values, and raise now any error that reading them would."""
     program = operations.program_of(values)
-    (program.ask if program.session else program.tell)(CHECK, values)
+    if program.job:
+        program.job.raise_errors_of(values)
+    else:
+        (program.ask if program.session else program.tell)(CHECK, values)
 
 
 def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
@@ -206,7 +209,7 @@ def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
     `beside` is another result of the same step. One that its batch does not keep cannot be spilled.
     """
     program = value.program
-    if beside is not None:
+    if beside is not None and not beside.node.is_passed:
         program.compute([beside, value])
     if program.session is not None:
         return download(value)
@@ -222,6 +225,11 @@ def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
 
 
 def download(value: Value) -> np.ndarray:
+    job = value.program.job
+    return job.read(value, _from_workers) if job else _from_workers(value)
+
+
+def _from_workers(value: Value) -> np.ndarray:
     if value.spec.nbytes > _INLINE and value.spec.nbytes > (room := _driver_room()):
         raise PlanError(
             f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "

@@ -18,6 +18,7 @@ from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.intervals import for_a_rerun
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
 from skerry.driver.recovery.only_copies import OnlyCopies
+from skerry.driver.recovery.resuming.job import Job
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
 from skerry.units import MiB, format_bytes
@@ -278,15 +279,32 @@ class CheckpointPolicy:
         return is_kept
 
     def _is_due(self, session: Session, runner: Program) -> bool:
-        tried = self._tried[1] if self._tried and self._tried[0] is session else 0.0
         cost = self._slowness * _estimate(runner.graph.nbytes + runner.graph.disk_bytes)
-        uptimes, worked = self._supervisor.uptimes, session.worked
-        if (job := runner.job) and job.may_checkpoint and worked - tried > _SAVE_LATENCY:
-            own = self._slowness * _estimate(sum(x.nbytes for x in job.worth_keeping()))
-            if worked - tried > for_a_rerun(own, worked):
-                return True
-        at_risk = worked - max(session.secured, tried)
+        uptimes, worked, since = (
+            self._supervisor.uptimes,
+            session.worked,
+            self._since_tried(session),
+        )
+        job = runner.job if since else None
+        if job and job.may_checkpoint and since > for_a_rerun(self._cost_of(job), worked):
+            return True
+        at_risk = min(since, worked - session.secured)
         return self._supervisor.automatic and at_risk > uptimes.interval(cost, worked)
+
+    def before_error(self) -> None:
+        """An exception is about to close the mesh, so whatever is at risk will be done again."""
+        job, session = self._program.job, self._supervisor.current
+        if not (job and job.may_checkpoint) or session.failure or session.busy:
+            return
+        if self._since_tried(session) > self._cost_of(job):
+            _log.warning("skerry: checkpointing for the next run, before the error is raised")
+            job.checkpoint()
+
+    def _since_tried(self, session: Session) -> float:
+        return session.worked - (self._tried[1] if self._tried and self._tried[0] is session else 0)
+
+    def _cost_of(self, job: Job) -> float:
+        return self._slowness * _estimate(sum(x.nbytes for x in job.worth_keeping()))
 
     def when_idle(self) -> None:
         """A notebook's next operation may be long in coming. This is called from another thread."""

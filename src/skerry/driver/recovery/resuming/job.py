@@ -50,6 +50,7 @@ class Job:
             program.checkpoints.restartable,
         )
         self._store, self._check = saving.store_of(program), saving._check(program)
+        keys.import_lazy_modules()
         root = keys.digest((program.mesh, program.policy, settings))
         assert root
         self._root = root.bits
@@ -287,7 +288,9 @@ def _in_store(pin: Pin, node: Node) -> Source:
     fetch = partial(
         saving._fetch, pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout
     )
-    return Source(partial(checkpoints.restored, fetch, node.spec), pin=pin)
+    return Source(
+        partial(checkpoints.restored, fetch, node.spec), pin=pin, label=node.key.hex(), is_flat=True
+    )
 
 
 def _is_given(node: Node) -> bool:

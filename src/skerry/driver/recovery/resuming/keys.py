@@ -13,6 +13,7 @@ import os
 import pickle
 import platform
 import sys
+from importlib import import_module
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -21,6 +22,7 @@ from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
 from skerry.shipping.capture import Captured
+from skerry.shipping.environment.option_table import TABLE
 from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
@@ -51,6 +53,14 @@ def joined(*parts: Any) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()[:LENGTH]
 
 
+def import_lazy_modules() -> None:
+    """A function's snapshot has the options of each imported module. NumPy imports some of its own
+    at their first use, which comes later in a run that has less to do."""
+    for module in (x for x in TABLE if package_of(x) == "numpy"):
+        with contextlib.suppress(ImportError):
+            import_module(module)
+
+
 def software(instruction_set: str | None) -> object:
     """What decides a step's bits without being sent. None is this machine's own instruction set."""
     packages = []
@@ -77,9 +87,7 @@ class _Pickler(pickle.Pickler):
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
         if kind is Captured:
             self.has_users_code |= x.kind != "ours"
-            # The root has every package's version. Which are imported by now is a matter of timing.
-            imports = pickle.load(blob := io.BytesIO(x.blob))._replace(versions={})
-            return _as(kind, x.name, x.kind, imports, blob.read())
+            return _as(kind, x.name, x.kind, *_of_snapshot(io.BytesIO(x.blob)))
         if kind is FunctionType and "<" in x.__qualname__:
             cells = [cell.cell_contents for cell in x.__closure__ or ()]
             return _as(home, marshal.dumps(x.__code__, 2), cells, x.__defaults__, x.__kwdefaults__)
@@ -108,6 +116,17 @@ def _cached_properties(kind: type) -> frozenset[str]:
     ours = (base for base in kind.__mro__ if package_of(base.__module__) == "skerry")
     members = (item for base in ours for item in vars(base).items())
     return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
+
+
+def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
+    """Which packages are imported by now is a matter of timing, and `software` has their versions.
+    So one that has none of its options changed is left out."""
+    imports, (surroundings, options) = pickle.load(blob), pickle.load(blob)
+    folders = [x._replace(from_elsewhere=()) for x in surroundings.open_folders]
+    return (
+        *(imports._replace(versions={}), surroundings._replace(open_folders=folders)),
+        *({module: own for module, own in options.items() if own}, blob.read()),
+    )
 
 
 def _of_file(watched: Watched) -> bytes:
