@@ -50,12 +50,13 @@ class Observer:
     application: int
     share: float  # of the blocks, that are kept for the audit
     function: Callable[..., Blocks] | None  # None if the kernel has it
+    notes_inputs: bool = False  # even if its result is stored
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence, began = docket.running(self.application), time.monotonic()
-        if _grid is None:
+        if _grid is None and not self.notes_inputs:
             results = self.function(*blocks)
         else:
             results = evidence.opener.call(self.function, blocks)

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -178,7 +179,7 @@ INGREDIENTS = {
     "a closure": lambda _, k: applied(lambda x: x * k),
     "a function's code": lambda _, k: applied([lambda x: x + 3, lambda x: x - 3][k - 1]),
     "a dict's order": lambda _, k: applied(
-        lambda x, table=dict.fromkeys([k, 3 - k]): x * next(iter(table))
+        partial(lambda table, x: x * next(iter(table)), dict.fromkeys([k, 3 - k]))
     ),
     "a variable": reading_a_variable,
     "an option": with_an_option,
@@ -237,6 +238,34 @@ def test_a_function_runs_again_once_a_file_that_it_read_has_changed(tmp_path, ma
     assert reads(tmp_path, {"f": make}) == {"f": (9, False)}
     assert reads(tmp_path, {"f": make}) == {"f": (9, True)}
     assert reads(tmp_path, {"f": make}, ["f"]) == {"f": (18, False)}
+
+
+def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
+    def by_a_program(folder, k):
+        (path := folder / "table").write_text(str(k))
+        return applied(lambda x: x * int(subprocess.check_output(["cat", path])))
+
+    def changed_meanwhile(folder, k):
+        with (program := (result := reading_a_file(folder, k))._program).lock:
+            program.flush()
+            program.wait()  # It has run, but the driver has yet to hear of its files.
+        (folder / "table").write_text(str(k))  # An audit would see other contents.
+        return result
+
+    for make in changed_meanwhile, changed_meanwhile, by_a_program:
+        assert reads(tmp_path, {"f": make}) == {"f": (9, False)}
+    assert reads(tmp_path, {"f": by_a_program}, ["f"]) == {"f": (18, False)}
+
+
+def test_an_exception_leaves_a_checkpoint_of_the_work_at_risk(tmp_path):
+    with pytest.raises(Crash), rerun(tmp_path) as mesh, mesh._program.lock:
+        x, _ = cycles(sk, start(sk), 2)
+        mesh.wait()
+        mesh._supervisor.current.worked += 100
+        raise Crash
+    with rerun(tmp_path) as mesh:
+        x, _ = cycles(sk, start(sk), 2)
+        assert x._get().node.sources
 
 
 def test_what_has_no_dependable_identity_is_never_reused(tmp_path):
@@ -338,7 +367,8 @@ def test_a_driver_that_wakes_cannot_replace_or_remove_its_heirs_checkpoint(
 def test_a_damaged_checkpoint_costs_only_time(tmp_path, pattern):
     with unfinished(tmp_path):
         x, _ = cycles(sk, start(sk), 2)
-    assert (chunks := list(tmp_path.glob(f"store/.skerry/versions/*/{pattern}")))
+    chunks = list(tmp_path.glob(f"store/.skerry/versions/*/{pattern}"))
+    assert chunks
     for chunk in chunks:
         chunk.write_bytes(bytes(chunk.stat().st_size))
     with rerun(tmp_path) as mesh:

@@ -31,6 +31,7 @@ _PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own t
 # The kernel's own files always change. Code is compared as it is sent, and is compiled at any time.
 _NOT_DATA, _CODE = ("/proc/", "/sys/"), (".py", ".pyc", ".nbi", ".nbc")
 _SERVER = ""  # in place of a path
+_EVENTS = "open", "os.rename", "os.listdir", "os.scandir", "socket.connect"
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 _running: dict[int, dict[str, int]] = {}  # the flags of what each thread's block has opened
 
@@ -153,15 +154,15 @@ def _add_hook() -> None:
 
 def _on_event(event: str, arguments: Sequence[Any]) -> None:
     """A thread that is not one of the worker's own may be working for any running block."""
-    if event not in ("open", "os.rename", "socket.connect") or not (running := _running.copy()):
+    if event not in _EVENTS or not (running := _running.copy()):
         return
     if (us := threading.get_ident()) in running:
         running = {us: running[us]}
     elif threading.current_thread().name.startswith("skerry"):
         return
     with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
-        name = None if event == "socket.connect" else arguments[event != "open"]
+        name = None if event == "socket.connect" else arguments[event == "os.rename"]
         path = _SERVER if name is None else str(Path(os.fsdecode(name)).absolute())
-        flags = arguments[2] if event == "open" else os.O_WRONLY
+        flags = arguments[2] if event == "open" else os.O_WRONLY * (event == "os.rename")
         for opened in running.values():
             opened[path] = flags | opened.get(path, 0)

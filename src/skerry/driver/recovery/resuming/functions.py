@@ -15,7 +15,7 @@ from pathlib import Path
 from skerry.driver.recovery.resuming.keys import LENGTH
 from skerry.driver.verdicts import Application
 from skerry.io.formats import versions
-from skerry.shipping.checks.opened_files import Paths
+from skerry.shipping.checks.opened_files import Inputs
 from skerry.shipping.pickling.owners import is_installed
 from skerry.units import MiB
 
@@ -25,11 +25,10 @@ _ABSENT = "absent"
 
 
 class Functions:
-    def __init__(self, salt: bytes, files: dict[str, str], is_local: bool) -> None:
-        """The salt and the files' versions are an earlier run's. If the workers are not local,
-        they may have files that the driver lacks."""
+    def __init__(self, salt: bytes, files: dict[str, str]) -> None:
+        """The salt and the files' versions are an earlier run's."""
         self.salt, self.files = salt or secrets.token_bytes(LENGTH), dict(files)
-        self._is_local, self._has_begun = is_local, False
+        self._has_begun = False
 
     def salt_for(self, application: Application) -> bytes:
         """Empty if its result must never be used again."""
@@ -37,18 +36,20 @@ class Functions:
             # Workers that have run a function may still have what the file said before.
             self.salt, self.files = b"" if self._has_begun else secrets.token_bytes(LENGTH), {}
         self._has_begun = True
-        if self.salt and not application.on_files:
-            application.on_files = functools.partial(self._note, time.time_ns())
+        if self.salt and not application.on_inputs:
+            application.on_inputs = functools.partial(self._note, time.time_ns())
         return self.salt
 
-    def _note(self, applied: int, paths: Paths) -> None:
-        for path in (x for x, is_read in paths.items() if is_read and _is_data(x)):
+    def _note(self, applied: int, inputs: Inputs) -> None:
+        is_known = not inputs.has_unnamed
+        for path in (x for x, is_read in inputs.paths.items() if is_read and _is_data(x)):
             version = _version(path)
             if path not in self.files and _last_change(path) < applied:
                 self.files[path] = version
-            is_seen = self._is_local or version != _ABSENT
-            if not (self.salt and is_seen and self.files.get(path) == version):
-                self.salt, self.files = b"", {}
+            is_unseen = version == _ABSENT and path in inputs.present
+            is_known = is_known and self.files.get(path) == version and not is_unseen
+        if not (is_known and self.salt):
+            self.salt, self.files = b"", {}
 
 
 def _is_data(path: str) -> bool:

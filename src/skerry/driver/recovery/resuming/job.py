@@ -75,8 +75,7 @@ class Job:
                 "skerry: %r starts afresh, as its checkpoint is unreadable: %s", self._name, error
             )
         if knows_functions:
-            is_local = program.owner.cluster is None
-            self._functions = Functions(self._earlier.salt, self._earlier.files, is_local)
+            self._functions = Functions(self._earlier.salt, self._earlier.files)
         if not (claim.pin or restartable(partial(self._commit, {}, {}))):
             self._give_up_name()
 
