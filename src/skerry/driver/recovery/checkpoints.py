@@ -94,7 +94,7 @@ def is_small(spec: Spec) -> bool:
 def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
     sources = [shelve(flattened(x)) for x in values]
     for value, source in zip(values, sources, strict=True):
-        source.fetch, source.is_flat = partial(restored, source.fetch, value.spec), True
+        source.fetch = partial(restored, source.fetch, value.spec)
     return sources
 
 

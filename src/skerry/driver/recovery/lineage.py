@@ -27,8 +27,6 @@ class Source:
     is_doubted: bool = False  # it could not be read back, so another is wanted
     is_halfway: bool = False  # a replay made it on its way, so its next copies replace it
     move_to_disk: "Callable[[], Source | None] | None" = None  # an equal one, that takes no memory
-    label: Any = None  # of its array, in the pinned version
-    is_flat: bool = False  # that array is the value's shards, laid end to end
     shards: Any = None  # end to end, if it is a checkpoint in the driver's memory
 
 

@@ -287,9 +287,7 @@ def _in_store(pin: Pin, node: Node) -> Source:
     fetch = partial(
         saving._fetch, pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout
     )
-    return Source(
-        partial(checkpoints.restored, fetch, node.spec), pin=pin, label=node.key.hex(), is_flat=True
-    )
+    return Source(partial(checkpoints.restored, fetch, node.spec), pin=pin)
 
 
 def _is_given(node: Node) -> bool:
