@@ -115,6 +115,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 - [A fault costs what it broke](mending.md)
 - [Three kinds of recovery, and what keeps them apart](three-kinds-of-recovery.md)
+- [Successors on 16 real machines](losses-on-sixteen-machines.md)
 - [A job gets further, however often its machines are taken](getting-further.md)
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
