@@ -28,6 +28,7 @@ from skerry.cluster.messages import (
     Failed,
     Fenced,
     Heartbeat,
+    Overdue,
     Promote,
     Start,
     Stop,
@@ -60,7 +61,7 @@ from skerry.system.watchdog import (
     retry_in_time,
 )
 from skerry.worker import interrupts
-from skerry.worker.context import Slot
+from skerry.worker.context import Slot, State
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
@@ -211,6 +212,8 @@ class Agent:
                 continue
             if isinstance(message, Cancel):
                 self._cancel(message)
+            if isinstance(message, Overdue) and self._has_rank_at_work():
+                self._tell(message.failure)
             if isinstance(message, Work):
                 for monitor in self._monitors.values():
                     monitor.passed_on = message.number
@@ -240,6 +243,9 @@ class Agent:
         if cancel.limit < 0:
             time.sleep(0.001)  # boards have no locks, so this lets each side see the other's writes
             self._tell(Entered(max(x.board[Slot.ENTERED] for x in self._cancelled)))
+
+    def _has_rank_at_work(self) -> bool:
+        return any(x.board[Slot.STATE] == State.WORKING for x in self._monitors.values())
 
     def _nudge(self) -> float:
         """Interrupt workers at cancelled work of their own. Returns how soon to do so again."""

@@ -196,11 +196,18 @@ class Failed(NamedTuple):
     about: AgentKey | None = None  # the agent whose replacement would mend it
 
 
+class Overdue(NamedTuple):
+    """A rank has timed out in a `local_map`, as it would if a link were cut. The driver passes this
+    to every agent. One that has a rank at work knows that that rank is late, and reports it."""
+
+    failure: Failed
+
+
 class Stop(NamedTuple):
     """From above it is an order. From below it is an agent's last word, on why it is ending."""
 
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Promote | Handover
-FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Fenced
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue | Promote | Handover
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced

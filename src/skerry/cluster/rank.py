@@ -25,6 +25,7 @@ from skerry.cluster.messages import (
     Done,
     Failed,
     Handover,
+    Overdue,
     Promote,
     Start,
     Stop,
@@ -45,7 +46,7 @@ from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.system.log_file import LogFile
-from skerry.worker import interrupts
+from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
@@ -138,6 +139,7 @@ def _serve(
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
                 worker.fail = partial(_fail, monitor, channel)
+                worker.tell_overdue = lambda x: channel.send(frame(Overdue(_report(monitor, x))))
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor, worker.disk = Executor(worker), message.disk
@@ -196,6 +198,8 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
+    # A successor has only its peers' messages, and none of the pages that they share.
+    replicas.machines[:] = [] if start.keeps_logs else [x.machine for x in endpoints]
     connect = partial(
         SocketTransport, peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )

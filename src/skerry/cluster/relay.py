@@ -15,6 +15,7 @@ from skerry.cluster.messages import (
     Failed,
     Fenced,
     Heartbeat,
+    Overdue,
     Promote,
     Start,
     Stop,
@@ -157,7 +158,7 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Fenced]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue | Fenced]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)

@@ -21,6 +21,7 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Fenced,
+    Overdue,
     Reading,
     Start,
     Stop,
@@ -90,6 +91,7 @@ class Session:
         self._failed_idle = False  # no line was running, so errors name the one that hears of it
         self.worked = 0.0  # seconds for which the workers have had something to do
         self.secured = 0.0  # of those, the ones that new workers would not have to repeat
+        self.securings = 0  # how often that has been noted
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
@@ -152,7 +154,7 @@ class Session:
 
     def note_secured(self) -> None:
         """New workers would start from what has just been saved."""
-        self.secured = self.worked
+        self.secured, self.securings = self.worked, self.securings + 1
 
     def oldest_site(self) -> int:
         """The line that the hindmost worker is on."""
@@ -375,6 +377,8 @@ class Session:
                     self.successions.note(message)
                     self._progress.feed()
                     self._ring()
+                elif isinstance(message, Overdue):
+                    self._relay.broadcast(message)
                 elif isinstance(message, Entered):
                     self._entered.append(message.sequence)
                     if len(self._entered) == len(self.agents):

@@ -17,6 +17,7 @@ from skerry.driver.recovery import baselines, checkpoints
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
+from tests.worker.test_fetching import diffused
 
 _calm = {}
 
@@ -27,7 +28,7 @@ def calm(turns, ranks=4):
 
 @pytest.fixture(autouse=True)
 def nothing_by_the_clock(monkeypatch):
-    monkeypatch.setattr(baselines, "INTERVAL", 1e9)
+    monkeypatch.setattr(baselines, "_MOST_BYTES", -1)
     monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1e9)
     monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
 
@@ -165,6 +166,48 @@ def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough
             timer = threading.Timer(rng.uniform(0, seconds), os.kill, (victim.pid, signal.SIGKILL))
             timer.start(), job(), timer.join()
             assert results() == want and restarted(before, mesh) == [victim.machine]
+
+
+def test_a_successor_sends_its_slabs_in_the_order_that_the_lost_worker_chose():
+    def choose_at_random():
+        """The real orders depend on which loops have been compiled so far."""
+        from skerry.worker.stages.routes import Routes
+
+        def as_used(routes, *_):
+            return tuple(np.random.default_rng().permutation(len(routes.sent)).tolist())
+
+        def as_made(routes, *given, real=Routes._as_made):
+            return as_used(routes), real(routes, *given)[1][[-1] * len(routes.sent)]
+
+        Routes._as_used, Routes._as_made = as_used, as_made
+
+    def job(x, strike=bool):
+        for turn in range(12):
+            x = diffused(x, reach=1 + turn // 6)
+            x = x / x.max()
+            if turn == 6:  # The last turns are one batch, with orders that are new.
+                strike()
+            elif turn < 6:
+                float(x.min())
+        return x if isinstance(x, np.ndarray) else x.to_numpy()
+
+    def kill_once_it_waits():
+        with paused(machine_of(mesh, 0)[1:]):
+            readings = lambda: mesh._supervisor.current.readings  # noqa: E731
+            sent = mesh._supervisor.current.sent
+            started.set()
+            until(lambda: any(x.rank == 3 and x.batch > sent and x.state == 2 for x in readings()))
+            lose(mesh, 3)
+
+    data, started = np.random.default_rng(0).random((16, 60, 90)), threading.Event()
+    with recovering((2, 2), setup=choose_at_random, shard_above=0, deadline=25) as mesh:
+        mesh._program.policy = mesh._program.policy._replace(tile=2048, floor=64)
+        x = sk.asarray(data, placements=(sk.Shard(1), sk.Shard(2)))
+        striker = threading.Thread(target=kill_once_it_waits)
+        found = job(x, lambda: (striker.start(), started.wait()))
+        striker.join()
+        np.testing.assert_array_equal(found, job(data))
+        assert paths(mesh) == (1, 0)
 
 
 def test_what_acts_on_the_outside_is_not_done_again(tmp_path):

@@ -22,49 +22,57 @@ from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import repeating
-from skerry.worker.shards import FIRST_COPIES
+from skerry.worker.shards import CHECK, FIRST_COPIES
 
 # Gives the step by which each rank, alone, reads its shard of a value from the store, if it can.
 Reread = Callable[[Node], Callable[[Program], Task] | None]
 
-INTERVAL = 3.0  # seconds of work between attempts, at least
-SHARE = 0.005  # of the job's time, at most
+INTERVAL = 3.0  # seconds of work between attempts, unless the job has saved meanwhile
+SHARE = 0.01  # of the job's time, at most
 _MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
 
 
 class Baselines:
+    """One is tried soon after each save, which may have replaced what the old epoch loaded."""
+
     def __init__(self, program: Program, supervisor: Supervisor, reread: Reread) -> None:
         self._program, self._supervisor, self._reread = program, supervisor, reread
-        self._session: Session | None = None
-        self._made = self._due = 0.0  # in that session's seconds of work
-        supervisor.on_batch = self._note_batch
+        self._follow(supervisor.current)
+        supervisor.on_work = self._note_work
 
-    def _note_batch(self) -> None:
+    def _follow(self, session: Session) -> None:
+        self._session, self._securings = session, 0  # as of the last attempt
+        self._made = self._asked = 0.0  # in that session's seconds of work
+        self._not_before = 0.0
+
+    def _note_work(self) -> None:
         if (session := self._supervisor.current) is not self._session:
-            self._session, self._made, self._due = session, 0.0, INTERVAL
-        errands = self._program.before_next
-        if session.keeps_logs and session.worked >= self._due and self._errand not in errands:
+            self._follow(session)
+        is_due = session.worked >= self._asked + INTERVAL or session.securings > self._securings
+        may_try = session.keeps_logs and time.monotonic() >= self._not_before
+        if is_due and may_try and self._errand not in (errands := self._program.before_next):
             errands.insert(0, self._errand)  # It then comes after any checkpoint.
 
     def _errand(self) -> None:
-        self._supervisor.restartable(self._attempt)
+        if time.monotonic() >= self._not_before:
+            self._supervisor.restartable(self._attempt)
 
     def _attempt(self) -> None:
         program, session, began = self._program, self._supervisor.current, time.monotonic()
         program.graph.collect()
-        budget = min(_MOST_BYTES, MiB + _RATE * SHARE * (session.worked - self._made))
-        if session.secured > self._made:  # The job has just paid for as large a copy.
-            budget = _MOST_BYTES
-        if session is self._session and self._fits(budget):
+        self._securings = session.securings
+        budget = min(_MOST_BYTES, 4 * MiB + _RATE * SHARE * (session.worked - self._made))
+        if self._fits(budget):
             try:
                 with program.aside():
+                    program.ask(CHECK)  # so that work which was under way is not timed
+                    began, self._asked = time.monotonic(), session.worked
                     self._begin_epoch(session)
             except MeshError:
                 raise
             except Exception:  # A value carries an error, which a copy of it would not.
                 pass
-            self._due = session.worked + INTERVAL
-        self._due = max(self._due, session.worked + (time.monotonic() - began) / SHARE)
+        self._not_before = (now := time.monotonic()) + (now - began) / SHARE
 
     def _fits(self, budget: float) -> bool:
         for node in self._program.graph.stored:

@@ -47,7 +47,7 @@ class Supervisor:
         self.uptimes = Uptimes()
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
-        self.on_batch: Callable[[], None] = lambda: None
+        self.on_work: Callable[[], None] = lambda: None  # a batch has left, or a save has ended
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
@@ -95,7 +95,7 @@ class Supervisor:
             self.current.last_site = self.last_site
             self._sent.append((self.current.sent + 1, self._program.first_name))
             self.current.submit(batch, payloads)
-            self.on_batch()
+            self.on_work()
         except MeshError:
             pass
 
@@ -166,6 +166,7 @@ class Supervisor:
                 traceback.clear_frames(error.__traceback__)  # half-made values need no replay
             finally:
                 self._restartable = False
+                self.on_work()
 
     def count(self, moved: int, peak: int, read: int, spilled: int) -> tuple[int, int, int, int]:
         """These workers' counters, with the last that were heard from earlier ones."""
