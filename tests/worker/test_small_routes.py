@@ -71,3 +71,21 @@ def test_an_exchange_of_several_rounds_is_forwarded_round_by_round(
         assert mesh.stats().bytes_moved - mesh._program.ledger.moved == before
     assert [(x.in_rounds, x.step.rounds.phases > 1) for x in parts(seen)] == [(True, in_phases)]
     assert x.to_numpy().tobytes() == data.tobytes()
+
+
+def test_a_crowded_all_to_all_of_small_shards_goes_in_two_legs():
+    """Some shards are empty, and the larger take several rounds."""
+    places = [(S(0), S(0)), (S(1), S(1)), (S(2), S(0)), (S(1), S(2))]
+    with sk.Mesh((3, 4), shard_above=0, machines=2) as mesh, watching(mesh) as seen:
+        mesh._program.policy = mesh._program.policy._replace(long_axis=8, floor=4096)
+        for shape in (11, 13, 2), (36, 24, 53):
+            data = np.random.default_rng(4).normal(size=shape)
+            for k, (old, new) in enumerate(itertools.permutations(places, 2)):
+                x = sk.asarray(data, placements=old).persist()
+                y = x.redistribute(new, donate=bool(k % 2)).persist()
+                assert mesh.stats().bytes_moved == mesh._program.ledger.moved
+                for kept in [y] if k % 2 else [x, y]:
+                    assert kept.to_numpy().tobytes() == data.tobytes()
+    legs = [leg for part in parts(seen) for leg in part.legs]
+    assert {leg.rounds.total > 1 for leg in legs} == {False, True}
+    assert max(leg.most_peers for leg in legs) <= 4

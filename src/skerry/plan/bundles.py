@@ -8,15 +8,16 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.layout import Spec
+from skerry.layout import Dim, Spec
 from skerry.layout.folding import FAN_IN
-from skerry.plan.exchange import AllReduce, Exchange, TreeGather
+from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
 from skerry.plan.forwarding import Forwarding, forwarding_for
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 _WIDE = FAN_IN**2  # One rank can then do two levels' folding, with the same brackets.
 _CROWD = 8  # A mesh is crowded above this fraction of a square of the longest axes: 512 ranks.
+_LARGEST_STOP = 16  # smallest buffers. What is held twice of a larger one would pass the floor
 _UNEVEN = 1.25  # times its own share, that may pass through a rank
 
 
@@ -26,6 +27,7 @@ class Part(NamedTuple):
     fan_in: int = FAN_IN  # of its tree
     forwarding: Forwarding | None = None
     in_rounds: bool = False  # the exchange keeps its own, and so must be alone in its bundle
+    legs: tuple[Exchange, ...] = ()  # that are run in its place
 
     @property
     def arity(self) -> int:
@@ -37,12 +39,12 @@ class Part(NamedTuple):
 
     @property
     def moved(self) -> int:
-        return (self.forwarding or self.step).moved
+        return sum(leg.moved for leg in self.legs) or (self.forwarding or self.step).moved
 
     @property
     def is_rerouted(self) -> bool:
         """Whether it gains from a bundle even if it is alone there."""
-        return self.fan_in != FAN_IN or self.forwarding is not None
+        return self.fan_in != FAN_IN or self.forwarding is not None or bool(self.legs)
 
 
 @dataclass(eq=False)
@@ -68,7 +70,12 @@ class Bundle(Step):
         return " + ".join(dict.fromkeys(part.name for part in self.parts))
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
-        return self.parts[0].step.reuses(operands, donated) if self.parts[0].in_rounds else 0
+        part = self.parts[0]
+        return (*part.legs, part.step)[0].reuses(operands, donated) if part.in_rounds else 0
+
+    def scratch_when_spilled(self, limit: int) -> int:
+        """The stop between two legs stays in memory."""
+        return self.scratch + sum(x.results[0].shard_bytes for x in self.parts[0].legs[:1])
 
 
 def most_forwarded(policy: Policy) -> int:
@@ -94,10 +101,46 @@ def _as_part(step: Step, policy: Policy) -> Part | None:
         return None
     if any(source.embedded(step.results[0].layout) for source in step.sources):
         return None
-    if part := _forwarded(step, policy):
+    if part := _in_two_legs(step, policy) or _forwarded(step, policy):
         return part
     is_small = step.rounds.total == 1 and step.scratch + step.results[0].shard_bytes <= policy.floor
     return Part(step, step.scratch) if is_small else None
+
+
+def _in_two_legs(step: Exchange, policy: Policy) -> Part | None:
+    """A crowded all-to-all of small shards goes by way of another layout. Forwarding would send as
+    much, but would list and cut a piece for every rank, and need many more rounds."""
+    ((new, dtype),), (old, _) = step.results, step.sources[0]
+    ranks, crowd = math.prod(new.mesh), policy.long_axis**2 // _CROWD
+    if ranks <= crowd or step.sources != (Source.all_of(old),) or not (old.plain and new.plain):
+        return None
+    if old.partial or new.partial or old.replicas != new.replicas or step.most_peers <= crowd:
+        return None
+    largest = max(old.largest, new.largest)
+    if largest * dtype.itemsize > _LARGEST_STOP * policy.floor:
+        return None
+    for axis in range(1, len(new.mesh)):
+        stop = old.with_dims(_halfway(*dims, axis, new.mesh) for dims in zip(old.dims, new.dims))
+        first, second = legs = tuple(
+            Exchange((Source.all_of(a),), (Spec(b, dtype),), step.floor)
+            for a, b in ((old, stop), (stop, new))
+        )
+        is_even = stop.largest <= max(_UNEVEN * largest, policy.floor // dtype.itemsize)
+        if is_even and all(0 < leg.most_peers <= crowd // 2 for leg in legs):
+            held = first.results[0].shard_bytes
+            beside = held - second.reuses(first.results, {0: held})
+            return Part(
+                step, beside + max(first.scratch, second.scratch), in_rounds=True, legs=legs
+            )
+    return None
+
+
+def _halfway(old: Dim, new: Dim, axis: int, mesh: tuple[int, ...]) -> Dim:
+    """A dimension once the mesh axes from `axis` on have been moved."""
+    axes = (*(a for a in old.axes if a < axis), *(a for a in new.axes if a >= axis))
+    return next((x for x in (old, new) if x.axes == axes), None) or Dim.balanced(
+        old.size, axes, mesh
+    )
 
 
 def _forwarded(step: Exchange, policy: Policy) -> Part | None:

@@ -116,12 +116,20 @@ class Exchange(Step):
         self.lazy = self.is_mostly_local and not (self.view or self.onto)
 
     @cached_property
+    def _busiest(self) -> list[int]:
+        traffic = sum(_traffic(x, self.results[0].layout) for x in self.sources)
+        return list(np.max(traffic, axis=(1, 2)).tolist())
+
+    @property
+    def most_peers(self) -> int:
+        return self._busiest[1]
+
+    @cached_property
     def load(self) -> Load:
-        ((target, dtype),) = self.results
-        elements, peers = np.max(sum(_traffic(x, target) for x in self.sources), axis=(1, 2))
+        ((target, dtype),), (elements, peers) = self.results, self._busiest
         # Messages to more peers than that are either long, or forwarded along the mesh's axes.
-        messages = min(int(peers), sum(target.mesh)) * self.rounds.slices
-        return Load(int(elements) * dtype.itemsize, messages, self.rounds.total)
+        messages = min(peers, sum(target.mesh)) * self.rounds.slices
+        return Load(elements * dtype.itemsize, messages, self.rounds.total)
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims

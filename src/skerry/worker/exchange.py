@@ -45,9 +45,10 @@ class Exchanger:
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
-        return [self._fill(shards)]
+        return [self.fill(shards)]
 
-    def _fill(self, shards: list[Any], given: np.ndarray | None = None) -> np.ndarray:
+    def fill(self, shards: list[Any], given: np.ndarray | None = None) -> np.ndarray:
+        """The result, which is made in the array that is `given`, if one is."""
         step = self._step
         donated: dict[int, list[int]] = {}  # the sources that are views of each buffer
         for index in range(len(step.sources)):

@@ -216,7 +216,7 @@ class SharingExchanger(Exchanger):
         if out is None:
             return super().run(shards, arguments)
         with filling(out) as common:
-            self._fill(shards, common)
+            self.fill(shards, common)
         self._team.meet(np.zeros(1, np.uint8))
         self._worker.bytes_moved += self._spared
         return [out]
