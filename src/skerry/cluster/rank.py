@@ -19,11 +19,24 @@ import numpy as np
 
 from skerry import booting
 from skerry.cluster.cuts import TIME_TO_DOUBT
-from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
+from skerry.cluster.messages import (
+    FROM_ABOVE,
+    AgentSettings,
+    Done,
+    Failed,
+    Handover,
+    Overdue,
+    Promote,
+    Start,
+    Stop,
+    Work,
+)
 from skerry.cluster.monitor import WorkerMonitor
+from skerry.cluster.standby import Standby
 from skerry.errors import MeshError, misuse
 from skerry.net import values
 from skerry.net.channel import Channel
+from skerry.net.logged import LoggedTransport
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
@@ -32,11 +45,12 @@ from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
-from skerry.worker import interrupts
+from skerry.system.log_file import LogFile
+from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
-from skerry.worker.spill import spill
+from skerry.worker.spill import default_folder, spill
 
 Listeners = Sequence[socket.socket]
 
@@ -48,6 +62,7 @@ def run_rank(
     monitor: WorkerMonitor,
     agent_pid: int,
     control: socket.socket,
+    aside: socket.socket | None,
     listeners: Listeners,
 ) -> None:
     """`monitor` is the agent's view of this worker, whose board and bell the two share."""
@@ -68,7 +83,7 @@ def run_rank(
         sys.stdout.reconfigure(line_buffering=True)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     try:
-        _serve(settings, monitor, channel, listeners)
+        _serve(settings, monitor, channel, Channel(aside) if aside else None, listeners)
     except BaseException as error:
         _fail(monitor, channel, error)
 
@@ -103,9 +118,14 @@ def _report(monitor: WorkerMonitor, error: BaseException) -> Failed:
 
 
 def _serve(
-    settings: AgentSettings, monitor: WorkerMonitor, channel: Channel, listeners: Listeners
+    settings: AgentSettings,
+    monitor: WorkerMonitor,
+    channel: Channel,
+    aside: Channel | None,
+    listeners: Listeners,
 ) -> None:
-    rank, board = monitor.rank, monitor.board
+    rank, board, standby = monitor.rank, monitor.board, None
+    done: Done | None
     while True:
         enter(board, State.IDLE)
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
@@ -119,34 +139,48 @@ def _serve(
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
                 worker.fail = partial(_fail, monitor, channel)
+                worker.tell_overdue = lambda x: channel.send(frame(Overdue(_report(monitor, x))))
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
-                executor = Executor(worker)
+                executor, worker.disk = Executor(worker), message.disk
+                if aside and isinstance(worker.transport, LoggedTransport):
+                    report = partial(_report, monitor)
+                    standby = Standby(worker, worker.transport, settings.generation, aside, report)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 if message.setup:
                     _run_setup(message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable
-                channel.send(frame(Done(0, {rank: values.encode(room)})))
+                channel.send(frame(Done(message.number, {rank: values.encode(room)})))
+            elif isinstance(message, Promote | Handover) and standby:
+                standby.hear(message)
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
                 interrupts.look_for_swallowed()
                 replies = {rank: values.encode(executor.inventory())}
                 channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):
-                worker.payloads = [pickle.loads(data) for _, data in message.payloads]
-                batch = pickle.loads(message.batch)
-                board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
-                board[Slot.FILED], board[Slot.BATCH] = 0, message.number
-                executor.run(batch)
-                board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
-                is_silent = worker.reply is None or worker.has_abandoned
-                replies = {} if is_silent else {rank: values.encode(worker.reply)}
+                done = _run_batch(worker, executor, standby, message)
                 worker.rests += not (messages or is_readable(channel.sock, 0))
-                channel.send(frame(Done(message.number, replies)))
-                worker.payloads, worker.reply, replies = [], None, {}
-            message = batch = None  # its payloads may be large
+                channel.send(frame(done))
+            message = done = None  # its payloads may be large
+
+
+def _run_batch(worker: Worker, executor: Executor, standby: Standby | None, work: Work) -> Done:
+    worker.payloads, board = [pickle.loads(data) for _, data in work.payloads], worker.board
+    batch = pickle.loads(work.batch)
+    board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
+    board[Slot.FILED], board[Slot.BATCH] = 0, work.number
+    if standby:
+        standby.begin(work)
+    executor.run(batch)
+    notes = standby.end(executor.names) if standby else {}
+    board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
+    is_silent = worker.reply is None or worker.has_abandoned or work.notes is not None
+    replies = {} if is_silent else {worker.rank: values.encode(worker.reply)}
+    worker.payloads, worker.reply = [], None
+    return Done(work.number, replies, notes)
 
 
 def _run_setup(blob: bytes) -> None:
@@ -164,10 +198,17 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
-    sockets = SocketTransport(
-        peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
+    # A successor has only its peers' messages, and none of the pages that they share.
+    replicas.machines[:] = [] if start.keeps_logs else [x.machine for x in endpoints]
+    connect = partial(
+        SocketTransport, peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
     )
-    sockets.polls = bool(settings.cores)
+    if start.keeps_logs:
+        sharers = len(settings.ranks if settings.name else endpoints)  # Stand-ins have one disk.
+        logged = LoggedTransport(connect, peers, worker.note_wait, partial(_log_file, sharers))
+        logged.sockets.polls = bool(settings.cores)
+        return logged
+    (sockets := connect()).polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
     mpi, code = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
@@ -176,6 +217,10 @@ def _transport(
     turns = ctypes.c_int64.from_buffer(worker.board, Slot.TURNS * worker.board.itemsize)
     transport.answer_pings(Responder(code, bell, ctypes.addressof(turns)))
     return transport
+
+
+def _log_file(sharers: int) -> LogFile:
+    return LogFile(spill.folder or default_folder(), sharers)
 
 
 def _expanded(folder: str) -> str:

@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN, relatives
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import can_overlap, overlap, tally
+from skerry.layout.overlap import can_overlap, overlap, positions_of_cuts, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
@@ -82,6 +82,7 @@ class Exchange(Step):
         counts = sum(_counts(source, target) for source in self.sources) * dtype.itemsize
         received, kept, sent = np.asarray(counts)
         self.moved, self.most_received = int(received.sum()), int(received.max())
+        self.senders = int(np.count_nonzero(sent))
         shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
         if self.in_place and self._is_boxes():
             self._see_as_view()
@@ -115,12 +116,20 @@ class Exchange(Step):
         self.lazy = self.is_mostly_local and not (self.view or self.onto)
 
     @cached_property
+    def _busiest(self) -> list[int]:
+        traffic = sum(_traffic(x, self.results[0].layout) for x in self.sources)
+        return list(np.max(traffic, axis=(1, 2)).tolist())
+
+    @property
+    def most_peers(self) -> int:
+        return self._busiest[1]
+
+    @cached_property
     def load(self) -> Load:
-        ((target, dtype),) = self.results
-        elements, peers = np.max(sum(_traffic(x, target) for x in self.sources), axis=(1, 2))
+        ((target, dtype),), (elements, peers) = self.results, self._busiest
         # Messages to more peers than that are either long, or forwarded along the mesh's axes.
-        messages = min(int(peers), sum(target.mesh)) * self.rounds.slices
-        return Load(int(elements) * dtype.itemsize, messages, self.rounds.total)
+        messages = min(peers, sum(target.mesh)) * self.rounds.slices
+        return Load(elements * dtype.itemsize, messages, self.rounds.total)
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims
@@ -298,6 +307,9 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
     ours, theirs = (parts_by_rank(mesh, dim.axes) for dim in (old, new))
     if old is new and not mapping:
         return np.broadcast_to(np.array(old.lengths)[ours], (3, len(ours)))
+    if old.plain and new.plain and (along := positions_of_cuts(old, new, mapping)):
+        (a, b), (c, d) = ((x[own], x[1:][own]) for x, own in zip(along, (ours, theirs)))
+        return np.array([d - c, np.maximum(0, np.minimum(b, d) - np.maximum(a, c)), b - a])
     if old.plain and new.plain:
         i, j, n = tally(old, new, mapping)
         order = np.argsort(keys := i * new.parts + j)

@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks import link
 from skerry.io.store.disks.disk import Disk
@@ -20,8 +19,8 @@ from skerry.io.store.disks.guard import LONGEST_MANIFEST
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format import format2
+from skerry.io.store.homes import Homes
 from skerry.io.store.places import open_store
-from skerry.io.store.saving import Homes
 from skerry.layout import Layout, Spec
 from skerry.net import rpc, tls
 from skerry.tools.cli import main
@@ -112,7 +111,7 @@ def test_no_manifest_waits_for_the_repair_of_chunks(tmp_path, monkeypatch):
     for name in "xyz":
         save_as(name, store := store_at(tmp_path, "AB"), 1)
     shutil.rmtree(tmp_path / "A")
-    monkeypatch.setattr(repair, "copy", Mock(side_effect=KeyboardInterrupt))
+    monkeypatch.setattr("skerry.io.store.copies.make", Mock(side_effect=KeyboardInterrupt))
     with pytest.raises(KeyboardInterrupt):
         mend(store)
     assert len(list(tmp_path.glob("A/manifests/*/0"))) == 3
@@ -164,7 +163,7 @@ def test_a_save_of_a_later_release_is_refused_and_kept(tmp_path, capsys, novelty
     assert "NOT CHECKED" in capsys.readouterr().out and (tmp_path / "x/a/c.0").exists()
 
 
-@pytest.mark.parametrize(("request_", "number"), [("disks", 1), ("2/disks", 2), ("4/disks", 4)])
+@pytest.mark.parametrize(("request_", "number"), [("disks", 1), ("3/disks", 3), ("5/disks", 5)])
 def test_a_server_refuses_another_protocol(servers, request_, number):  # noqa: F811
     servers.start(0)
     proof = tls.issue(link.disk_secret(SECRET.encode()), link.TRUSTED)

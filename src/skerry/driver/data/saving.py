@@ -15,7 +15,7 @@ import numpy as np
 
 from skerry.driver import dry_run, operations
 from skerry.driver.display import progress
-from skerry.driver.program.graph import Value, ancestors
+from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
@@ -76,6 +76,11 @@ class LoadByChunks(Read):
     stays_loaded = True
 
 
+@dataclass(eq=False, kw_only=True)
+class _Stored(Source):
+    place: tuple[Version, Label, Layout]  # with the layout in which the shards are its boxes
+
+
 class Place:
     """A save's place among others of its name. A recovery, a queue or earlier work may hold it up
     for hours before it reaches the store, and one that begins meanwhile must still win."""
@@ -109,10 +114,18 @@ class Place:
 
 
 def save(
-    program: Program, name: str, values: Mapping[Label, Value], times: Times, place: Place
-) -> None:
+    program: Program,
+    name: str,
+    values: Mapping[Label, Value],
+    times: Times,
+    place: Place,
+    copies: int | None = None,
+) -> Version | None:
+    """It returns the version that it has committed, unless it is a dry run."""
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
+    if copies is not None and program.owner._store:
+        store_of(program).checked_copies(copies)
     dry_run.check_write(program)
     if program.checkpoints is None:
         program.flush()  # as a real save does
@@ -121,7 +134,7 @@ def save(
                 program.tell(*_aligned(batch, slab))
         _imagined.setdefault(program, {})[name] = _with_times(specs, times)
         dry_run.end_write(program)
-        return
+        return None
     store = store_of(program)
     if store.has_one_disk:
         store.has_one_disk = False
@@ -132,17 +145,19 @@ def save(
             stacklevel=6,
         )
 
-    stamps: list[str] = []
+    stamps, committed = list[str](), list[Version]()
 
     def attempt(pinned: bool) -> list[Source]:
         place.settle()
-        version = _commit(program, name, values, stamps, place.stamp, times)
+        version = _commit(program, name, values, stamps, place.stamp, times, copies)
+        committed.append(version)
         pin = _pin_if_current(program, version) if pinned else None
-        fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
-        return [Source(fetch, name=name, pin=pin) for fetch in fetches]
+        places = ((version, label, x.layout) for label, x in values.items())
+        return [_Stored(partial(_fetch, *x), name=name, pin=pin, place=x) for x in places]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
     program.checkpoints.note_replaced(store.pins.replaced())
+    return committed[-1]
 
 
 def _pin_if_current(program: Program, version: Version) -> Pin | None:
@@ -175,8 +190,22 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
             spare_names.append(unused.pop())
 
     release, unused, spare_names = pin.release, [name], value.program.owner._cleanup.spare_names
-    fetch = partial(_fetch, version, None, value.layout)
-    return Source(fetch, discard=unpin_and_discard, pin=pin)
+    place = version, None, value.layout
+    return _Stored(partial(_fetch, *place), discard=unpin_and_discard, pin=pin, place=place)
+
+
+def reread(node: Node) -> Callable[[Program], Task] | None:
+    """Makes the step by which each rank, alone, reads its shard from the store, if it can."""
+
+    def make(version: Version, label: Label, saved_as: Layout, program: Program) -> Task:
+        source = store_of(program).source(version, label, _machines(program), _check(program))
+        read = partial(chunks.read_alone, source=source, saved_as=saved_as, layout=node.spec.layout)
+        return Task(read, (node.spec,))
+
+    places = [x.place for x in node.sources if isinstance(x, _Stored) and not x.is_doubted]
+    if isinstance(node.renew, _Renewal):
+        places.append((node.renew.pin.version, node.renew.label, node.spec.layout))
+    return next((partial(make, *place) for place in places if place[-1].plain), None)
 
 
 def has_room(program: Program, nbytes: int) -> bool:
@@ -193,6 +222,7 @@ def _commit(
     stamps: list[str] | None = None,
     place: Callable[[], str] = str,
     times: Times | None = None,
+    copies: int | None = None,
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
@@ -203,8 +233,8 @@ def _commit(
 
     specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
-        store = store_of(program)
-        return store.save(name, specs, _machines(program), write, _check(program), stamps, place)
+        store, check = store_of(program), _check(program)
+        return store.save(name, specs, _machines(program), write, check, stamps, place, copies)
 
 
 def _with_times(specs: Mapping[Label, Spec], times: Times) -> dict[Label, Spec]:
@@ -309,20 +339,27 @@ def _restore(
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=decoded)
     (value,) = _emit(program, step, source)
     if pin:
-        value.node.pin, value.node.renew = pin, partial(_renewed, value.node.step, pin, label)
+        value.node.pin, value.node.renew = pin, _Renewal(value.node.step, pin, label)
     value = operations.redistribute(value, layout)
     value.node.is_loaded = True
     return value
 
 
-def _renewed(step: Any, pin: Pin, label: Label, program: Program) -> Any:
-    """The same load, with the disks and the ranks where they are now."""
-    source = pin.source(label, _machines(program), _check(program))
+@dataclass
+class _Renewal:
+    step: Any
+    pin: Pin
+    label: Label
 
-    def renewed(load: Any) -> Any:
-        return replace(load, function=partial(load.function, source=source))
+    def __call__(self, program: Program) -> Any:
+        """The same load, with the disks and the ranks where they are now."""
+        source = self.pin.source(self.label, _machines(program), _check(program))
 
-    return replace(renewed(step), at_once=renewed(step.at_once)) if step.at_once else renewed(step)
+        def renewed(load: Any) -> Any:
+            return replace(load, function=partial(load.function, source=source))
+
+        step, at_once = renewed(self.step), self.step.at_once
+        return replace(step, at_once=renewed(at_once)) if at_once else step
 
 
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:
