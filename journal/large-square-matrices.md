@@ -62,7 +62,7 @@ the matrix and collecting the result, and ours do not. Each of ours was the firs
 |---|---|---|---|---|
 | `solve` | 4.26, 4.37, 4.30 | 3.29, 3.32, 3.31 | 3.10, 2.97, 3.21 | 1.37, 1.47, 1.34 |
 | `cholesky`, blocks of 256 | 2.26, 3.17, 3.11 | 2.20, 3.44, 2.46 | 1.80, 1.58, 1.72 | 1.26, 2.01, 1.81 |
-CHOL128
+| `cholesky`, blocks of 128 | 3.70, 2.60, 2.30 | 4.42, 2.15, 2.33 | 2.53, 1.65, 1.55 | 1.46, 1.58, 1.48 |
 
 Blocks of 128 won five of six turns against 256 for `cholesky`, by 8% on average, and were kept. In one set, a mesh's first call
 spent 1.6 processor-seconds in the kernel, and later ones 0.3 to 0.7, which suggests that it is fresh pages that slow it.
