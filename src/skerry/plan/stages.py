@@ -17,7 +17,7 @@ from skerry.plan.slabs import Slabs
 from skerry.plan.steps import Compute, Reading, Step
 
 _SHORTEST_STACK = 8
-_PAGE = 4096
+_PAGE, _FEW_PAGES = 4096, 3
 
 
 class Member(NamedTuple):
@@ -202,7 +202,10 @@ class CombiningExchange(Step):
         self.is_stack = math.prod(new.dims[d].longest for d in leading) >= _SHORTEST_STACK
         staying = [d for d in range(len(maps) - 1) if stays(d) and not any(maps)]
         row = min(old.dims[-1].longest, new.dims[-1].longest) * dtype.itemsize
-        is_long = math.prod(new.dims[d].longest for d in staying) >= _SHORTEST_STACK
+        whole_row = max(old.dims[-1].longest, new.dims[-1].longest) * dtype.itemsize
+        # Swapping in pairs would free next to nothing of such rows, so any stack does better.
+        shortest = 2 if whole_row < _FEW_PAGES * _PAGE else _SHORTEST_STACK
+        is_long = math.prod(new.dims[d].longest for d in staying) >= shortest
         # Every page has short rows for several peers, so all of those must go in the same round.
         if not self.is_stack and is_long and row < _PAGE and old.plain and new.plain:
             self.is_stack = True
