@@ -533,13 +533,9 @@ def adding_a_transpose_of_short_rows_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
-    """The same, where the dimensions that stay in place are too short for the rounds to follow.
-
-    Cause: memory goes back in whole pages, and each page has elements that the last round needs.
-    """
+    """The same, where the dimensions that stay in place are too short for the rounds to follow."""
     with sk.Mesh((2, 2)) as mesh:
         base, x = idle(mesh), noise((1000, 12, 1000), (sk.Shard(0), sk.Shard(1)))
         mesh.wait()

@@ -18,6 +18,7 @@ from skerry.layout import Dim, Layout
 from skerry.plan import rounds
 from skerry.plan.exchange import Exchange, _held_before
 from skerry.plan.policy import Policy
+from skerry.plan.stages import CombiningExchange
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Task
 from skerry.units import KiB, MiB
@@ -282,3 +283,19 @@ def test_a_transpose_round_its_middle_is_right(meshes, shape):
         x = sk.asarray(data, device=meshes((2, 2)), placements=placements)
         x = x - x.swapaxes(0, -1)
         assert np.array_equal(x.persist().to_numpy(), data - data.swapaxes(0, -1))
+
+
+@pytest.mark.parametrize(
+    "shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41), (2, 60, 60, 2)], ids=str
+)
+@pytest.mark.parametrize("placements", [(S0, S0), (sk.Replicate(), S0)], ids=str)
+def test_a_transpose_of_short_rows_is_combined_in_place(mesh, monkeypatch, shape, placements):
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB))
+    data = np.random.default_rng(5).random(shape)
+    x = sk.asarray(data, placements=placements).persist()
+    with watching(mesh) as seen:
+        y = (x - x.T).persist()
+        x = x / x.T
+        assert np.array_equal(x.to_numpy(), data / data.T)
+    assert np.array_equal(y.to_numpy(), data - data.T)
+    assert {step.swaps for found in seen for step in steps(found, CombiningExchange)} == {True}

@@ -17,7 +17,7 @@ from skerry.plan.slabs import Slabs
 from skerry.plan.steps import Compute, Reading, Step
 
 _SHORTEST_STACK = 8
-_PAGE, _FEW_PAGES = 4096, 3
+_PAGE, _FEW_PAGES = 4096, 4
 
 
 class Member(NamedTuple):
@@ -185,6 +185,7 @@ class CombiningExchange(Step):
 
     may_forget = trims = True
     is_stack = False  # then a slice of the leading dimensions needs only that slice of the array
+    swaps = False  # each phase reads just the blocks that it makes, and they are written in place
     order: tuple[int, ...] = ()  # of the dimensions, as the rounds take them, if it is not C order
 
     def __post_init__(self) -> None:
@@ -202,10 +203,7 @@ class CombiningExchange(Step):
         self.is_stack = math.prod(new.dims[d].longest for d in leading) >= _SHORTEST_STACK
         staying = [d for d in range(len(maps) - 1) if stays(d) and not any(maps)]
         row = min(old.dims[-1].longest, new.dims[-1].longest) * dtype.itemsize
-        whole_row = max(old.dims[-1].longest, new.dims[-1].longest) * dtype.itemsize
-        # Swapping in pairs would free next to nothing of such rows, so any stack does better.
-        shortest = 2 if whole_row < _FEW_PAGES * _PAGE else _SHORTEST_STACK
-        is_long = math.prod(new.dims[d].longest for d in staying) >= shortest
+        is_long = math.prod(new.dims[d].longest for d in staying) >= _SHORTEST_STACK
         # Every page has short rows for several peers, so all of those must go in the same round.
         if not self.is_stack and is_long and row < _PAGE and old.plain and new.plain:
             self.is_stack = True
@@ -213,6 +211,10 @@ class CombiningExchange(Step):
         paired = in_pairs(old, new, dtype.itemsize, buffer)
         if paired and not (any(maps) or self.is_stack):
             exchange.rounds, exchange.scratch = paired
+            same = tuple(range(len(maps)))
+            is_mirror = self.beside == same == tuple(self.sent[d] for d in self.sent)
+            is_alike = is_mirror and dtype == self.results[0].dtype
+            self.swaps = is_alike and row < _FEW_PAGES * _PAGE and exchange.rounds.phases > 1
         self.scratch = exchange.scratch
 
     @property

@@ -156,6 +156,9 @@ class Exchanger:
         """Each chunk goes through the kernel, with the same chunk of the array that stays. But for
         a stack, a phase ends before the next begins, as only then are both uses of its blocks over.
         """
+        if step.swaps and not (spill.mapped or spill.is_taking):
+            if (own := memory.reused(shards[0], self._shape, self._dtype)) is not None:
+                return [self._swapping(step, own, scalars)]
         (array,), phases = shards, 1 if step.is_stack else self._step.rounds.phases
         rounds = sorted(range(self._step.rounds.total), key=lambda index: index % phases)
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
@@ -182,6 +185,30 @@ class Exchanger:
                 if release:
                     release.after_round(turn)
         return [out]
+
+    def _swapping(
+        self, step: CombiningExchange, array: np.ndarray, scalars: tuple[Any, ...]
+    ) -> np.ndarray:
+        """Pages of short rows could go back only at the end. So a phase's results wait for it to
+        end, and then take the place of its blocks."""
+        rounds, sent = self._step.rounds, array.transpose(step.sent)
+
+        def swap(phase: int) -> None:
+            blocks = [x.target.of(array) for x in self._incoming if self._is_due(x.peer, phase)]
+            made = list(map(self._buffer, blocks))
+            for index in range(phase, rounds.total, rounds.phases):
+                owns, intos = (
+                    [y for x in xs for y in self._chunk(x, index)] for xs in (blocks, made)
+                )
+                for moved, own, into in zip(self._arrivals(index, sent), owns, intos, strict=True):
+                    _combine(step, [own, moved] if step.place else [moved, own], scalars, into)
+            for block, result in zip(blocks, made, strict=True):
+                assign(block, result)
+
+        with memory.recycling():
+            for phase in range(rounds.phases):
+                swap(phase)
+        return array
 
     def _arrivals(self, index: int, shard: np.ndarray) -> Iterator[np.ndarray]:
         """Trade one round's chunks, and give each that is for this rank where it lies."""
