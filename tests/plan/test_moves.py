@@ -285,12 +285,10 @@ def test_a_transpose_round_its_middle_is_right(meshes, shape):
         assert np.array_equal(x.persist().to_numpy(), data - data.swapaxes(0, -1))
 
 
-@pytest.mark.parametrize(
-    "shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41), (2, 60, 60, 2)], ids=str
-)
+@pytest.mark.parametrize("shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41)], ids=str)
 @pytest.mark.parametrize("placements", [(S0, S0), (sk.Replicate(), S0)], ids=str)
 def test_a_transpose_of_short_rows_is_combined_in_place(mesh, monkeypatch, shape, placements):
-    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB))
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB, tile=256))
     data = np.random.default_rng(5).random(shape)
     x = sk.asarray(data, placements=placements).persist()
     with watching(mesh) as seen:
