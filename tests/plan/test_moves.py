@@ -286,11 +286,12 @@ def test_a_transpose_round_its_middle_is_right(meshes, shape):
 
 
 @pytest.mark.parametrize("shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41)], ids=str)
-@pytest.mark.parametrize("placements", [(S0, S0), (sk.Replicate(), S0)], ids=str)
-def test_a_transpose_of_short_rows_is_combined_in_place(mesh, monkeypatch, shape, placements):
+@pytest.mark.parametrize("ways", [(2, 3), (2,)], ids=str)
+def test_a_transpose_of_short_rows_is_combined_in_place(meshes, monkeypatch, shape, ways):
+    mesh = meshes(ways)
     monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB, tile=256))
     data = np.random.default_rng(5).random(shape)
-    x = sk.asarray(data, placements=placements).persist()
+    x = sk.asarray(data, device=mesh, placements=[S0] * len(ways)).persist()
     with watching(mesh) as seen:
         y = (x - x.T).persist()
         x = x / x.T

@@ -2,7 +2,8 @@
 
 import itertools
 import math
-from collections.abc import Callable, Iterator, Sequence
+from bisect import bisect_right
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -196,15 +197,32 @@ def _matches(
         yield peer, tuple([int(table[peer]) for table in tables])
 
 
-def _nonempty(parts: int, runs: Callable[[int], list[Run]]) -> dict[int, list[Run]]:
-    return {part: shared for part in range(parts) if (shared := runs(part))}
+def _nonempty(parts: range, runs: Callable[[int], list[Run]]) -> dict[int, list[Run]]:
+    return {part: shared for part in parts if (shared := runs(part))}
 
 
 @lru_cache(maxsize=4096)
 def _runs_from(old: Dim, part: int, new: Dim, mapping: DimMap | None) -> dict[int, list[Run]]:
-    return _nonempty(new.parts, lambda j: overlap(old, part, new, j, mapping))
+    parts = _in_reach(old, part, new, mapping.segments if mapping else None)
+    return _nonempty(parts, lambda j: overlap(old, part, new, j, mapping))
 
 
 @lru_cache(maxsize=4096)
 def _runs_into(old: Dim, new: Dim, part: int, mapping: DimMap | None) -> dict[int, list[Run]]:
-    return _nonempty(old.parts, lambda i: overlap(old, i, new, part, mapping))
+    parts = _in_reach(new, part, old, (x[::-1] for x in mapping.segments) if mapping else None)
+    return _nonempty(parts, lambda i: overlap(old, i, new, part, mapping))
+
+
+def _in_reach(
+    own: Dim, part: int, other: Dim, segments: Iterable[tuple[range, ...]] | None
+) -> range:
+    """The parts of `other` that a part may meet, given segments that lead there."""
+    if not (own.plain and other.plain):
+        return range(other.parts if own.lengths[part] else 0)
+    ends: list[int] = []
+    for ours, theirs in [(range(own.size),) * 2] if segments is None else segments:
+        if met := within(ours, *own.cuts[part : part + 2]):
+            ends += theirs[met[0]], theirs[met[-1]]
+    if not ends:
+        return range(0)
+    return range(bisect_right(other.cuts, min(ends)) - 1, bisect_right(other.cuts, max(ends)))
