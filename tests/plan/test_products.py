@@ -89,3 +89,17 @@ def test_a_batch_that_is_fewer_than_the_workers_is_shared_out_in_blocks() -> Non
         x = sk.random.random((32, 20_000, 20_000), placements=(sk.Shard(1), sk.Shard(2))).persist()
         _y = x @ x
         assert mesh.stats().bytes_moved <= 5 * x.nbytes
+
+
+def test_planning_on_a_long_mesh_does_not_look_into_each_of_hundreds_of_panels(monkeypatch):
+    from skerry.driver.passes.regions import Narrowing
+    from skerry.plan.forwarding import Forwarding
+
+    looks = []
+    for kind, name in (Narrowing, "moved"), (Forwarding, "__init__"):
+        look = getattr(kind, name)
+        monkeypatch.setattr(kind, name, lambda *x, look=look: looks.append(look) or look(*x))
+    with sk.Mesh(4096, dry_run=True, memory_limit="7 GiB"):
+        a, b = (sk.random.default_rng(k).random((320_000,) * 2).persist() for k in range(2))
+        (a.T @ b).persist()
+    assert len(looks) < 20

@@ -12,8 +12,10 @@ import pytest
 
 import skerry as sk
 from skerry.plan.policy import Policy
+from skerry.plan.steps import Task
 from skerry.system import traffic
 from skerry.units import MiB
+from skerry.worker.context import Slot
 
 R, S0, S1 = sk.Replicate(), sk.Shard(0), sk.Shard(1)
 FILE = r"memfd:skerry-\w{32}"
@@ -137,6 +139,31 @@ def test_every_seating_gives_the_values_and_the_predicted_bytes(machines):
                 placements=(S0, S0, S0),
             )
             assert same.to_numpy().all()
+
+
+def test_shared_replicas_can_be_spilled(tmp_path):
+    with sk.Mesh((2, 2), memory_limit=30 * MiB, spill=tmp_path) as mesh:
+        kept = [gathered(mesh, DATA + k) for k in range(4)]
+        assert files(mesh) and mesh.stats().bytes_spilled
+        assert_on_every_rank(gathered(mesh, large := np.tile(DATA, 3)), large)
+        for k, x in enumerate(kept):
+            assert_on_every_rank(x, DATA + k)
+
+
+def test_the_agent_is_told_of_each_ranks_share(mesh):
+    def report(worker, _):
+        worker.reply = worker.board[Slot.SHARED]
+
+    def charged():
+        mesh.wait()
+        return sum(mesh._program.ask(Task(report, replies=True)).values())
+
+    x, y = gathered(mesh), gathered(mesh, DATA + 1)
+    assert charged() == pytest.approx(4 * DATA.nbytes, 0.01)
+    x += 1
+    assert charged() == pytest.approx(2 * DATA.nbytes, 0.01)
+    del x, y
+    assert charged() == 0
 
 
 def test_the_death_of_the_rank_that_made_the_file_leaves_the_others_their_data():
