@@ -37,7 +37,7 @@ A worker may receive again a piece that it had before the first step.
 each copy. Trying every pair of placements found that. A two-step all-to-all for pieces of a few KiB was not built: its stop is a whole shard, which
 the bound on a redistribution does not allow.
 
-**Not built: one copy of a replica for each machine.** A replica of 64 MiB takes 534 MiB on a machine of eight. The last step of a staged gather is already within a
+**[Built later](shared-replicas.md): one copy of a replica for each machine.** A replica of 64 MiB takes 534 MiB on a machine of eight. The last step of a staged gather is already within a
 row, which is where to change it:
 
 1. The row's first rank on each machine makes a `memfd` and passes it to the others. Each writes its own share, and those of ranks on other machines that are dealt to it.
