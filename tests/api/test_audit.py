@@ -451,3 +451,24 @@ def test_a_recovery_does_not_forget_a_failed_audit(hidden):
         assert good.max() == 8 and mesh.recoveries == 1
         with pytest.raises(RuntimeError, match=REFUSED):
             bad.to_numpy()
+
+
+def test_checkpoints_do_not_make_a_loop_audited_more_often(tmp_path):
+    script, log = os.getpid(), str(tmp_path / "audited")
+
+    def step(a):
+        if os.getpid() == script:
+            with open(log, "a") as file:
+                print(int(a.flat[0]), file=file)
+        return a + 1
+
+    with sk.Mesh(1, store=tmp_path / "store", on_failure="recover") as mesh:
+        x = sk.ones((1, 8))
+        for turn in range(1, 21):
+            x = sk.apply_gufunc(step, "(i)->(i)", x, output_dtypes=float)
+            if turn % 5 == 0:
+                with mesh._program.lock:
+                    mesh._program.flush()
+                    mesh._program.checkpoints.secure()
+        assert float(x[0, 0]) == 21
+    assert set(np.loadtxt(log)) == {1, 2, 3, 4, 8, 16}

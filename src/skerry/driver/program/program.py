@@ -336,7 +336,7 @@ class Program:
             try:
                 self.is_unanswered = True
                 replies, self.is_unanswered = self.wait(), False
-                if fault := self.verdicts.reach():
+                if fault := self.verdicts.reach(is_errand=self._aside):
                     return replies | {-1: fault}, []
                 return replies, list(results)
             finally:  # a traceback must not keep them, or a recovery would compute them
