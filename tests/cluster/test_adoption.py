@@ -2,12 +2,13 @@
 
 import contextlib
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
 import skerry as sk
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.protocol import NODE, Full, StartPilot, connect
+from skerry.cluster.remote.protocol import NODE, Offer, StartPilot, connect
 from tests.io.store.support import eventually
 from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
 from tests.support.faults import signal_all
@@ -23,7 +24,7 @@ def stay_of(node):
     return words.partition("skerry-joined=")[2].partition(",")[0]
 
 
-def test_the_next_head_adopts_running_meshes(tmp_path, monkeypatch):
+def test_the_next_head_adopts_running_meshes(tmp_path, monkeypatch, caplog):
     monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
     first, nodes = free_ports(300), {}
     heads = f"127.0.0.1:{first},127.0.0.1:{first + 100}"
@@ -58,11 +59,6 @@ with sk.Mesh(2, lease=None, **{options!r}) as mesh:
         wait_for(heads, has_meshes(2))
         assert mesh.workers == before
 
-        place = "127.0.0.1", first + 201  # It would refuse a head that had yet to count them.
-        with contextlib.closing(connect(place, secret.read(secret.location()), NODE, 30)) as link:
-            link.put(StartPilot(stay_of(nodes["c"]), bytes(range(32)), "id", 2), 30)
-            link.take(Full, 30)
-
         # The idle mesh hears from the new head that another waits, and gives way.
         with sk.Mesh(4, queue_timeout=120, **options):
             eventually(lambda: not mesh.workers)
@@ -72,3 +68,13 @@ with sk.Mesh(2, lease=None, **{options!r}) as mesh:
         drivers[1].kill()
         assert_all_end(workers)
         wait_for(heads, has_meshes(0))
+
+        # A head that has yet to hear of a pilot grants its cores, and the node refuses them.
+        link = connect(("127.0.0.1", first + 201), secret.read(secret.location()), NODE, 60)
+        with ThreadPoolExecutor(1) as pool, contextlib.closing(link):
+            link.put(StartPilot(stay_of(nodes["c"]), bytes(range(32)), "id", 1), 60)
+            link.take(Offer, 60)
+            queued = pool.submit(sk.Mesh, 6, queue_timeout=120, **options)
+            eventually(lambda: "being counted" in caplog.text)
+            assert not queued.done()
+        queued.result().close()

@@ -65,6 +65,7 @@ class Allocation:
         self._links = [_Link(engine.connect(), request, patience)]
         self._search: threading.Thread | None = None  # once the first holder has been lost
         self._found = queue.SimpleQueue[Channel]()
+        self._is_closed = False
         self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
         self.wanted, self.ends = False, math.inf
         self.end_is_told = False  # its end has been given as the cause of a failure
@@ -107,8 +108,11 @@ class Allocation:
             self.state = Waiting("its machines are being given back", placed=True)
 
     def close(self) -> None:
+        self._is_closed = True
         for link in self._links:
             hang_up(link.channel)
+        with contextlib.suppress(queue.Empty):
+            hang_up(self._found.get_nowait())
 
     def _hear(self, link: _Link, within: float) -> OSError | None:
         try:
@@ -134,11 +138,14 @@ class Allocation:
         def seek() -> None:
             time.sleep(watchdog.TICK)
             with contextlib.suppress(MeshError, OSError):
-                self._found.put(self._engine.connect())
+                if not self._is_closed:
+                    self._found.put(self._engine.connect())
+            if self._is_closed:
+                self.close()
 
         if not self._search:
             _log.warning("skerry: %s was lost; workers elsewhere go on", self._engine.holder)
-        if not (self._search and self._search.is_alive()):
+        if not (self._search and self._search.is_alive()) and self._found.empty():
             self._search = in_background(seek)
 
 
