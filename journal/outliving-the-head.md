@@ -37,4 +37,5 @@ so a mesh was shaped for a smaller cluster. That race was old. A node now counts
 
 ## Checks
 
-CHECKS
+`tests/cluster/test_adoption.py` has an idle mesh, a suspended driver, a driver that dies with the head, and a node that is full.
+The outside check ran once, with seed 155247: the `cluster` world for 2.5 minutes, with two drivers, 586 calls and 20 faults. It logged the loss of a head twice, and found no violation. The change's author ran it.

@@ -935,4 +935,4 @@ The same checks were run at a62b002b on all 32 cores, by a model that had writte
 | 986190 | `s3`, `cluster-mpi`, `slurm`, `files`, `spill` | 3 | 4,312 | 84 | 20.3 | 0.8 at most, and 2.8 at worst | None |
 | 11107, repeated once | `slurm`, on two cores | 2 | 543 | 11 | 15.7 | 2.8, 7.8 | None |
 
-Work before a planned move now counts towards the uptime, which was the suspect for seed 11107. Its longest call then took 124 s. But its faults fell differently, so that does not show the cause.
+Work before a planned move now counts towards the uptime, which was the suspect for seed 11107. Its longest call then took 124 s. But its faults fell differently, so that does not show the cause. [It was the audit](bugs/checkpoints-multiplied-audits.md).

@@ -61,3 +61,20 @@ The boards are now one mapping, and the channels are made after the last fork.
 - The library's processes now import with the garbage collector off, and digest the source without `pathlib`. *Wrong guess:* that this would show. It was 0.53 against 0.46 s in one sitting, and nothing in the next.
 - Starting the agent when `sk.Mesh` is first looked up would overlap the chains, and save about 0.3 s. It was not built. A look-up would start a process, even for a dry run, with a folder, limits and an environment that the script may still change.
 - The agent imports much of the driver, for the three classes of a save's steps. Moving those out would save 0.06 s of processor time.
+
+## With hundreds of Ray's daemons
+
+`benchmarks/wide_start.py` has a real head and a real Ray daemon for each machine, with threads for the other machines' nodes, pilots and agents. It stops before the workers are linked. All shared three cores of a busy computer.
+
+| Machines | Seconds | Processor seconds: Ray's server | The gateway | The driver |
+|---|---|---|---|---|
+| 32 | 0.8-0.9 | 0.06 | 0.14-0.18 | 0.05 |
+| 128 | 2.3-2.8 | 0.3-0.5 | 0.7-0.8 | 0.2 |
+| 256 | 6.9, 11.2 | 1.4, 2.7 | 1.5, 1.9 | 0.4 |
+
+At 256 the daemons alone took 1.8 of the cores, so those seconds say little. Four times the processor seconds at 128, and 0.8 s for one machine, come to **5.5 to 7 s at 512, if none overlap. That is an estimate.**
+The largest part that is left is the gateway's: a thread and a TLS handshake for each machine. Links kept open from each node's joining would spare it. That was not built.
+
+- *Wrong guess:* that Ray's broadcast of each change to every machine was the cost. With it put off for ten minutes, 256 took 6.6 and 7.1 s.
+- Ray's list of placement groups has every one that there has ever been, and after five meshes of 160 it took 0.04 to 0.24 s to read. The gateway now asks only for its live ones, and calls no machine while Ray is placing.
+  **Neither shows on a new cluster.** In turns, 128 machines took 2.8 to 4.3 s before and 2.9 to 3.7 after. They are kept for one that has run for weeks, which was not measured.

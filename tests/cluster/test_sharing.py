@@ -77,9 +77,9 @@ def test_a_small_mesh_only_borrows_the_cores_of_a_large_one_that_is_overdue(tmp_
     words = f"--data={tmp_path}/disk", f"--ports={first}-{first + 99}", "--memory=400MiB"
     with command("node", f"--head={head}", "--name=a", "--cores=2", *words):
         wait_for(head, has("a"))
+        with sk.Mesh(1, cluster=head), sk.Mesh(2, cluster=head, queue_timeout=90):  # on one core
+            wait_for(head, lambda status: [x.cores for x in status.meshes] == [{"a": 1}] * 2)
         with ThreadPoolExecutor(2) as pool, sk.Mesh(1, cluster=head) as running:
-            with sk.Mesh(2, cluster=head, queue_timeout=90):  # It makes do with the idle core.
-                wait_for(head, lambda status: [x.cores for x in status.meshes] == [{"a": 1}] * 2)
             # It has one worker, but needs the memory of both cores.
             large = pool.submit(sk.Mesh, 1, cluster=head, memory_limit="300 MiB", queue_timeout=90)
             wait_for(head, lambda status: any(m.seconds > 10 for m in status.meshes if not m.cores))
