@@ -102,6 +102,8 @@ class History:
                     faults[event["fault"]] |= {"time": event["since"]} if "since" in event else {}
                 case "workers_ended":
                     faults[event["fault"]] |= {"ended": event["time"], "left": event["left"]}
+                case "survivors_ended":
+                    faults[event["fault"]]["lingering"] = event["left"]
                 case "settled":
                     faults[event["fault"]]["until"] = event["time"]
         self.faults = list(faults.values())
@@ -275,7 +277,8 @@ def never_hangs(history: History) -> Iterator[str]:
         if seconds > PROMISE:
             yield f"an error after {seconds:.1f} s: {call}"
     for fault in history.faults:
-        if fault.get("left") or fault.get("ended", 0) > fault["time"] + PROMISE:
+        has_left = fault.get("left") or fault.get("lingering")
+        if has_left or fault.get("ended", 0) > fault["time"] + PROMISE:
             yield f"workers outlived their mesh: {fault}"
     for event in history.events:
         if event["kind"] == "stuck":

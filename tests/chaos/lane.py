@@ -160,7 +160,7 @@ class Lane:
             struck, effects = time.time(), [blow.effect for blow in blows]
             asleep = {p for effect in effects for p in effect.asleep}
             for blow in blows:
-                self.await_ending(blow, asleep)
+                self.await_ending(blow, asleep, "workers_ended")
             is_loadable = all(effect.loadable for effect in effects)
             lost = None if effects[0].confined or effects[0].harmless else blows[0].machine
             loaded = not is_loadable or self.await_loads(struck, lost)
@@ -177,6 +177,8 @@ class Lane:
                 return False
         loaded = loaded and self.await_loads(time.time())
         for blow in blows:
+            # If a successor has failed since, the workers beside it must have ended too.
+            self.await_ending(blow, asleep, "survivors_ended")
             self.write("settled", fault=blow.number)
         return loaded
 
@@ -204,15 +206,22 @@ class Lane:
         doomed = {p for name in effect.doomed for p in workers[name]}
         return Blow(number, machine, began, effect, doomed)
 
-    def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
+    def await_ending(self, blow: Blow, asleep: set[psutil.Process], kind: str) -> None:
+        def kept() -> set[int]:
+            """Those that a mesh which recovers by itself now lists beside successors."""
+            events = [x for x in self.world.reader.events() if x["kind"] == "workers"]
+            newest = {x["driver"]: x["workers"] for x in events if x["time"] > blow.began}
+            lists = [x for name, x in newest.items() if _DRIVERS[name]["on_failure"] == "recover"]
+            old, meshes = {p.pid for p in blow.workers}, [{pid for pid, _ in x} for x in lists]
+            return {pid for pids in meshes if pids - old for pid in pids}
+
         def left() -> list[int]:
-            return sorted(
-                p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)
-            )
+            alive = {p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)}
+            return sorted(alive - kept()) if alive else []
 
         if blow.workers - asleep:
             until(lambda: not left(), PROMISE + 1)
-            self.write("workers_ended", fault=blow.number, left=left())
+            self.write(kind, fault=blow.number, left=left())
 
     @property
     def deadline(self) -> float:

@@ -29,6 +29,7 @@ Reread = Callable[[Node], Callable[[Program], Task] | None]
 
 INTERVAL = 3.0  # seconds of work between attempts, unless the job has saved meanwhile
 SHARE = 0.01  # of the job's time, at most
+_LONGEST_REST = 120.0  # seconds, since an attempt may have been slow only for a recovery in it
 _MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
 
 
@@ -72,7 +73,7 @@ class Baselines:
                 raise
             except Exception:  # A value carries an error, which a copy of it would not.
                 pass
-        self._not_before = (now := time.monotonic()) + (now - began) / SHARE
+        self._not_before = (now := time.monotonic()) + min((now - began) / SHARE, _LONGEST_REST)
 
     def _fits(self, budget: float) -> bool:
         for node in self._program.graph.stored:

@@ -17,7 +17,7 @@ from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import classic, hdf5_sources, reader
 from skerry.io.formats.reading import reader_process
 from skerry.net import values
-from skerry.plan.steps import Task
+from skerry.plan.steps import Task, acting
 from skerry.worker.context import Worker
 
 _MOST_VALUES = 2**20  # of one variable
@@ -49,6 +49,7 @@ def entry_in(encoded: bytes) -> Entry:
     return Entry(*values.decode(encoded))
 
 
+@acting
 def _read_share(worker: Worker, _: object, paths: Sequence[str], question: Question) -> None:
     """A file that is unusual in any way is left out, for the driver to open as it would alone."""
     numbers, headers = dict[bytes, int](), {}
