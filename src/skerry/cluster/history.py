@@ -8,9 +8,10 @@ from collections import deque
 from skerry.cluster.messages import Done, Work
 from skerry.net import wire
 from skerry.system.log_file import LogFile
+from skerry.units import MiB
 from skerry.worker.spill import default_folder
 
-_MOST_BATCHES = 2**20
+_MOST_BATCHES, _MOST_BYTES = 2**20, 512 * MiB  # Larger uploads are checkpointed in any case.
 
 
 class History:
@@ -35,7 +36,7 @@ class History:
         self._works.append(self._append(work))
         self._begun.append(time.monotonic())
         self.sent = work.number
-        self.is_whole &= len(self._works) < _MOST_BATCHES
+        self.is_whole &= len(self._works) < _MOST_BATCHES and self._works[-1] < _MOST_BYTES
 
     def note(self, done: Done) -> None:
         now, notes = time.monotonic(), done.notes.values()

@@ -205,7 +205,9 @@ def _transport(
     )
     if start.keeps_logs:
         sharers = len(settings.ranks if settings.name else endpoints)  # Stand-ins have one disk.
-        logged = LoggedTransport(connect, peers, worker.note_wait, partial(_log_file, sharers))
+        logged = LoggedTransport(
+            connect, peers, worker.note_wait, partial(_log_file, sharers), worker.seconds_at_work
+        )
         logged.sockets.polls = bool(settings.cores)
         return logged
     (sockets := connect()).polls = bool(settings.cores)

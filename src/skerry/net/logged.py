@@ -20,14 +20,21 @@ from skerry.net.transport import Endpoint, Message, OnWait, Peers, Tag
 from skerry.system.log_file import LogFile
 from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK
+from skerry.units import MiB
 
 Choice = tuple[int, int, bytes]  # a rank, an instruction's sequence, and what it chose there
 
 _IN_FLIGHT = 64  # more batches than can be unfinished
+# Logging takes about a second for 1.5 GB. So a worker logs only this much, and so much more for
+# each second of its work. A job that does little but move its arrays then goes without.
+_ALLOWANCE, _RATE = 256 * MiB, 45e6
 
 
 class LoggedTransport:
-    """Logs and tallies begin afresh with each *epoch*. In epoch 0 there are none."""
+    """Logs and tallies begin afresh with each *epoch*. In epoch 0 there are none.
+
+    `worked` gives the seconds for which this worker has had something to do.
+    """
 
     def __init__(
         self,
@@ -35,10 +42,12 @@ class LoggedTransport:
         peers: Peers,
         on_wait: OnWait,
         new_file: Callable[[], LogFile],
+        worked: Callable[[], float],
     ) -> None:
         self._endpoints = list(peers.endpoints)
         self._peers = peers._replace(endpoints=self._endpoints)
         self._on_wait, self._new_file = on_wait, new_file
+        self._worked, self._logged = worked, 0  # bytes, in all epochs
         self._news = threading.Condition(threading.Lock())
         self._batch = self._epoch = 0
         self._newest = 0  # of the epochs
@@ -157,6 +166,10 @@ class LoggedTransport:
             return
         try:
             if self.log:
+                beyond = self._logged + data.nbytes - _ALLOWANCE
+                if beyond > 0 and self._batch > self._repeated and beyond > _RATE * self._worked():
+                    raise OSError("it takes too much of the job's time")
+                self._logged += 0 if self.is_repeating else data.nbytes
                 self.log.append(peer, tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
         except OSError:  # That costs successors, and never the job.
             with self._news:

@@ -156,6 +156,11 @@ class Worker:
         finally:
             self.board[slot] += time.monotonic_ns() - began
 
+    def seconds_at_work(self) -> float:
+        """Waits for other ranks included."""
+        board = self.board
+        return (board[Slot.WORKED] + board[_WAITED] + time.monotonic_ns() - board[_SINCE]) / 1e9
+
     def note_work(self) -> None:
         enter(self.board, State.WORKING)
         self.board[Slot.PROGRESS] += 1

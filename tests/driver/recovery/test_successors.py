@@ -287,11 +287,18 @@ def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
         assert paths(mesh) == (0, 1) and mesh.recoveries == 1
 
 
-def test_a_log_that_cannot_be_kept_costs_only_the_successor():
+@pytest.mark.parametrize("lack", ["memory", "disk", "time"])
+def test_a_log_that_cannot_be_kept_costs_only_the_successor(lack):
     def shorten_logs():
-        from skerry.net import message_log
+        from skerry.net import logged, message_log
+        from skerry.system import log_file
 
-        message_log._MOST_MESSAGES = 3
+        if lack == "memory":
+            message_log._MOST_MESSAGES = 3
+        elif lack == "disk":
+            log_file.LARGEST, log_file._BLOCK = 0, 4096
+        else:
+            logged._ALLOWANCE = logged._RATE = 0
 
     with recovering(setup=shorten_logs) as mesh:
         x = stir(start(), 2)

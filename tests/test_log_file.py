@@ -1,0 +1,31 @@
+"""A log reads the same from memory, the page cache and the disk, and gives up on a stuck disk."""
+
+import os
+import threading
+
+import numpy as np
+import pytest
+
+from skerry.system import log_file
+
+
+def test_what_was_appended_is_read_back_at_any_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_file, "_CACHED", 4 * log_file._BLOCK)
+    monkeypatch.setattr(log_file, "_STALL", 120)
+    log, rng = log_file.LogFile(str(tmp_path)), np.random.default_rng(0)
+    data = rng.bytes(24 * 2**20)
+    while log.size < len(data):
+        log.append(data[log.size :][: int(2 ** rng.uniform(0, 22))])
+        start, stop = sorted(rng.integers(0, log.size + 1, 2).tolist())
+        assert log.read(start, stop - start) == data[start:stop]
+    log.close()
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_stuck_disk_is_not_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_file, "_STALL", 0.1)
+    monkeypatch.setattr(os, "pwrite", lambda *_: freed.wait())
+    log, freed = log_file.LogFile(str(tmp_path)), threading.Event()
+    with pytest.raises(TimeoutError):
+        log.append(bytes(16 * 2**20))
+    freed.set()
