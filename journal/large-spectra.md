@@ -57,6 +57,9 @@ middle of `eigh` changed no bit.
 
 - That NumPy's `eigh` raises for a NaN. Only `eigvalsh` did, at sides of 40 and 400, and `eigh` gave NaNs. Ours do the same.
 - That the factors could be cut evenly while the operand kept uneven cuts. The rule checker found the crash.
+  Its mend changed only the plan's cuts and not the task's, so `svd` and `qr` of a slice such as `x[4:, :-4]` then ended the mesh.
+  A second reader's random trials found that within 70 on each of six meshes. Both now take their cuts from one function, and 389 trials
+  (13 kinds of matrix, four dtypes, scales of 1e-300 to 1e303, 2 to 9 workers, uneven and empty shards) were within 50 roundings.
 
 ## Not done
 

@@ -111,6 +111,16 @@ def test_svd_and_qr_take_any_shape(shared, shape, dtype, placements):
     assert_close(abs(np.linalg.qr(x, "r")), abs(np.linalg.qr(a, "r")))
 
 
+@pytest.mark.parametrize("shape", [(50, 50), (50, 40), (40, 50)])
+def test_a_slice_with_uneven_shards_is_factorised(shared, shape):
+    whole = random(shape)
+    a, x = whole[4:, :-4], sk.asarray(whole, placements=[sk.Shard(0), sk.Shard(1)]).persist()
+    for function in np.linalg.svd, np.linalg.qr:
+        for ours, theirs in zip(function(x[4:, :-4]), function(a), strict=True):
+            own = np.s_[:36, :36][: theirs.ndim]
+            assert_close(abs(ours[own]), abs(theirs[own]))
+
+
 def test_qr_keeps_the_digits_of_each_column(shared):
     a = random((40, 30)) * (sizes := np.logspace(250, -250, 30))
     (q, r), theirs = np.linalg.qr(sk.asarray(a)), np.linalg.qr(a)

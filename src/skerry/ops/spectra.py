@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.layout import Dim, Layout, Spec
+from skerry.layout import Layout, Spec
 from skerry.ops import reflections
 from skerry.ops.bands import Bidiagonal, Tridiagonal, Vectors
 from skerry.ops.cyclic import Dealt, Side, Stopped, most_dealt
@@ -130,8 +130,7 @@ class Reduction(ABC):
 
     def side(self, a: Dealt, axis: int, length: int) -> Side:
         """Rows or columns that are dealt like those of `a`, but of another length."""
-        dim = Dim.balanced(length, self.grid.dims[axis].axes, self.grid.mesh)
-        return Side(a.worker, dim, self.block)
+        return Side(a.worker, on_grid(self.grid, (length, length)).dims[axis], self.block)
 
 
 class Eigh(Reduction):
