@@ -18,8 +18,7 @@ from skerry.layout import Dim, Layout
 from skerry.plan import rounds
 from skerry.plan.exchange import Exchange, _held_before
 from skerry.plan.policy import Policy
-from skerry.plan.stages import CombiningExchange
-from skerry.plan.stages import Stage
+from skerry.plan.stages import CombiningExchange, Stage
 from skerry.plan.steps import Task
 from skerry.units import KiB, MiB
 from skerry.worker import pieces

@@ -156,9 +156,9 @@ class Exchanger:
         """Each chunk goes through the kernel, with the same chunk of the array that stays. But for
         a stack, a phase ends before the next begins, as only then are both uses of its blocks over.
         """
-        if step.swaps and not (spill.mapped or spill.is_taking):
-            if (own := memory.reused(shards[0], self._shape, self._dtype)) is not None:
-                return [self._swapping(step, own, scalars)]
+        may_swap = step.swaps and not (spill.mapped or spill.is_taking)
+        if may_swap and (own := memory.reused(shards[0], self._shape, self._dtype)) is not None:
+            return [self._swapping(step, own, scalars)]
         (array,), phases = shards, 1 if step.is_stack else self._step.rounds.phases
         rounds = sorted(range(self._step.rounds.total), key=lambda index: index % phases)
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
