@@ -41,6 +41,13 @@ Each column takes several sums down the grid and at most two steps across it. So
 squarest grid that is no taller than it is wide. By itself, in turns, that took `eigh` from 12.4, 11.4 and 11.4 s to 9.4, 7.9 and 9.9,
 and `qr` from 4.8, 4.5 and 3.8 s to 3.0, 2.7 and 2.6.
 
+On 4x8 and a quiet machine of 32 cores, at 3,000 square, which is about the least that is shared. In turns with 96a2bbe0, where every worker did all of it:
+
+| Seconds | Before | Shared | Threaded LAPACK |
+|---|---|---|---|
+| `eigh` | 20.3, 19.1, 18.6 | 6.9, 6.4, 5.9 | 1.2, 1.1, 1.2 |
+| `qr` | 6.6, 6.9, 6.3 | 3.1, 2.8, 2.8 | 1.1, 1.0, 0.9 |
+
 The floor of the reduction is reading the matrix once for each column. Of 9.3 s of `eigh` under a profiler, a worker spent 2.9 on
 that, 2.8 in messages and waiting, and 2.1 in products.
 
@@ -63,6 +70,6 @@ middle of `eigh` changed no bit.
 
 ## Not done
 
-- Nothing was timed on more than three workers. On hundreds, the six small collectives of each column will take longer than the
+- Nothing was timed on more than 32 workers. On hundreds, the six small collectives of each column will take longer than the
   arithmetic, and a matrix of a few thousand square may be slower than on one worker. Reducing to a wide band first would cure that.
 - A subset of the spectrum, and `eig`.

@@ -68,9 +68,12 @@ Blocks of 128 won five of six turns against 256 for `cholesky`, by 8% on average
 spent 1.6 processor-seconds in the kernel, and later ones 0.3 to 0.7, which suggests that it is fresh pages that slow it.
 Of 2.0 s, a worker spent 1.3 in `gemm`, 0.3 copying and 0.2 waiting.
 
+On 4x8 and a quiet machine of 32 cores, at 10,000, `cholesky` took 1.77, 1.71 and 1.61 s, and threaded LAPACK 2.31, 2.38 and 2.37.
+`solve` took 3.58, 3.27 and 3.06, against 2.40, 2.36 and 2.38. ScaLAPACK was not run there.
+
 ## Not done
 
 - Looking ahead, which would hide the panels. It needs a send that does not wait for its receiver. On hundreds of workers the panels,
-  at n squared times the block in all, will take longer than the products. Nothing was timed on more than three.
+  at n squared times the block in all, will take longer than the products. Nothing was timed on more than 32.
 - A triangular solve deals and broadcasts the whole triangle even for one vector, and `cho_solve` does so twice.
 - The working copy cannot spill, and a stack of matrices of over 1 GiB each is refused.
