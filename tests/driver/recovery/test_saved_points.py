@@ -77,6 +77,21 @@ def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
         assert (mesh.recoveries, len(log.read_text())) == (1, 3)
 
 
+def test_a_long_loops_state_is_copied_though_it_is_not_small(monkeypatch):
+    monkeypatch.setattr(policy, "_HARVEST_EVERY", 0)
+    monkeypatch.setattr(policy, "_HARVEST_SHARE", np.inf)
+    monkeypatch.setattr(policy, "_LONG_LOOP", 20)
+    with sk.Mesh((1,), on_failure="recover") as mesh, mesh._program.lock:
+        x = sk.arange(2e6)
+        for _ in range(30):
+            x = x + 1
+        float(x.persist().sum())
+        sk.ones(1)
+        assert x._get().node.is_cut
+        lose(mesh)
+        np.testing.assert_array_equal(x.to_numpy(), np.arange(2e6) + 30)
+
+
 def test_a_source_that_was_replaced_is_still_there_for_a_recovery(tmp_path):
     with sk.Mesh((2,), store=tmp_path) as mesh:
         computed = sk.sqrt(sk.arange(1e5))

@@ -39,14 +39,16 @@ def checkpoint(
     shelve: Shelve | None,
     budget: float,
     use: Callable[[Node, Source], None] | None = None,
+    leeway: int = 1,
 ) -> dict[Node, Exception]:
     """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed. Each copy
-    takes the place of its node's lineage, unless it is given to `use`."""
+    takes the place of its node's lineage, unless it is given to `use`. The driver takes values of
+    up to `leeway` times the usual size."""
     values = sorted(
         (Value(program, node) for node in nodes), key=lambda x: flat_spec(x.spec).nbytes
     )
-    others = set(lineage.nodes()).difference(nodes)
-    room = _ROOM - sum(x.nbytes for node in others for x in node.sources if x.nbytes <= _SMALL)
+    largest, replaced = leeway * _SMALL, {x for node in nodes for x in node.sources}
+    room = _ROOM - sum(x.nbytes for x in {*lineage.sources} - replaced if x.nbytes <= largest)
     errors: dict[Node, Exception] = {}
 
     def copy(lot: list[Value], to: Callable[[list[Value]], list[Source]]) -> None:
@@ -68,7 +70,7 @@ def checkpoint(
     lots, size, large = list[list[Value]](), math.inf, list[Value]()
     for value in values:
         nbytes = flat_spec(value.spec).nbytes
-        is_on_driver = nbytes <= min(_SMALL, max(0, room))
+        is_on_driver = nbytes <= min(largest, max(0, room))
         if not (is_on_driver or shelve) or (budget := budget - nbytes) < 0:
             break
         if not is_on_driver:

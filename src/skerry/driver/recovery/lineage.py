@@ -1,6 +1,7 @@
 """What the program's values were computed from, and other ways to get some of them."""
 
 import pickle
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -50,6 +51,7 @@ class Lineage:
         self.length = self.nbytes = 0  # at most; `measure` makes them exact
         self._measured = 0, 0
         self.offers = 0  # how many sources have been added so far
+        self.sources = weakref.WeakSet[Source]()  # those of them that some node still has
         self._checkpoints: list[Source] = []
         self.unused: list[Callable[[], None]] = []  # the `discard` of each forgotten source
 
@@ -74,6 +76,7 @@ class Lineage:
         node.sources = (source, *node.sources)
         self.nbytes += source.nbytes
         self.offers += 1
+        self.sources.add(source)
         if source.discard:
             self._checkpoints.append(source)
 

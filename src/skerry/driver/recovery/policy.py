@@ -31,6 +31,7 @@ _IDLE = 1.0  # seconds
 _HARVEST_EVERY = 1.0  # seconds, at least
 _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
+_LONG_LOOP, _LEEWAY = 4096, 4  # After so many nodes, a harvest takes values so many times larger.
 _SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
 _log = logging.getLogger("skerry")
 
@@ -355,7 +356,8 @@ class CheckpointPolicy:
         """Copy small results to the driver, so that a replay can skip the work that made them."""
         began = time.monotonic()
         smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
-        self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES)
+        leeway = _LEEWAY if self.lineage.growth > _LONG_LOOP else 1
+        self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES, leeway=leeway)
         spent = time.monotonic() - began
         self._harvest_at = began + max(_HARVEST_EVERY, spent / _HARVEST_SHARE)
 
@@ -434,13 +436,13 @@ class CheckpointPolicy:
         return [x for x in self.lineage.stored() if not x.sources and not x.rereadable]
 
     def _checkpoint(
-        self, nodes: Collection[Node], large: bool = True, budget: float = math.inf
+        self, nodes: Collection[Node], large: bool = True, budget: float = math.inf, leeway: int = 1
     ) -> dict[Node, Exception]:
         if not nodes:
             return {}
         with self._program.aside():
             shelve = self._shelve if large else None
-            errors = checkpoint(self._program, self.lineage, nodes, shelve, budget)
+            errors = checkpoint(self._program, self.lineage, nodes, shelve, budget, leeway=leeway)
         for error in errors.values():
             level = logging.WARNING if isinstance(error, OSError) else logging.INFO
             _log.log(level, "skerry: an array could not be checkpointed: %s", error)
