@@ -88,7 +88,7 @@ def test_an_interrupted_result_takes_no_later_array_with_it():
     with sk.Mesh((2,), shard_above=0) as mesh:
         x = sk.asarray(data)
         for point in range(1, 60):
-            with ctrl_c_at(point, within=("/program.py", "/graph.py")):
+            with ctrl_c_at(point, within=("/program.py", "/program/sending.py", "/graph.py")):
                 x + 1
             later = x * 2
             for _ in range(2):
@@ -128,7 +128,7 @@ def test_ctrl_c_as_digests_arrive_does_not_spoil_later_reads():
         x = sk.ones((6, 4))
         for point in range(1, 1000):
             y = sk.apply_gufunc(lambda a: a * 2, "(i)->(i)", x, output_dtypes=float)
-            with ctrl_c_at(point, within=("/program.py",)) as left:
+            with ctrl_c_at(point, within=("/program.py", "/program/sending.py")) as left:
                 y.to_numpy()
             assert (y.to_numpy() == 2).all(), point
             if left[0] > 0:

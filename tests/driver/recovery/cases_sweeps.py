@@ -366,7 +366,7 @@ def asyncio_hears_once_of_a_signal_that_was_held_back():
         await asyncio.sleep(0.5)
 
     def is_sending(frame, _):
-        return frame.f_code.co_qualname == "Program._send"
+        return frame.f_code.co_name == "send" and frame.f_code.co_filename.endswith("/sending.py")
 
     heard = []
     asyncio.run(work())

@@ -2,10 +2,8 @@
 
 import contextlib
 import contextvars
-import logging
 import math
 import os
-import pickle
 import sys
 import threading
 import time
@@ -16,17 +14,14 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
-import cloudpickle
-
 from skerry.cluster.session import Payload
 from skerry.driver import foreign, hooks
 from skerry.driver.ledger import Ledger
 from skerry.driver.memory import residency
 from skerry.driver.memory.halo_cache import HaloCache
 from skerry.driver.passes import batch as passes
-from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import interrupts, sending, sites
 from skerry.driver.program.graph import (
     Graph,
     Node,
@@ -38,11 +33,11 @@ from skerry.driver.program.graph import (
 )
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, Unwinding
-from skerry.plan.instructions import Batch, Fault, Instruction
+from skerry.plan.instructions import Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.stages import Stage, is_streamed
-from skerry.plan.steps import Compute, Generate, Step, checksummed
+from skerry.plan.stages import is_streamed
+from skerry.plan.steps import Compute, Generate, Step
 from skerry.system.watchdog import TICK
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import DIGESTS
@@ -63,9 +58,7 @@ _HASTE, _SMALL_WORK = 4, 8 * MiB
 _ELBOW_ROOM = 2  # arrays that must fit beside all that a short batch leaves on the workers
 # A run of so many calls, or of so many to users' functions, is cut short even if that means spill.
 _SLOW_RUN, _SLOW_FOREIGN = 256, 8
-_MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
-_log = logging.getLogger("skerry")
 _on_move = hooks.on_move.get
 TWO_MESHES = "these arrays belong to two different meshes; bring one over with x.to_device(mesh)"
 
@@ -141,9 +134,9 @@ class Program:
         self._unread: list[Node] = []
         self._haste = _HASTE
         self._uncut = 0  # how many calls were waiting when there was no room for a short batch
-        self._keys: dict[Step, int] = {}
+        self.step_keys: dict[Step, int] = {}
         self.verdicts = Verdicts(self._inquire, self._call_audited)
-        self._undigested: dict[int, Node] = {}
+        self.undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
         self._long_calls: set[object] = set()  # that are under way; see `not_idle`
         self._pid = os.getpid()
@@ -359,12 +352,12 @@ class Program:
         has its digests, so no recovery can change it unnoticed."""
         assert self.session
         replies = self.session.wait()
-        if self._undigested:
-            digests = self._inquire(DIGESTS, tuple(self._undigested))
+        if self.undigested:
+            digests = self._inquire(DIGESTS, tuple(self.undigested))
             by_rank = [reply for _, reply in sorted(digests.items())]
-            for name, node in self._undigested.items():
+            for name, node in self.undigested.items():
                 node.digests = _joined([own[name] for own in by_rank])
-            self._undigested = {}
+            self.undigested = {}
         return replies
 
     def _inquire(self, step: Step, arguments: tuple[Any, ...]) -> Replies:
@@ -439,11 +432,11 @@ class Program:
 
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
-        self._keys, self._undigested, self.halos = {}, {}, self.halos.blank()
+        self.step_keys, self.undigested, self.halos = {}, {}, self.halos.blank()
 
     def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
         """After a cancellation, given each rank's digests. Some batches may never have left."""
-        for name, node in self._undigested.items():
+        for name, node in self.undigested.items():
             if digests and all(name in own for own in digests):
                 node.digests = _joined([own[name] for own in digests])
         self._unread = []
@@ -568,7 +561,7 @@ class Program:
             if self.session:
                 self.session.wait_for_room()
             with interrupts.held_back():
-                self._send(nodes, planned, idle, payloads)
+                sending.send(self, nodes, planned, idle, payloads)
         graph.fresh, self._haste, self._uncut = later, self._haste if later else _HASTE, 0
         unread = [nodes[k] for k in planned.deferred]
         self._unread = list(
@@ -623,120 +616,8 @@ class Program:
                 finally:
                     self.graph.released.append(node)
 
-    def _send(
-        self, nodes: list[Node], planned: Schedule, idle: list[Node], payloads: Sequence[Payload]
-    ) -> None:
-        graph, ledger = self.graph, self.ledger
-        names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
-        for k, slot in planned.held:
-            names[slot] = nodes[k].name
-        before, graph.drops = [*graph.drops, *self.halos.forget(graph.drops)], []
-        room = residency.usable_limit(graph, ledger) - graph.nbytes if ledger.limit else math.inf
-        planned, given_up = self.halos.revise(planned, names, self.next_name, room)
-        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
-        keys, steps, instructions = self._encoded(nodes, names, planned)
-        digests = {names[slot]: nodes[k].digests for k, slot in planned.foreign}
-        before += given_up
-
-        for node in idle:
-            graph.place(node, True)
-        spilled = frozenset[Any](
-            [*(x.name for x in idle), *(names[slot] for slot in planned.spilled)]
-        )
-        if spilled:
-            self._note_spill(nodes, planned, idle)
-        self.counted(nodes, planned)
-        ledger.peak = max(ledger.peak, graph.nbytes + sum(graph.libraries.values()) + planned.peak)
-        counted = [
-            (nodes[x.calls[0]].step if type(x.step) is Placeholder else x.step, x)
-            for x in planned.instructions
-        ]
-        ledger.count(counted, exactly=not self.session)
-        for k, slot in planned.kept:
-            graph.store(nodes[k], names[slot], self.first_name)
-        for k, slot in (*planned.held, *planned.kept) if planned.spilled else ():
-            if slot in planned.spilled:
-                graph.place(nodes[k], True)
-        for k in planned.passed:
-            nodes[k].seen = True
-        for k in planned.checksummed:
-            nodes[k].step = checksummed(nodes[k].step)
-        graph.collect()
-        for k in planned.spent:
-            graph.evict(nodes[k])
-        after, graph.drops = [*graph.drops, *(names[slot] for slot in planned.leftovers)], []
-        after += self.halos.forget(after)
-        if session := self.session:
-            self._keys.update(keys)
-            self._undigested.update(
-                (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
-            )
-            self._expect_verdicts(nodes, planned)
-            session.last_site = self.site
-            try:
-                drops, limit = (before, after), ledger.limit or 0
-                batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
-                session.submit(batch, payloads)
-            except BaseException as error:  # the workers may now lack part of the stream
-                session.fail(f"the driver was interrupted while sending instructions: {error!r}")
-                raise
-            if self.checkpoints:
-                self.checkpoints.note_batch(len(nodes), len(batch))
-
-    def _expect_verdicts(self, nodes: list[Node], planned: Schedule) -> None:
-        for node in (nodes[k] for x in planned.instructions for k in x.calls):
-            if node.step.foreign:
-                self.verdicts.expect(node.arguments)
-
-    def _note_spill(self, nodes: list[Node], planned: Schedule, idle: list[Node]) -> None:
-        ledger = self.ledger
-        if self.session and not ledger.spilled:
-            first = (
-                x.calls[-1]
-                for x in planned.instructions
-                if not planned.spilled.isdisjoint(x.results)
-            )
-            _log.warning(
-                "skerry: memory_limit (%s a worker) is too little, so arrays are being spilled to "
-                "disk, starting with\n  %s",
-                format_bytes(ledger.limit or 0),
-                sites.describe(nodes[next(first, planned.fullest)].site),
-            )
-        ledger.spilled += planned.written + sum(x.spec.all_bytes for x in idle)
-
     def counted(self, nodes: list[Node], planned: Schedule) -> None:
         """Is shown each batch as it leaves, for `explain`."""
-
-    def _encoded(
-        self, nodes: list[Node], names: list[int], planned: Schedule
-    ) -> tuple[dict[Step, int], dict[int, bytes], list[Instruction]]:
-        """The keys and pickles of the steps that are new to the workers, and the instructions."""
-        if len(self._keys) > _MOST_STEPS:
-            self._keys = {}
-        known, keys, instructions = self._keys, dict[Step, int](), list[Instruction]()
-        for step, calls, operands, results, donated, drops, _ in (
-            planned.instructions if self.session else ()
-        ):
-            node = nodes[calls[-1]]
-            arguments: Any
-            if type(step) is Stage:
-                arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
-            else:
-                step, arguments = node.step if type(step) is Placeholder else step, node.arguments
-            if (key := known.get(step)) is None:
-                key = keys.setdefault(step, len(known) + len(keys))
-            instructions.append(
-                (
-                    key,
-                    [names[slot] for slot in operands],
-                    [names[slot] for slot in results],
-                    arguments,
-                    node.site,
-                    donated,
-                    [names[slot] for slot in drops],
-                )
-            )
-        return keys, {key: cloudpickle.dumps(step) for step, key in keys.items()}, instructions
 
     def _collect(self) -> None:
         if self.callbacks and not self.in_operation:

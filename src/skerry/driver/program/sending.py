@@ -1,0 +1,142 @@
+"""A schedule leaves the driver: its values get names, and the graph and the ledger take note."""
+
+import logging
+import math
+import pickle
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
+
+import cloudpickle
+
+from skerry.cluster.session import Payload
+from skerry.driver.memory import residency
+from skerry.driver.passes.batch import Placeholder
+from skerry.driver.passes.liveness import Schedule
+from skerry.driver.program import sites
+from skerry.driver.program.graph import Node
+from skerry.plan.instructions import Batch, Instruction
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Step, checksummed
+from skerry.units import format_bytes
+
+if TYPE_CHECKING:
+    from skerry.driver.program.program import Program
+
+_MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
+_log = logging.getLogger("skerry")
+
+
+def send(
+    program: "Program",
+    nodes: list[Node],
+    planned: Schedule,
+    idle: list[Node],
+    payloads: Sequence[Payload],
+) -> None:
+    graph, ledger = program.graph, program.ledger
+    names: list[Any] = list(range(program.next_name, program.next_name + planned.slots))
+    for k, slot in planned.held:
+        names[slot] = nodes[k].name
+    before, graph.drops = [*graph.drops, *program.halos.forget(graph.drops)], []
+    room = residency.usable_limit(graph, ledger) - graph.nbytes if ledger.limit else math.inf
+    planned, given_up = program.halos.revise(planned, names, program.next_name, room)
+    program.first_name, program.next_name = program.next_name, program.next_name + planned.slots
+    keys, steps, instructions = _encoded(program, nodes, names, planned)
+    digests = {names[slot]: nodes[k].digests for k, slot in planned.foreign}
+    before += given_up
+
+    for node in idle:
+        graph.place(node, True)
+    spilled = frozenset[Any]([*(x.name for x in idle), *(names[slot] for slot in planned.spilled)])
+    if spilled:
+        _note_spill(program, nodes, planned, idle)
+    program.counted(nodes, planned)
+    ledger.peak = max(ledger.peak, graph.nbytes + sum(graph.libraries.values()) + planned.peak)
+    counted = [
+        (nodes[x.calls[0]].step if type(x.step) is Placeholder else x.step, x)
+        for x in planned.instructions
+    ]
+    ledger.count(counted, exactly=not program.session)
+    for k, slot in planned.kept:
+        graph.store(nodes[k], names[slot], program.first_name)
+    for k, slot in (*planned.held, *planned.kept) if planned.spilled else ():
+        if slot in planned.spilled:
+            graph.place(nodes[k], True)
+    for k in planned.passed:
+        nodes[k].seen = True
+    for k in planned.checksummed:
+        nodes[k].step = checksummed(nodes[k].step)
+    graph.collect()
+    for k in planned.spent:
+        graph.evict(nodes[k])
+    after, graph.drops = [*graph.drops, *(names[slot] for slot in planned.leftovers)], []
+    after += program.halos.forget(after)
+    if session := program.session:
+        program.step_keys.update(keys)
+        program.undigested.update(
+            (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
+        )
+        _expect_verdicts(program, nodes, planned)
+        session.last_site = program.site
+        try:
+            drops, limit = (before, after), ledger.limit or 0
+            batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
+            session.submit(batch, payloads)
+        except BaseException as error:  # the workers may now lack part of the stream
+            session.fail(f"the driver was interrupted while sending instructions: {error!r}")
+            raise
+        if program.checkpoints:
+            program.checkpoints.note_batch(len(nodes), len(batch))
+
+
+def _expect_verdicts(program: "Program", nodes: list[Node], planned: Schedule) -> None:
+    for node in (nodes[k] for x in planned.instructions for k in x.calls):
+        if node.step.foreign:
+            program.verdicts.expect(node.arguments)
+
+
+def _note_spill(program: "Program", nodes: list[Node], planned: Schedule, idle: list[Node]) -> None:
+    ledger = program.ledger
+    if program.session and not ledger.spilled:
+        first = (
+            x.calls[-1] for x in planned.instructions if not planned.spilled.isdisjoint(x.results)
+        )
+        _log.warning(
+            "skerry: memory_limit (%s a worker) is too little, so arrays are being spilled to "
+            "disk, starting with\n  %s",
+            format_bytes(ledger.limit or 0),
+            sites.describe(nodes[next(first, planned.fullest)].site),
+        )
+    ledger.spilled += planned.written + sum(x.spec.all_bytes for x in idle)
+
+
+def _encoded(
+    program: "Program", nodes: list[Node], names: list[int], planned: Schedule
+) -> tuple[dict[Step, int], dict[int, bytes], list[Instruction]]:
+    """The keys and pickles of the steps that are new to the workers, and the instructions."""
+    if len(program.step_keys) > _MOST_STEPS:
+        program.step_keys = {}
+    known, keys, instructions = program.step_keys, dict[Step, int](), list[Instruction]()
+    for step, calls, operands, results, donated, drops, _ in (
+        planned.instructions if program.session else ()
+    ):
+        node = nodes[calls[-1]]
+        arguments: Any
+        if type(step) is Stage:
+            arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
+        else:
+            step, arguments = node.step if type(step) is Placeholder else step, node.arguments
+        if (key := known.get(step)) is None:
+            key = keys.setdefault(step, len(known) + len(keys))
+        instructions.append(
+            (
+                key,
+                [names[slot] for slot in operands],
+                [names[slot] for slot in results],
+                arguments,
+                node.site,
+                donated,
+                [names[slot] for slot in drops],
+            )
+        )
+    return keys, {key: cloudpickle.dumps(step) for step, key in keys.items()}, instructions
