@@ -1,6 +1,7 @@
 """Saving arrays in the mesh's store, and loading them again on any mesh."""
 
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any, SupportsIndex, cast
 
 import numpy as np
@@ -53,7 +54,12 @@ def _save(
     values = {label: value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), _plain(name), values, times, place, copies)
+    program, name = running(), _plain(name)
+    save = partial(saving.save, program, name, values, times, place, copies)
+    if program.job and not dry_run.here():
+        program.job.save(name, values, (times, copies), save)
+    else:
+        save()
 
 
 def _bare(x: Any) -> Any:

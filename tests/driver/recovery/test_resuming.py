@@ -268,6 +268,26 @@ def test_an_exception_leaves_a_checkpoint_of_the_work_at_risk(tmp_path):
         assert x._get().node.sources
 
 
+@pytest.mark.parametrize("event", [None, "saved over", "chunks lost", "other value", "other label"])
+def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, event):
+    with unfinished(tmp_path) as mesh:
+        sk.save({"a": sk.arange(9) + 1}, "x")
+        first = mesh._store.find("x").folder
+        assert int(sk.load("x")["a"].sum()) == 45
+    if event == "saved over":
+        with sk.Mesh(1, store=tmp_path / "store"):
+            sk.save({"a": sk.arange(9)}, "x")
+    elif event == "chunks lost":
+        for chunk in tmp_path.glob(f"store/.skerry/versions/{first}/*/c.*"):
+            chunk.unlink()
+    label, k = "ab"[event == "other label"], 1 + (event == "other value")
+    with rerun(tmp_path) as mesh:
+        sk.save({label: sk.arange(9) + k}, "x")
+        total = sk.load("x")[label].sum()
+        assert int(total) == 36 + 9 * k
+        assert (mesh._store.find("x").folder == first) == total._get().node.is_passed == (not event)
+
+
 def test_what_has_no_dependable_identity_is_never_reused(tmp_path):
     def mapped(folder, k):
         x = sk.ones(9)

@@ -18,6 +18,7 @@ from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.keys import CHECKPOINTS, is_holder_alive, pinned_version, split_version
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Check, Store
+from skerry.io.store.protocol.terms import NoQuorum
 from skerry.system.threads import in_background
 
 FOLDER = f"{CHECKPOINTS}/resume"
@@ -105,6 +106,9 @@ class Claim:
 
     def _renew(self) -> None:
         while not self._ended.wait(RENEWAL):
-            with contextlib.suppress(OSError, RuntimeError), self._store.catalog() as catalog:
+            with (
+                contextlib.suppress(OSError, NoQuorum, RuntimeError),
+                self._store.catalog() as catalog,
+            ):
                 assert self.pin
                 catalog.pin({self.pin.name: self.pin.version.ticket})

@@ -1,5 +1,6 @@
 """One run of a named job: what it takes from the last run, and what it leaves for the next."""
 
+import contextlib
 import hashlib
 import logging
 import math
@@ -23,10 +24,12 @@ from skerry.driver.recovery.resuming.record import Record
 from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.pins import Pin
-from skerry.io.store.versions import Label
+from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.repair import inspect
+from skerry.io.store.versions import Label, Version
 from skerry.layout import Spec
 from skerry.layout.defaults import default_layout
-from skerry.plan.steps import Step
+from skerry.plan.steps import Allocate, Step
 from skerry.units import KiB, MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
@@ -114,6 +117,33 @@ class Job:
 
         self._recalled(values, check, b"check")
 
+    def save(
+        self,
+        name: str,
+        values: Mapping[Label, Value],
+        options: object,
+        save: Callable[[], Version | None],
+    ) -> None:
+        """Skip a save whose version from the last run is still current, and whole. What is loaded
+        from it then keeps its keys, too."""
+        own, form = [x.node.key for x in values.values()], keys.digest((name, [*values], options))
+        if not (form and all(own)):
+            save()
+            return
+        folder = self._earlier.reads.get(key := keys.joined(*own, form.bits, b"save"))
+        if not (folder and self._is_whole(name, folder.decode())):
+            folder = version.folder.encode() if (version := save()) else b""
+        self._reads[key] = folder
+
+    def _is_whole(self, name: str, folder: str) -> bool:
+        with (
+            contextlib.suppress(StoreError, NoQuorum),
+            self._store.catalog(self._program.look) as catalog,
+        ):
+            version = catalog.find(name)
+            return version.folder == folder and not inspect(catalog, version, deep=False).short
+        return False
+
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
         """The answer to a `kind` of question about some values, from the last run if it has it."""
         if not all(own := [x.node.key for x in values]):
@@ -145,7 +175,8 @@ class Job:
 
     def worth_keeping(self) -> list[Node]:
         given = (x for x in self._program.graph.gaps if x.holds and x.name is None and x.sources)
-        return [x for x in (*self._lineage.stored(), *given) if x.key and not x.rereadable]
+        known = (x for x in (*self._lineage.stored(), *given) if x.key)
+        return [x for x in known if type(x.step) is not Allocate and not x.rereadable]
 
     def checkpoint(self) -> bool:
         """Replace the name's checkpoint, which then serves this run's recoveries too."""

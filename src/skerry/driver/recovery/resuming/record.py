@@ -13,7 +13,7 @@ from skerry.driver.recovery.resuming.keys import LENGTH
 class Record(NamedTuple):
     root: bytes  # the digest of the mesh and the software, which is part of every key
     calls: bytes  # the first bytes of each call's key. They only say what need not be started
-    reads: Mapping[bytes, bytes]  # the elements of each value that the script has read
+    reads: Mapping[bytes, bytes]  # the elements of each read, and the version of each save
     small: Mapping[bytes, bytes]  # the shards of each small live value
     salt: bytes  # see `functions`
     files: dict[str, str]
