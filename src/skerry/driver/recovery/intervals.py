@@ -1,15 +1,12 @@
 """How much work may pass between checkpoints, from the faults that this mesh has had."""
 
-import itertools
 import math
-import time
 from collections import deque
 
 # The seconds between faults that checkpoints are planned for at first. It is pessimistic for a few
 # machines, but then checkpoints are cheap, and their time grows only with the square root.
 MEAN_UPTIME = 3600.0
 _REMEMBERED = 8
-_MARGIN = 1.6  # times its cost, by which a checkpoint begins before a fault is expected
 _LEAST_GAIN, _MOST_REDONE = 4, 1 / 3
 
 
@@ -25,10 +22,8 @@ class Uptimes:
     def __init__(self) -> None:
         self._seconds: deque[float] = deque(maxlen=_REMEMBERED)
         self._spared = 0.0  # the work of those that have been released since the last fault
-        self._faults_at = deque([time.monotonic()], maxlen=_REMEMBERED // 2)  # or the mesh's start
 
     def note(self, worked: float) -> None:
-        self._faults_at.append(time.monotonic())
         self._seconds.append(self._spared + worked)
         self._spared = 0.0
 
@@ -40,17 +35,6 @@ class Uptimes:
     def are_known(self) -> bool:
         """One fault says little of the next, and a checkpoint could cost a job as much again."""
         return len(self._seconds) > 1
-
-    def is_due(self, cost: float, worked: float, at_risk: float) -> bool:
-        """Machines are often granted for a least time. So the checkpoint that falls nearest to the
-        shortest recent time between faults is moved to end just before it."""
-        interval = self.interval(cost, worked)
-        if self.are_known:
-            shortest = min(b - a for a, b in itertools.pairwise(self._faults_at))
-            left = self._faults_at[-1] + shortest - time.monotonic()
-            if cost < left < _MARGIN * cost + interval:
-                return left < _MARGIN * cost and at_risk > 0
-        return at_risk > interval
 
     def interval(self, cost: float, worked: float) -> float:
         """Young's, which makes the least of the time spent and the work that is lost. It is cut

@@ -252,14 +252,14 @@ class CheckpointPolicy:
         later replay can start from there."""
         session, made = self._supervisor.newest, list[Source]()
         runner.ask(CHECK)
+        if not self._is_due(session, runner):
+            return False
         nodes = {
             twin: node
             for node, twin in twins.items()
             if twin.name is not None and node.is_array and not twin.step.borrows
             if not (is_safe(node) or node.rereadable)
         }
-        if not self._is_due(session, runner, sum(x.nbytes for x in nodes)):
-            return False
 
         def use(twin: Node, source: Source) -> None:
             made.append(source)
@@ -279,8 +279,8 @@ class CheckpointPolicy:
             self._measure()
         return is_kept
 
-    def _is_due(self, session: Session, runner: Program, nbytes: int = 0) -> bool:
-        cost = self._slowness * _estimate(nbytes or runner.graph.nbytes + runner.graph.disk_bytes)
+    def _is_due(self, session: Session, runner: Program) -> bool:
+        cost = self._slowness * _estimate(runner.graph.nbytes + runner.graph.disk_bytes)
         uptimes, worked, since = (
             self._supervisor.uptimes,
             session.worked,
@@ -290,7 +290,7 @@ class CheckpointPolicy:
         if job and job.may_checkpoint and since > for_a_rerun(self._cost_of(job), worked):
             return True
         at_risk = min(since, worked - session.secured)
-        return self._supervisor.automatic and uptimes.is_due(cost, worked, at_risk)
+        return self._supervisor.automatic and at_risk > uptimes.interval(cost, worked)
 
     def before_error(self) -> None:
         """An exception is about to close the mesh, so whatever is at risk will be done again."""
