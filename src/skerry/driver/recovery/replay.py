@@ -136,8 +136,10 @@ class Replay:
         return program
 
     def _jobs_batches(self) -> list[list[Node]]:
-        """What each batch of the job stored, of all that is to be repeated."""
-        stored = sorted((x for x in self.nodes if x.batch >= 0), key=_by_batch)
+        """What each batch of the job stored, of all that is to be computed again. A value that has
+        a source waits until it is needed, or each batch that has left one would be sent again."""
+        computed = (x for x in self.nodes if x.batch >= 0 and not self._source(x))
+        stored = sorted(computed, key=_by_batch)
         return [*(list(own) for _, own in groupby(stored, _by_batch)), self._wanted]
 
     def _repeat(self, program: Program, batches: list[list[Node]]) -> dict[Node, Value]:
