@@ -268,7 +268,9 @@ def test_an_exception_leaves_a_checkpoint_of_the_work_at_risk(tmp_path):
         assert x._get().node.sources
 
 
-@pytest.mark.parametrize("event", [None, "saved over", "chunks lost", "other value", "other label"])
+@pytest.mark.parametrize(
+    "event", [None, "saved over", "another begun", "chunks lost", "other value", "other label"]
+)
 def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, event):
     with unfinished(tmp_path) as mesh:
         sk.save({"a": sk.arange(9) + 1}, "x")
@@ -277,6 +279,8 @@ def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, even
     if event == "saved over":
         with sk.Mesh(1, store=tmp_path / "store"):
             sk.save({"a": sk.arange(9)}, "x")
+    elif event == "another begun":
+        (tmp_path / "store/.skerry/leases" / f"{first[:-8]}ffffffff").touch()
     elif event == "chunks lost":
         for chunk in tmp_path.glob(f"store/.skerry/versions/{first}/*/c.*"):
             chunk.unlink()

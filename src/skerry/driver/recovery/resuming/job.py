@@ -23,6 +23,7 @@ from skerry.driver.recovery.resuming.functions import Functions
 from skerry.driver.recovery.resuming.record import Record
 from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, StoreError
+from skerry.io.store.disks.keys import split_version
 from skerry.io.store.pins import Pin
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.repair import inspect
@@ -131,17 +132,23 @@ class Job:
             save()
             return
         folder = self._earlier.reads.get(key := keys.joined(*own, form.bits, b"save"))
-        if not (folder and self._is_whole(name, folder.decode())):
+        if not (folder and self._stands(name, folder.decode())):
             folder = version.folder.encode() if (version := save()) else b""
         self._reads[key] = folder
 
-    def _is_whole(self, name: str, folder: str) -> bool:
+    def _stands(self, name: str, folder: str) -> bool:
+        """A real save would also outrank a later one that was cut off, and may yet be found."""
         with (
             contextlib.suppress(StoreError, NoQuorum),
             self._store.catalog(self._program.look) as catalog,
         ):
-            version = catalog.find(name)
-            return version.folder == folder and not inspect(catalog, version, deep=False).short
+            version, fleet = catalog.find(name), catalog.fleet
+            key, stamp = split_version(folder)
+            held = fleet.ask(catalog.view().roster.members, "versions").values()
+            begun = (split_version(x) for folders in held for x in folders)
+            is_in_doubt = fleet.errors or any(k == key and at > stamp for k, at in begun)
+            if version.folder == folder and not is_in_doubt:
+                return not inspect(catalog, version, deep=False).short
         return False
 
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
