@@ -188,16 +188,23 @@ def run_by_hand(state: dict[str, np.ndarray]) -> dict[str, np.ndarray]:
         return reanalysis_by_hand.run(**state)
 
 
+def prepared(argv: list[str], folder: str) -> argparse.Namespace:
+    """The options, once the inputs have been saved. The `folder` is the store if they name none."""
+    options = parse(argv)
+    if options.store is None and options.cluster is None:
+        options = parse(argv := [*argv, "--store", folder])
+    if options.prepare:
+        prepare(options)
+    else:
+        subprocess.run([sys.executable, __file__, *argv, "--prepare"], check=True)
+    return options
+
+
 def main(argv: list[str]) -> None:
     warnings.filterwarnings("ignore", "this store is one folder")
     with tempfile.TemporaryDirectory(prefix="skerry-store-") as folder:
-        options = parse(argv)
-        if options.store is None and options.cluster is None:
-            options = parse(argv := [*argv, "--store", folder])
-        if options.prepare:
-            return prepare(options)
-        subprocess.run([sys.executable, __file__, *argv, "--prepare"], check=True)
-        measure(options)
+        if not (options := prepared(argv, folder)).prepare:
+            measure(options)
 
 
 if __name__ == "__main__":
