@@ -5,7 +5,7 @@ import math
 import time
 from functools import cached_property, lru_cache
 
-from skerry.plan.stages import Stage
+from skerry.plan.stages import Patches, Stage
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import cache
@@ -45,8 +45,7 @@ class Form:
         boxes = Boxes(stage, rank, extents)
         self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
         self.count = math.prod(self.grid)
-        tile = max(math.prod([span.longest for span in spans]) for spans in boxes.needed.values())
-        self.tile = tile  # its elements
+        tile = self.tile = _elements_in_a_tile(stage, boxes)
         self.tiles_a_call = max(1, _ELEMENTS_A_CALL // max(1, tile))
         spare = self._spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
         fitting = 1 + spare // _LEAST_SCRATCH
@@ -133,12 +132,23 @@ class Form:
         return nest if fits else self._unswept
 
 
+def _elements_in_a_tile(stage: Stage, boxes: Boxes) -> int:
+    """Of its largest member. A halo's box is all of it, of which a tile reads only a little."""
+    halos = {operands[-1] for step, operands in stage.members if type(step) is Patches}
+    needed = (spans for slot, spans in boxes.needed.items() if slot not in halos)
+    return max(math.prod([span.longest for span in spans]) for spans in needed)
+
+
 def _is_as_good(finer: Lowered, coarse: Lowered) -> bool:
     """Each part has its own totals, and its own ring of cells that wait."""
     ours, theirs = (sum(x.storage.shared.values()) for x in (finer, coarse))
-    is_alike = list(map(type, finer.calls)) == list(map(type, coarse.calls))
+    is_alike = list(map(_kind, finer.calls)) == list(map(_kind, coarse.calls))
     is_alike &= bool(finer.last_copies) == bool(coarse.last_copies)
     return finer.is_parallel and is_alike and ours <= theirs + _LEAST_SCRATCH
+
+
+def _kind(call: object) -> tuple[type, bool]:
+    return type(call), isinstance(call, Pass) and call.has_lanes
 
 
 class WideForm(Form):

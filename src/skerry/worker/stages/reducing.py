@@ -29,7 +29,7 @@ from skerry.worker.stages.patches import Patch, covering
 from skerry.worker.stages.storage import Storage
 
 _MOST_PARTIALS = 2 * MiB
-_MOST_IN_LANES = MiB // 32
+_MOST_IN_LANES = MiB // 32  # for each part
 FEW_PARTIALS = MiB // 2  # more are folded, if they can be
 _Side = TypeVar("_Side")
 
@@ -99,7 +99,8 @@ class Reducing:
             for d in self.cut[:1]:
                 self._lengths[d] = parts
                 totals = math.prod(self._lengths) * LANES_BYTES
-                if len(shape) - 1 in self._axes and totals <= _MOST_IN_LANES:
+                is_few = totals <= min(parts * _MOST_IN_LANES, FEW_PARTIALS)
+                if len(shape) - 1 in self._axes and is_few:
                     self._lanes = LANES_BYTES // dtype.itemsize
             self._lengths[-1] *= self._lanes
         self._kept = [d for d in range(len(shape)) if d not in kernel.axes]
