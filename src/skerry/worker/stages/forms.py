@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import operator
 import time
 from functools import cached_property, lru_cache
 
@@ -32,7 +31,6 @@ _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
 _SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
 _PARTS_A_THREAD = 16, 4  # the most that cost nothing, so that a fast thread can help a slow one
 WIDE_TILES = 16  # for each core, at the least
-_WIDEST = 2**25  # elements, since nothing interrupts a tile
 
 
 class Form:
@@ -179,23 +177,21 @@ form = lru_cache(maxsize=256)(Form)
 @lru_cache(maxsize=256)
 def wide(stage: Stage, rank: int, extents: tuple[int, ...], cores: int) -> WideForm | None:
     """Tiles that read their neighbours' cells must wait in a ring, and be copied over the input.
-    With the inner loops uncut they may have no neighbours, and so be written in place."""
+    With the innermost loop uncut they may have no neighbours, and so be written in place."""
     if not extents or stage.released or all(given is None for given in stage.over):
         return None
     if any(step.is_file or step.foreign for step, _ in stage.members):
         return None
-    grid = Shapes(stage, rank).count_tiles(extents)
-    # Each way leaves the loops from one onwards uncut, and the narrowest comes first.
-    ways = [
-        (*extents[:k], *map(operator.mul, extents[k:], grid[k:]))
-        for k in reversed(range(len(grid)))
-        if grid[k] > 1 and math.prod(grid[:k]) >= WIDE_TILES * cores
-    ]
-    for whole in ways if ways and overlapping(stage, Boxes(stage, rank, extents)) else ():
-        if not overlapping(stage, Boxes(stage, rank, whole)):
-            candidate = WideForm(stage, rank, whole, cores, frozenset())
-            return candidate if candidate.tile <= _WIDEST and candidate.fits(stage) else None
-    return None
+    *outer, turns = Shapes(stage, rank).count_tiles(extents)
+    if turns == 1 or math.prod(outer) < WIDE_TILES * cores:
+        return None
+    whole = (*extents[:-1], extents[-1] * turns)
+    if not overlapping(stage, Boxes(stage, rank, extents)):
+        return None
+    if overlapping(stage, Boxes(stage, rank, whole)):
+        return None
+    candidate = WideForm(stage, rank, whole, cores, frozenset())
+    return candidate if candidate.tile <= _ELEMENTS_A_CALL and candidate.fits(stage) else None
 
 
 def is_large(stage: Stage) -> bool:
