@@ -131,11 +131,9 @@ class Loops(NamedTuple):
         """The address of an element of the innermost loop, and its stride if that is not known."""
         stride = None if self.walks[k] == "u" else streams[k].strides[-1]
         address = w.offset(streams[k].start, index, stride or np.dtype(dtype).itemsize)
-        if w.lanes == 1:
-            return address, None
         if k in self.fetched:
             w.prefetch(w.offset(address, streams[k].entry.ahead))
-        return address, stride
+        return address, stride if w.lanes > 1 else None
 
 
 def plain_table(lengths: Sequence[int], *strides: Sequence[int]) -> tuple[bytes, np.ndarray]:

@@ -210,9 +210,7 @@ class CompiledNest(Nest):
         """For each pass, the operands that it prefetches, and the entries of those that it fetches
         for others. A product has work to do meanwhile, where a light pass would only wait."""
         tracks, fetched = sweep.tracks, list[Patch]()
-        own = [
-            [k for k in range(len(x.call.operands)) if self._fetches(x, k, fetched)] for x in tracks
-        ]
+        own = [self._fetched_by(track, fetched) for track in tracks]
         errands: list[list[list[int]]] = [[] for _ in tracks]
         for helper, entries in zip(tracks, errands):
             for track, operands in zip(tracks, own) if type(helper.call) is Product else ():
@@ -231,13 +229,22 @@ class CompiledNest(Nest):
                         )
         return own, errands
 
-    def _fetches(self, track: Track, k: int, fetched: list[Patch]) -> bool:
+    def _fetched_by(self, track: Track, fetched: list[Patch]) -> list[int]:
+        """A formula's broadcast operands come from the last cache, and would only hold up those
+        from memory. So each is left to a later pass that reads it, and has nothing else to fetch."""
+        call, operands = track.call, range(len(track.call.operands))
+        broadcast = [
+            k
+            for k in (operands if type(call) is Map and not track.has_strips else ())
+            if any(n > 1 and not step for n, step in zip(call.shape, call.main(k).strides))
+        ]
+        own = [k for k in operands if k not in broadcast and self._fetches(call, k, fetched)]
+        others = (k for k in broadcast if track.lag and self._fetches(call, k, fetched))
+        return own or list(itertools.islice(others, 1))
+
+    def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
-        call, patch, aliases = track.call, track.call.main(k), self._lowered.aliases
-        # One that is broadcast will come from a cache, and the processor sees its rows coming.
-        is_broadcast = any(n > 1 and not step for n, step in zip(call.shape, patch.strides))
-        if is_broadcast and type(call) is Map and not track.has_strips:
-            return False
+        patch, aliases = call.main(k), self._lowered.aliases
         block = aliases.get(patch.block.number, patch.block.number)
         if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
             return False
