@@ -231,7 +231,7 @@ class CompiledNest(Nest):
 
     def _fetched_by(self, track: Track, fetched: list[Patch]) -> list[int]:
         """A formula's broadcast operands come from the last cache, and would only hold up those
-        from memory. So each is left to a later pass that reads it, and has nothing else to fetch."""
+        from memory. So each is left to a later pass that reads it, and has no others to fetch."""
         call, operands = track.call, range(len(track.call.operands))
         broadcast = [
             k
