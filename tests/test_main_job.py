@@ -67,3 +67,23 @@ def test_three_terabytes_are_planned_in_8_gib_a_worker_with_nothing_spilled(spil
         inputs = sk.load("inputs")
         sk.save(reanalysis.run(sk, **inputs, watch=False), "results")
         assert mesh.stats().bytes_spilled == 0
+
+
+@pytest.mark.parametrize("shape", [(1,), (1, 1), (1, 3), (2, 1)], ids=str)
+def test_a_mesh_axis_of_length_one_costs_no_second_shard(shape):
+    """Such an axis moves from one dimension to another as the job goes, though no element does."""
+    size, found = (24, 6, 180, 360), []
+    for fuse in (False, True):
+        with sk.Mesh(shape, fuse=fuse) as mesh:
+            inputs = reanalysis.inputs(sk, size, seed=1)
+            mesh.wait()
+            t = inputs.pop("ensemble")
+            for cycle in range(2):
+                for _ in range(2):
+                    t = reanalysis.forecast(sk, t, inputs["u"], inputs["v"], inputs["ocean"])
+                t = reanalysis.analysis(sk, t, inputs["observed"][cycle], inputs["precision"])
+                mesh.wait()
+            shards = mesh.stats().peak_bytes * mesh.size / t.nbytes
+            found.append({"ensemble": t.to_numpy()})
+    assert shards < 1.3
+    assert_same_bits(*found, nan_payloads=True)

@@ -102,6 +102,17 @@ class Layout(Interned):
         """The mesh axes along which workers hold equal copies."""
         return tuple(a for a, p in enumerate(self.placements) if isinstance(p, Replicate))
 
+    @cached_property
+    def in_effect(self) -> "Layout":
+        """Less the mesh axes of length 1, which change no shard whichever dimension they split."""
+
+        def long(axes: Iterable[int]) -> tuple[int, ...]:
+            return tuple(axis for axis in axes if self.mesh[axis] > 1)
+
+        return self.with_dims(
+            Dim(x._replace(axes=long(x.axes)) for x in dim.factors) for dim in self.dims
+        )
+
     @property
     def plain(self) -> bool:
         return all(dim.plain for dim in self.dims)

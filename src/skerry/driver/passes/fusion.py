@@ -218,6 +218,6 @@ def _loses_alias(parts: Sequence[Unit], whole: Unit) -> bool:
     """Whether a result that could have been written over an input would now need new memory."""
     before = {x for unit in parts for x in unit.overwritable}
     lost = before.intersection(whole.inputs) - whole.overwritable
-    homeless = {x.spec.layout for x in whole.results if not whole.tiling.aliases[x]}
+    homeless = {x.spec.layout.in_effect for x in whole.results if not whole.tiling.aliases[x]}
     largest = max(x.nbytes for x in whole.inputs) if lost else 0
-    return any(x.spec.layout in homeless and NARROW * x.nbytes > largest for x in lost)
+    return any(x.spec.layout.in_effect in homeless and NARROW * x.nbytes > largest for x in lost)

@@ -334,7 +334,8 @@ class _Nest:
     def _ring(self, given: Term, sink: Term) -> int | None:
         """The bytes that wait if a sink is written over an input, or None if most of them would."""
         cell, waiting = self._cells[sink], 0
-        if given.spec.layout is not sink.spec.layout or given.nbytes != sink.nbytes:
+        lies_alike = given.spec.layout.in_effect is sink.spec.layout.in_effect
+        if not lies_alike or given.nbytes != sink.nbytes:
             return None
         places = {side[0].loop.root: d for d, side in enumerate(cell) if side[0].loop}
         for k, loop in enumerate(self._loops):
