@@ -211,8 +211,10 @@ def _in_whole_rows(side: Side) -> Interval:
 def _offsets(old: Dim, new: Dim, mapping: DimMap | None) -> tuple[int, Offsets, Offsets, int]:
     """The step from one element to the next, or 0 if it varies; on each part, the least and the
     greatest offset; and the most that any part spans."""
-    fewer, more = sorted((set(old.axes), set(new.axes)), key=len)
-    if old.parts > 1 and not (old.parts == new.parts and (old.axes == new.axes or fewer < more)):
+    fewer, more = sorted((old.axes, new.axes), key=len)
+    # With as many parts, the further axes have length 1, so each rank has the same part of both.
+    is_in_step = old.parts == new.parts and fewer == tuple(axis for axis in more if axis in fewer)
+    if old.parts > 1 and not is_in_step:
         return 0, (0,), (0,), old.longest
     by_part = [overlap(old, part % old.parts, new, part, mapping) for part in range(new.parts)]
     steps = {run.source_steps[0] for runs in by_part for run in runs if run.shape[0] > 1} or {1}
