@@ -1,7 +1,7 @@
 """The node agent: the process that forks, feeds and watches one machine's workers for one mesh.
 
 It is a helper (see `helpers`) that is given `AgentSettings` and answers with `AgentInfo`. The
-driver, or the agent above it, then calls it.
+driver, or the agent above it, then calls it. If that agent is replaced, the driver calls instead.
 """
 
 import contextlib
@@ -14,6 +14,7 @@ import socket
 import sys
 import time
 import traceback
+from collections import deque
 from functools import partial
 from importlib import import_module
 
@@ -24,6 +25,7 @@ from skerry.cluster.messages import (
     AgentInfo,
     AgentSettings,
     Cancel,
+    Done,
     Entered,
     Failed,
     Fenced,
@@ -41,6 +43,7 @@ from skerry.cluster.relay import Child, Relay
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
+from skerry.net.logged import IN_FLIGHT
 from skerry.net.transport import Endpoint
 from skerry.net.wire import frame
 from skerry.shipping.environment.surroundings import use_path
@@ -65,6 +68,7 @@ from skerry.worker.context import Slot, State
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
+_ORPHANED = 10.0  # seconds for the driver to call, once the agent above has been lost
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 # Nearly every program needs these, so they are imported once, and not by each worker as it runs.
 _COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "products", "scans", "views")
@@ -79,6 +83,10 @@ class Agent:
         # It is late, so that the driver blames what is cut off, and not those who then stop.
         self._parent_watchdog = Watchdog(settings.deadline, slack=3 * TICK)
         self._transport, self._keeps_logs = "", False
+        # These are for the driver's taking the place of the agent above.
+        self._orphaned: Watchdog | None = None
+        self._former: Channel | None = None  # It stays open, or that agent would report us lost.
+        self._passed_on, self._answers = -1, deque[Done](maxlen=IN_FLIGHT)
         # A second link to each worker, for what cannot wait until its batch has ended.
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
@@ -180,11 +188,32 @@ class Agent:
 
     def _admit(self) -> None:
         for channel in self._acceptor.admit():
-            if self._parent is None:
-                self._parent = channel
-                self._relay.poller.register(channel.sock, select.EPOLLIN)
-            else:
+            if self._may_be_adopted and channel.peer == link_name(DRIVER):
+                self._leave_parent()
+                self._former, self._orphaned = self._parent, None
+                self._parent_watchdog.feed()
+            elif self._parent:
                 channel.close()
+                continue
+            self._parent = channel
+            self._relay.poller.register(channel.sock, select.EPOLLIN)
+            while self._answers:
+                self._tell(self._answers.popleft())
+
+    @property
+    def _may_be_adopted(self) -> bool:
+        return bool(self._keeps_logs and self._parent and self._parent.peer != link_name(DRIVER))
+
+    def _leave_parent(self) -> None:
+        if self._parent and not self._orphaned:
+            self._relay.poller.unregister(self._parent.sock)
+            self._orphaned = Watchdog(_ORPHANED)
+
+    def _lose_parent(self, reason: str) -> Stop | None:
+        if not self._may_be_adopted or (self._orphaned and self._orphaned.expired()):
+            return self.leave(reason)
+        self._leave_parent()
+        return None
 
     def _from_above(self) -> Stop | None:
         assert self._parent
@@ -192,10 +221,11 @@ class Agent:
         try:
             messages = self._parent.receive(FROM_ABOVE)
         except OSError as error:
-            return self.leave(f"its link to the driver broke: {error}")
+            return self._lose_parent(f"its link to the driver broke: {error}")
         self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
+                self._relay.broadcast(message, self._relay.agents)
                 return message
             if isinstance(message, Heartbeat):
                 continue
@@ -215,6 +245,9 @@ class Agent:
             if isinstance(message, Overdue) and self._has_rank_at_work():
                 self._tell(message.failure)
             if isinstance(message, Work):
+                if message.number <= self._passed_on:  # It came through the former parent.
+                    continue
+                self._passed_on = message.number
                 for monitor in self._monitors.values():
                     monitor.passed_on = message.number
             self._relay.broadcast(message)
@@ -280,8 +313,10 @@ class Agent:
         if parent := self._parent:
             retry_in_time(parent.sock, self._settings.deadline)
         alive = not parent or (parent.peer == link_name(DRIVER) and not is_unanswered(parent.sock))
-        if self._parent_watchdog.expired(alive) or os.getppid() != self._launcher:
+        if os.getppid() != self._launcher:
             return self.leave("it could not reach the driver")
+        if self._parent_watchdog.expired(alive) or self._orphaned:
+            return self._lose_parent("it could not reach the driver")
         return Stop("the mesh has failed") if self._grace and self._grace.expired() else None
 
     def _beat(self, heartbeat: Heartbeat) -> None:
@@ -295,6 +330,10 @@ class Agent:
             # If another machine is to have a successor, these workers must still be here.
             if message.about == self._settings.key or not self._keeps_logs:
                 self._grace = self._grace or Watchdog(_GRACE)
+        if isinstance(message, Done) and self._may_be_adopted:
+            if self._answers:  # Only the last batch's replies are ever read.
+                self._answers[-1].replies.clear()
+            self._answers.append(message)
         if self._parent:
             self._relay.send(self._parent, frame(message))
 
@@ -304,7 +343,8 @@ class Agent:
         return stop
 
     def stop(self, stop: Stop) -> None:
-        self._relay.broadcast(stop)
+        """If this one may have a successor, the agents below end only on the driver's order."""
+        self._relay.broadcast(stop, self._monitors if self._keeps_logs else None)
         left = self._compilers | {monitor.pid for monitor in self._monitors.values()}
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)

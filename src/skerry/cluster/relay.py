@@ -2,7 +2,7 @@
 
 import contextlib
 import select
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from skerry.cluster.messages import (
@@ -43,6 +43,7 @@ class Child:
     generation: int = 0
     heartbeat: Heartbeat | None = None
     finished: int = -1  # the last batch that it has answered
+    repeats: int = -1  # the last that it may answer again, if it was below a lost agent
     is_lost: bool = False  # and has been reported as such
     # These are false for a successor, until it is promoted, and until it has had every batch.
     is_counted: bool = True
@@ -126,8 +127,7 @@ class Relay:
             if isinstance(outcome, OSError):
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
-            ranks = frozenset(_ranks_from(agent, start))
-            self.adopt(Child(describe(agent), outcome, ranks, *agent.key))
+            self.adopt(Child(describe(agent), outcome, ranks_from(agent, start), *agent.key))
         return None
 
     def dial(self, agent: AgentInfo) -> Channel:
@@ -137,9 +137,9 @@ class Relay:
         credentials = tls.issue(self._secret, link_name(self._place))
         return connect(agent.address, credentials, name, self._deadline)
 
-    def broadcast(self, message: object) -> None:
-        is_work = isinstance(message, Work)
-        children = [x for x in self.children.values() if x.is_in_step or not is_work]
+    def broadcast(self, message: object, only: Iterable[Child] | None = None) -> None:
+        is_work, among = isinstance(message, Work), self.children.values() if only is None else only
+        children = [x for x in among if x.is_in_step or not is_work]
         if isinstance(message, Work) and message.payloads:
             for child in children:
                 self.send(child.channel, frame(message.for_ranks(child.ranks)))
@@ -164,6 +164,8 @@ class Relay:
             self.send(child.channel)
         for message in child.channel.receive(FROM_BELOW):
             if isinstance(message, Done):
+                if message.number <= child.repeats:
+                    continue
                 if message.number != child.finished + 1:
                     raise Garbled(f"it finished batch {message.number} out of turn")
                 child.finished = message.number
@@ -218,7 +220,7 @@ class Relay:
         self.poller.close()
 
 
-def _ranks_from(agent: AgentInfo, start: Start) -> Iterator[int]:
-    yield from agent.workers
-    for below in agents_below(agent.machine, start):
-        yield from _ranks_from(below, start)
+def ranks_from(agent: AgentInfo, start: Start, gone: Container[AgentKey] = ()) -> frozenset[int]:
+    """Its own and all below it. Those below an agent that has `gone` are now the driver's."""
+    below = (x for x in agents_below(agent.machine, start) if x.key not in gone)
+    return frozenset(agent.workers).union(*(ranks_from(x, start, gone) for x in below))

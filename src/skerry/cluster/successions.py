@@ -7,6 +7,8 @@ so a false alarm only ends it.
 It is *promoted* once the old machine is given up. Every worker then stops taking messages from
 that, and says what it has had. Only then is the successor given the unfinished batches. Whatever
 goes wrong from there on fails the session, and everyone restarts.
+
+The agents that were below the old one in the control tree become the driver's own children.
 """
 
 import itertools
@@ -33,12 +35,12 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.pace import Laggards, Trial
-from skerry.cluster.relay import Child, Relay, agents_below, describe
+from skerry.cluster.relay import Child, Relay, agents_below, describe, ranks_from
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.transport import UNPROMOTED
 from skerry.net.wire import frame
-from skerry.system.threads import in_background
+from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK
 
 _WINDOW = 16  # batches that a successor is sent ahead of those that it has finished
@@ -59,6 +61,8 @@ class _Case:
     cause: Failed | None = None  # once it has been given up
     started: list[tuple[AgentInfo, Channel]] | Exception | None = None  # set by another thread
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
+    orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
+    calls: list[Channel | OSError] | None = None  # to those, set by another thread
     is_held: bool = False  # the next batch runs a `local_map` again, so it awaits the promotion
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
@@ -68,6 +72,11 @@ class _Case:
     @property
     def finished(self) -> int:
         return min((child.finished for child in self.successors), default=-1)
+
+    @property
+    def order(self) -> Promote:
+        agents = self.successors.values()
+        return Promote(self.old.key, {k: x for agent in agents for k, x in agent.workers.items()})
 
 
 class Successions:
@@ -97,7 +106,7 @@ class Successions:
 
     @property
     def is_starting(self) -> bool:
-        return any(not case.successors for case in self._cases.values())
+        return any(not x.successors or (x.cause and x.repeats is None) for x in self._cases.values())
 
     @property
     def pending(self) -> Failed | None:
@@ -138,6 +147,10 @@ class Successions:
     def close(self) -> None:
         for case in [case for case in self._cases.values() if not case.successors]:
             self._call_off(case, None)
+        for case in self._cases.values():
+            for channel in case.calls if case.calls and case.repeats is None else ():
+                if isinstance(channel, Channel):
+                    channel.close()
         if self.history:
             self.history.close()
 
@@ -150,9 +163,10 @@ class Successions:
         return [self._failure] if self._failure else left
 
     def hear(self, fenced: Fenced) -> None:
+        worker = fenced.rank, fenced.generation
         for case in self._cases.values():
-            if case.generation == fenced.promoted and case.handover:
-                case.awaited.discard((fenced.rank, fenced.generation))
+            if case.generation == fenced.promoted and case.handover and worker in case.awaited:
+                case.awaited.remove(worker)
                 case.handover.tallies.extend((k, fenced.rank, x) for k, x in fenced.tallies.items())
                 case.handover.choices.extend(fenced.choices)
 
@@ -198,7 +212,7 @@ class Successions:
             if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
                 self.counts["slow machines"] += 1
-        if case.cause and case.repeats is None:
+        if case.cause and case.repeats is None and self._has_called_orphans(case):
             self._promote(case, case.cause)
         if case.handover and not case.awaited:
             case.handover, handover = None, frame(case.handover)
@@ -231,14 +245,12 @@ class Successions:
         return True
 
     def _is_possible(self, agent: AgentInfo) -> bool:
-        """The agents below a lost one end their workers. And a successor repeats its whole epoch,
-        where a restart would begin at the last checkpoint."""
+        """A successor repeats its whole epoch, where a restart begins at the last checkpoint."""
         if not (history := self.history) or not history.is_whole or self._relay.finished < 0:
             return False
         if any(agent in case.successors.values() for case in self._cases.values()):
             return False
-        is_leaf = agent.generation or not agents_below(agent.machine, self._start)
-        return bool(is_leaf) and history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
+        return history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
@@ -275,11 +287,40 @@ class Successions:
             self._relay.send(child.channel, frame(start._replace(disk=disk)))
         case.times["started"] = time.monotonic()
 
+    def _has_called_orphans(self, case: _Case) -> bool:
+        def call() -> None:
+            case.calls = in_parallel(self._relay.dial, orphans)
+
+        if case.orphans is None:
+            below = () if case.old.generation else agents_below(case.old.machine, self._start)
+            case.orphans = orphans = [x for x in below if x.key not in self._retired]
+            in_background(call) if orphans else call()
+        return case.calls is not None
+
+    def _adopt_orphans(self, case: _Case, history: History) -> None:
+        """Each is sent all that it may have missed, and gives its latest answers again."""
+        for agent, channel in zip(case.orphans or (), case.calls or (), strict=True):
+            if agent.key in self._retired:
+                if isinstance(channel, Channel):
+                    channel.close()
+                continue
+            if isinstance(channel, OSError):
+                raise MeshError(f"{describe(agent)}, below it, could not be reached: {channel}")
+            ranks = ranks_from(agent, self._start, self._retired)
+            child = Child(describe(agent), channel, ranks, *agent.key)
+            child.finished = child.repeats = history.finished
+            self._relay.adopt(child)
+            for other in (x for x in self._cases.values() if x.handover):
+                self._relay.broadcast(other.order, [child])
+            for number in range(history.finished + 1, history.sent + 1):
+                self._relay.broadcast(history.work(number), [child])
+
     def _promote(self, case: _Case, cause: Failed) -> None:
         history = self.history
         assert history
         if history.awaits_verdict or not history.is_whole:
             raise MeshError("a function was being audited, or a log has been lost")
+        self._adopt_orphans(case, history)
         _log.warning(
             "skerry: recovering the mesh, after: %s\n  its work is being repeated on %s, and the "
             "other machines keep their arrays",
@@ -290,8 +331,7 @@ class Successions:
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
         self._launcher.hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
-        promote = Promote(case.old.key, {k: x for agent in new for k, x in agent.workers.items()})
-        self._relay.promote(promote, list(case.successors))
+        self._relay.promote(case.order, list(case.successors))
         everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
         case.awaited = {worker for agent in everyone for worker in _workers_of(agent)}
         case.handover, case.is_held = Handover([], []), False

@@ -24,7 +24,7 @@ from skerry.units import MiB
 
 Choice = tuple[int, int, bytes]  # a rank, an instruction's sequence, and what it chose there
 
-_IN_FLIGHT = 64  # more batches than can be unfinished
+IN_FLIGHT = 64  # more batches than can be unfinished
 # Logging takes about a second for 1.5 GB. So a worker logs only this much, and so much more for
 # each second of its work. A job that does little but move its arrays then goes without.
 _ALLOWANCE, _RATE = 256 * MiB, 45e6
@@ -76,7 +76,7 @@ class LoggedTransport:
                     self.log = MessageLog(self._new_file()) if epoch else None
                 except OSError:  # There is no disk for it.
                     self.log = None
-        while self._choices and self._choices[0][0] < number - _IN_FLIGHT:
+        while self._choices and self._choices[0][0] < number - IN_FLIGHT:
             self._choices.popleft()
 
     def end_batch(self) -> None:

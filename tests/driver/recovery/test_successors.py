@@ -88,15 +88,45 @@ def test_most_machines_are_lost_together():
         assert restarted(before, mesh) == [0, 1, 2] and paths(mesh) == (3, 0)
 
 
-def test_below_another_machine_and_above_others_and_after_a_restart(monkeypatch):
+@pytest.mark.parametrize(("fan_out", "machines"), [(2, (3, 0, 2)), (1, (1, 3, 0))])
+def test_below_another_machine_and_above_others(monkeypatch, fan_out, machines):
+    monkeypatch.setattr(session, "FAN_OUT", fan_out)
+    with recovering() as mesh:
+        x = stir(start(), 2)
+        for count, machine in enumerate(machines, 1):
+            before = mesh.workers
+            lose(mesh, machine)
+            x = stir(x, 2)
+            assert paths(mesh) == (count, 0) and restarted(before, mesh) == [machine]
+        assert bits(x) == calm(8)
+
+
+def test_answers_that_a_silent_machine_never_passed_up_are_given_again(monkeypatch):
+    def stop_the_top(comm, shard):
+        comm.all_reduce(1)
+        if comm.rank == 3:
+            os.kill(top, signal.SIGSTOP)
+        return shard + 1
+
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering(deadline=5) as mesh:
+        top, before = machine_of(mesh, 0)[0].pid, mesh.workers
+        x = sk.local_map(stop_the_top, sk.asarray(np.arange(4), placements=ROWS), placements=ROWS)
+        assert x.to_numpy().tolist() == [1, 2, 3, 4]
+        assert 0 in restarted(before, mesh) and not mesh.recovery_counts["restarts"]
+
+
+def test_a_worker_above_others_dies_alone_and_then_again_after_a_restart(monkeypatch):
     monkeypatch.setattr(session, "FAN_OUT", 2)
     with recovering() as mesh:
         x = stir(start(), 2)
-        for machine, counts in (3, (1, 0)), (0, (1, 1)), (2, (2, 1)):
-            lose(mesh, machine)
-            x = stir(x, 2)
-            assert paths(mesh) == counts
-        assert bits(x) == calm(8)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        x = stir(x, 2)
+        assert paths(mesh) == (1, 0)
+        mesh._supervisor.current.fail("a test has asked for a restart")
+        x = stir(x, 2)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert bits(stir(x, 2)) == calm(8) and paths(mesh) == (2, 1)
 
 
 def test_a_false_alarm_only_ends_the_successor():
