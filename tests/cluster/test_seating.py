@@ -30,6 +30,13 @@ def test_only_clearly_slow_machines_are_left_out_and_the_others_keep_their_seats
     assert [x.id for x in chosen] == [*"0623"]
 
 
+def test_before_any_has_chunks_the_doubtful_are_left_out_but_one_spare_is_quick():
+    machines = offers(10, 7, 9, 11, 6, 8, 12, 10, 10)
+    assert seating.too_slow(machines, 3) == seating.too_slow(machines, 1, False) == []
+    assert [x.speed for x in seating.too_slow(machines, 3, False)] == [6, 7]
+    assert [x.speed for x in seating.too_slow(machines, 5, False)] == [6, 7, 8]
+
+
 def test_no_seating_has_more_ranks_at_home():
     rng, machines = random.Random(0), offers(*[1] * 6)
     for _ in range(300):

@@ -334,7 +334,8 @@ class RemoteLauncher(Launcher):
 
     def _rearranged(self, offers: Sequence[Offer]) -> list[Offer]:
         """Slow machines become the spares, and ranks go where their chunks are."""
-        slow = seating.too_slow(offers, max(0, len(offers) - len(self._seats)))
+        spares = max(0, len(offers) - len(self._seats))
+        slow = seating.too_slow(offers, spares, bool(self._homes or self._last_seats))
         return seating.seated(self._seats, [x for x in offers if x not in slow], self._is_home())
 
     def _is_home(self) -> Callable[[int, Offer], bool]:

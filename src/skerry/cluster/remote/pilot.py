@@ -70,7 +70,7 @@ class Pilot:
             host.memory,
             *software,
             ports,
-            measure_speed(),
+            measure_speed(host.cores),
         )
 
     def has_agent(self) -> bool:

@@ -3,41 +3,57 @@
 A *seat* is a place in the order of machines, and so a run of ranks.
 """
 
+import contextlib
 import mmap
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from statistics import median_high
+from statistics import fmean, geometric_mean, median_high
 
 import numpy as np
 
 from skerry.cluster.remote.protocol import Offer
+from skerry.system.threads import in_parallel
+from skerry.units import KiB, MiB
 
 # Times the median machine's seconds. Healthy virtual machines reach 1.7 by chance, and one that is
 # left out for nothing may have chunks that must then cross the network.
 SLOW = 2.0
+_DOUBTFUL = 1.2
 _FEWEST = 5  # machines, for their median to mean something
-_TIMED = 0.15  # seconds: many of the scheduler's turns, so that a shared core shows
+_TIMED = 0.07  # seconds: many of the scheduler's turns, so that a shared core shows
+_SIZES = 256 * KiB, 32 * MiB  # within a core's cache, and beyond it
 
 
-def measure_speed() -> float:
-    """Turns a second of one fixed piece of arithmetic."""
-    # Whole pages, since the speed would otherwise depend on how the arrays happen to be aligned.
-    x, out = np.frombuffer(mmap.mmap(-1, 2**19)).reshape(2, -1)
-    x[:], turns, began = 1.5, 0, time.perf_counter()
-    while (elapsed := time.perf_counter() - began) < _TIMED or not turns:
-        np.add(np.multiply(x, x, out=out), x, out=out)
-        turns += 1
-    return turns / elapsed
+def measure_speed(cores: int) -> float:
+    """Bytes a second that a core updates: the geometric mean for its cache and for its memory."""
+
+    def rate(nbytes: int) -> float:
+        # Whole pages, since the speed would otherwise depend on how the array is aligned.
+        pages = mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):
+            pages.madvise(mmap.MADV_HUGEPAGE)
+        (x := np.frombuffer(pages)).fill(1)
+        turns, began = 0, time.perf_counter()
+        while (elapsed := time.perf_counter() - began) < _TIMED or not turns:
+            x += 1
+            turns += 1
+        return turns * nbytes / elapsed
+
+    return geometric_mean(fmean(in_parallel(rate, [size] * (1 + (cores > 1)))) for size in _SIZES)
 
 
-def too_slow(offers: Sequence[Offer], most: int) -> list[Offer]:
-    """Up to `most` machines that the others would wait for, the slowest first."""
+def too_slow(offers: Sequence[Offer], spares: int, have_chunks: bool = True) -> list[Offer]:
+    """The machines to leave spare as the others would wait for them, the slowest first.
+
+    If none is known to have chunks, a doubt is enough. But one spare must be fit for a successor.
+    """
     if len(offers) < _FEWEST:
         return []
     usual = median_high(offer.speed for offer in offers)
-    slowest = sorted(offers, key=lambda offer: offer.speed)[:most]
-    return [offer for offer in slowest if SLOW * offer.speed < usual]
+    slowest = sorted(offers, key=lambda offer: offer.speed)[:spares]
+    doubted = [] if have_chunks else [x for x in slowest[:-1] if _DOUBTFUL * x.speed < usual]
+    return max(doubted, [x for x in slowest if SLOW * x.speed < usual], key=len)
 
 
 def seated(
