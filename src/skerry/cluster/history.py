@@ -12,15 +12,19 @@ from skerry.units import MiB
 from skerry.worker.spill import default_folder
 
 _MOST_BATCHES, _MOST_BYTES = 2**20, 512 * MiB  # Larger uploads are checkpointed in any case.
+# One rank in so many may have lost its log. A successor needs only its own peers', and on hundreds
+# of machines some disk is always slow.
+_RANKS_FOR_A_LOST_LOG = 64
 
 
 class History:
     """One epoch's. It begins with the workers' start, or else after the batch `before`, in whose
     place a successor runs a `prologue` that fetches the values which the workers then held."""
 
-    def __init__(self, epoch: int, prologue: Work | None = None) -> None:
+    def __init__(self, epoch: int, ranks: int, prologue: Work | None = None) -> None:
         self.epoch, self.before = epoch, prologue.number if prologue else 0
         self.sent = self.finished = self.before
+        self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
         self.awaits_verdict = False  # see `Note`
         self._works, self._answers = array("q"), array("q")  # where each is in the file
         self._seconds = array("d", [0.0])  # that the workers had taken, by the end of each
@@ -46,7 +50,7 @@ class History:
             self._begun[0] = now
         self.finished = done.number
         self.awaits_verdict = any(note.awaits_verdict for note in notes)
-        self.is_whole &= not any(note.has_lost_log for note in notes)
+        self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
 
     def work(self, number: int) -> Work:
         """A finished one comes with its notes. Raises `OSError` if it cannot be had."""

@@ -88,7 +88,8 @@ class Successions:
         self._start, self._relay, self._at_risk = start, relay, at_risk
         self._launcher, self.agents = launcher, start.agents
         self._epochs, self._generations = itertools.count(1), itertools.count(1)
-        self.history = History(next(self._epochs)) if start.keeps_logs else None
+        self._size = math.prod(start.mesh)
+        self.history = History(next(self._epochs), self._size) if start.keeps_logs else None
         self._cases: dict[AgentKey, _Case] = {}
         self._retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
         self._spurned: set[AgentKey] = set()  # suspects for which no successor could be had
@@ -141,7 +142,7 @@ class Successions:
             return False
         self.forget()
         self.counts["baselines"] += 1
-        self.history = History(next(self._epochs), prologue)
+        self.history = History(next(self._epochs), self._size, prologue)
         return True
 
     def close(self) -> None:
@@ -178,8 +179,11 @@ class Successions:
         suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
         self._spurned &= suspects
         for key, case in list(self._cases.items()):
-            if not (case.cause or key in suspects or (case.trial and not case.trial.has_failed)):
+            # A silent machine has more need of a spare than a slow one.
+            is_on_trial = case.trial and not (case.trial.has_failed or self._spurned)
+            if not (case.cause or key in suspects or is_on_trial):
                 self._call_off(case)
+                self._spurned.clear()
         for agent in (x for x in self.agents if x.key in suspects - self._spurned):
             if agent.key not in self._cases and self._is_possible(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))

@@ -99,6 +99,13 @@ class Feed:
         self._peers, self._peer, self._epoch, self._on_wait = peers, peer, epoch, on_wait
         self._name = peers.name_of(peer)  # of the worker that was last called
         self._pipe: _Pipe | None = None
+        self._connector: Connector[seal.Opened] | None = None
+
+    def call_ahead(self) -> None:
+        """A first packet may take seconds, and the waits for many peers must not add up."""
+        if not (self._pipe or self._connector):
+            with contextlib.suppress(OSError):
+                self._connector = self._call()
 
     def receive(self, tag: Tag, into: np.ndarray, before: Tally) -> Tally:
         """Fill flat bytes with the message that comes after those `before`."""
@@ -122,14 +129,17 @@ class Feed:
                 time.sleep(_GLANCE)
 
     def close(self) -> None:
-        if self._pipe:
-            self._pipe.sock.close()
-            self._pipe = None
+        for link in filter(None, (self._pipe, self._connector)):
+            link.sock.close()
+        self._pipe = self._connector = None
 
-    def _open(self, first: int) -> _Pipe:
+    def _call(self) -> Connector[seal.Opened]:
         peers, self._name = self._peers, self._peers.name_of(self._peer)
         call = partial(seal.call, peers.secret, peers.name_of(peers.rank) | FOLLOWER, self._name)
-        connector = Connector(peers.endpoints[self._peer].tcp, call)
+        return Connector(peers.endpoints[self._peer].tcp, call)
+
+    def _open(self, first: int) -> _Pipe:
+        peers, connector, self._connector = self._peers, self._connector or self._call(), None
         try:
             while not (opened := connector.advance()):
                 _wait(connector.sock, select.POLLIN, self._look)

@@ -117,6 +117,8 @@ class LoggedTransport:
             self.sockets.note_replacements()
             if self._batch <= self._repeated:
                 direct = self._unfed(sends), self._unfed(receives)
+                for peer in (x for x, _ in receives if self._is_fed(x, self._batch)):
+                    self._feed(peer).call_ahead()
         self.sockets.transfer(tag, *direct)
         for peer, into in receives:
             if not self._peers.is_near(peer):

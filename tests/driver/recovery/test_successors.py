@@ -337,6 +337,25 @@ def test_a_log_that_cannot_be_kept_costs_only_the_successor(lack):
         assert mesh.recovery_counts["logs lost"]
 
 
+@pytest.mark.parametrize(("machine", "counts"), [(3, (1, 0)), (2, (0, 1))])
+def test_one_lost_log_among_many_matters_only_to_its_peers(monkeypatch, machine, counts):
+    def shorten_a_log(comm, shard):
+        from skerry.net import message_log
+
+        message_log._MOST_MESSAGES *= comm.rank != 1
+        return shard
+
+    monkeypatch.setattr(history, "_RANKS_FOR_A_LOST_LOG", 4)
+    data = np.random.default_rng(0).random((240, 500))
+    with recovering() as mesh:
+        x = sk.local_map(shorten_a_log, sk.asarray(data, placements=ROWS), placements=ROWS)
+        x = (x + sk.roll(x, 1, axis=0)).persist()
+        mesh.wait()
+        lose(mesh, machine)
+        np.testing.assert_array_equal(x.to_numpy(), data + np.roll(data, 1, axis=0))
+        assert paths(mesh) == counts
+
+
 @pytest.mark.parametrize("how", ["save", "load", "checkpoint", "small"])
 def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
     """A cancellation ends the logs, so only a later baseline can allow one."""
