@@ -107,7 +107,9 @@ class Successions:
 
     @property
     def is_starting(self) -> bool:
-        return any(not x.successors or (x.cause and x.repeats is None) for x in self._cases.values())
+        return any(
+            not x.successors or (x.cause and x.repeats is None) for x in self._cases.values()
+        )
 
     @property
     def pending(self) -> Failed | None:

@@ -129,7 +129,7 @@ class Feed:
                 time.sleep(_GLANCE)
 
     def close(self) -> None:
-        for link in filter(None, (self._pipe, self._connector)):
+        if link := self._pipe or self._connector:
             link.sock.close()
         self._pipe = self._connector = None
 
