@@ -6,7 +6,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from skerry.errors import StoreError
@@ -29,6 +29,7 @@ from skerry.io.store.protocol.terms import (
     Unfounded,
 )
 from skerry.io.store.protocol.voter import is_from_before_salvage
+from skerry.io.store.recollection import Recollection
 from skerry.io.store.site import GROUP, Groups, Site
 from skerry.io.store.versions import (
     Version,
@@ -72,11 +73,13 @@ class Access:
         self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
         self.restarting = frozenset[str]()  # absent disks whose copies are not to be made again yet
         self.census = records.Census({}, set(), set(), set())  # that of the latest listing
-        self._groups: Groups | None = None  # as they are recorded
         self._site: tuple[View, Site] | None = None
+        # While it has this, only the voters are surveyed, and the view has no other disks.
+        self.recalled: Recollection | None = None
+        self._vouched = set[str]()
         self._is_checkpoint = False
         self._view: View | None = None
-        self.surveyed: View | None = None  # the latest view of all the disks
+        self.surveyed = Recollection({}, View(Roster(), {}))  # the latest look at all the disks
         self._opened: Version | None = None  # the last whose manifest was read
 
     def view(self) -> View:
@@ -94,7 +97,7 @@ class Access:
                     view = self._restore_roster(view)
                 elif not (self.founds or self.store.is_begun_by_a_save):
                     raise self._no_store()
-            self._view = self.surveyed = view
+            self._view = view
         return self._view
 
     def _no_store(self) -> Unfounded:
@@ -147,10 +150,46 @@ class Access:
             raise refusal from None
 
     def _survey(self) -> View:
-        return self.fleet.run(membership.survey(list(self.fleet.addresses), self.fleet.unlisted))
+        fleet = self.fleet
+        if self.recalled:
+            with fleet.hurrying("seat", membership.can_spare_the_rest):
+                if view := fleet.run(membership.survey_again(self.recalled.view)):
+                    self.surveyed = self.recalled
+                    return view
+            self.widen()
+        with fleet.hurrying("seat", membership.can_spare_the_rest):
+            view = fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
+        self.surveyed = Recollection(fleet.addresses, view)
+        self.store.remember(self.surveyed if membership.can_spare_the_rest(view.seats) else None)
+        return view
+
+    def widen(self) -> bool:
+        """Survey all the disks from now on. False if that was so already."""
+        if not self.recalled:
+            return False
+        self.recalled = self._view = None
+        self.store.locate(self.fleet, self.patience)
+        return True
+
+    def vouched_for(self, disks: Collection[str]) -> set[str]:
+        """Those of these that may be written to. One that is only recalled must first show that it
+        is awake, and has not been exchanged for a blank disk or another store's."""
+        if not self.recalled:
+            return set(disks) & {*self.surveyed.view.seats, *self._vouched}
+        roster, earlier = self.recalled.view
+        self._vouched.update(self._view.seats if self._view else ())
+        with self.fleet.hurrying("seat", lambda _: True):
+            seats = self.fleet.ask(sorted((earlier.keys() & disks) - self._vouched), "seat")
+        for disk, seat in seats.items():
+            if (seat["roster"][0], seat.get("rack")) == (roster.store, earlier[disk].get("rack")):
+                self._vouched.add(disk)
+            else:
+                self.store.remember(None)
+        return self._vouched.intersection(disks)
 
     def answering(self) -> list[str]:
         """The disks that answer. Unlike `view`, it raises only the library's own errors."""
+        self.widen()
         return list(self.persist("reach the store", self.view).seats)
 
     def copies_of(self, version: Version) -> int:
@@ -158,7 +197,8 @@ class Access:
 
     def site(self) -> Site:
         """The machines, racks and groups of the disks that answer."""
-        view = self.persist("reach the store", self.view)
+        self.persist("reach the store", self.view)
+        view = self.surveyed.view
         if not self._site or self._site[0] is not view:
             racks = dict.fromkeys(view.seats, "") | view.racks
             self._site = view, Site(racks, self.fleet.machine_of, self.groups())
@@ -166,11 +206,11 @@ class Access:
 
     def groups(self) -> Groups:
         """As they are recorded. A small store is one group, and needs no record of that."""
-        if self._groups is None and len(self.fleet.addresses) > GROUP:
+        if (known := self.surveyed).groups is None and len(self.fleet.addresses) > GROUP:
             with contextlib.suppress(NoQuorum):  # Nothing fails for want of them.
                 found = self.fleet.run(records.look_up(self.view().roster, GROUPS))
-                self._groups = found.record.get("groups", [])
-        return self._groups or []
+                known.groups = found.record.get("groups", [])
+        return known.groups or []
 
     def record_groups(self) -> None:
         """Without a record they would shift whenever a disk was away. Any groups are safe, so it
@@ -179,7 +219,8 @@ class Access:
             roster = self.view().roster
             stamp = self.fleet.run(records.reserve(roster, GROUPS, time.time_ns(), nonce()))
             record = {"version": stamp, "arrays": None, "groups": groups}
-            self._groups = self.fleet.run(records.commit(roster, GROUPS, record)).record["groups"]
+            self.fleet.run(records.commit(roster, GROUPS, record))
+            self.surveyed.groups = groups
 
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
         """Try a few times, since a refusal may only mean that the roster is being changed, that
@@ -190,6 +231,7 @@ class Access:
                 return attempt()
             except NoQuorum as error:
                 self._view = None
+                self.widen()
                 waiting.limit = WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
                 if is_joining := isinstance(error, Awaited):
                     waiting.limit = self.patience
@@ -236,6 +278,8 @@ class Access:
                 self._enrol(view)
                 return view.roster
             self._view = None
+            if self.widen():
+                continue
             if self.person.is_guest:
                 self.delegate("convene")
                 return self.view().roster
@@ -260,7 +304,10 @@ class Access:
     def in_doubt(self, census: records.Census) -> set[str]:
         """The keys whose damaged record must not be mended yet. The few sound copies may be out of
         date, as there are chunks of a later save."""
-        held = self.fleet.ask(list(self.view().seats), "versions") if census.doubtful else {}
+        if not census.doubtful:
+            return set()
+        self.widen()
+        held = self.fleet.ask(list(self.view().seats), "versions")
         versions = (split_version(folder) for folders in held.values() for folder in folders)
         return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
 

@@ -1,7 +1,8 @@
 """The pins on a store's disks, and removing the versions that neither they nor a record keep."""
 
+import contextlib
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from skerry.errors import StoreError
 from skerry.io.store.access import Access
@@ -13,11 +14,13 @@ from skerry.io.store.disks.keys import (
     this_holder,
 )
 from skerry.io.store.disks.volume import FULL
+from skerry.io.store.format import format2
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
     NoQuorum,
 )
+from skerry.io.store.versions import Version
 
 
 class Retention(Access):
@@ -51,7 +54,20 @@ class Retention(Access):
         roster, seats = self.view()
         if not (latest := latest or self.fleet.run(records.look_up(roster, key))).settled:
             latest = self.fleet.run(records.settle(roster, key, *latest[:2]))
-        self.collect(key, latest, self.fleet.ask(list(seats), "versions"))
+        held = self.fleet.ask(list(seats), "versions", key)
+        if self.recalled:  # Repair removes the copies that are not where they were meant to go.
+            old = {x for own in held.values() for x in own if latest.outdates(split_version(x)[1])}
+            homes = {disk for folder in old for disk in self._homes_of(folder, held)}
+            held |= self.fleet.ask(sorted(self.vouched_for(homes - held.keys())), "versions", key)
+        self.collect(key, latest, held)
+
+    def _homes_of(self, folder: str, held: Mapping[str, Container[str]]) -> Iterable[str]:
+        """By its manifest, if that is short and at hand. Otherwise it may be on any disk."""
+        voter = next(disk for disk in held if folder in held[disk])
+        with contextlib.suppress(OSError, ValueError):
+            arrays = format2.decode(self.fleet.call(voter, "get_manifest", folder, 0, ""), folder)
+            return Version("", folder, arrays).disks
+        return self.fleet.addresses
 
     def pin(self, tickets: Mapping[str, str]) -> bool:
         """Make or renew pins, each with its version's ticket. False if no disk may be written."""

@@ -14,6 +14,7 @@ import socket
 import tempfile
 import threading
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -28,6 +29,7 @@ from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
+from skerry.io.store.protocol.membership import MOST_MEMBERS
 from skerry.net import tls
 from skerry.net.connections import address_of
 from skerry.system.threads import in_background, in_parallel
@@ -88,8 +90,9 @@ class Listed(Served):
         unasked = [x for x in addresses if x.name in absent - self._probes.keys()]
         fresh = {address.name: in_background(self._probe, address) for address in unasked}
         self._probes = self._probes | fresh
+        is_hurried = self._recollection and fleet.linger < _RETURNING
         for probe in fresh.values():
-            probe.join(_RETURNING / len(fresh))
+            probe.join(0 if is_hurried else _RETURNING / len(fresh))
         if fleet.addresses.keys() - (silent := absent - self._back):
             fleet.pass_over(silent & fleet.addresses.keys())
 
@@ -132,6 +135,10 @@ class Standalone(Listed):
             unasked = [name for name, x in fleet.addresses.items() if x not in asked]
             lists = self._lists(fleet, unasked, asked)  # They have moved.
 
+    def locate_again(self, fleet: Fleet, patience: float) -> None:
+        """Each seat comes with a digest of its server's list."""
+        super().locate(fleet)
+
     def how_to_begin(self) -> str:
         return f"{super().how_to_begin()} under the servers' account"
 
@@ -152,8 +159,13 @@ class Standalone(Listed):
             in_parallel(follow, [place.name for place in new])
 
         lists, lock = dict[str, Any](), threading.Lock()
-        in_parallel(follow, names, waiting=fleet.check)
+        with fleet.hurrying("disks", _are_most_of_many):
+            in_parallel(follow, names, waiting=fleet.check)
         return [lists[x] for x in (*sorted(lists.keys() - set(names)), *names) if x in lists]
+
+
+def _are_most_of_many(lists: dict[str, Any]) -> bool:
+    return MOST_MEMBERS - 1 <= max(map(len, lists.values()), default=0) < 2 * len(lists)
 
 
 _ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
@@ -189,7 +201,8 @@ def serve(
         "tidy": partial(do, repair.clear_drafts),
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
-    DiskServer(own.name, str(folder), key, listener, services, labels={"rack": rack})
+    labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
+    DiskServer(own.name, str(folder), key, listener, services, labels=labels)
     repair.Scrubber(store.catalog, grace, on_duty=is_first)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()

@@ -80,6 +80,11 @@ class Version(NamedTuple):
         homes = next((saved.homes[0] for saved in self.arrays.values() if saved.homes), ())
         return min(len(homes), MOST_COPIES)
 
+    @property
+    def disks(self) -> set[str]:
+        """Those that it was meant to go to."""
+        return {disk for saved in self.arrays.values() for homes in saved.homes for disk in homes}
+
     def by_folded_case(self) -> dict[str, list[Saved]]:
         """Arrays that some file systems would give one folder. A disk is always told of them
         together, so that it can refuse; see `Disk.begin`."""

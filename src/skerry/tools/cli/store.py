@@ -296,7 +296,7 @@ def _is_only_shared(store: Store, version: Version) -> bool:
 
 
 def _warn_of_racks(catalog: Catalog) -> None:
-    if catalog.surveyed and (advice := repair.advice_on_racks(catalog.surveyed)):
+    if advice := repair.advice_on_racks(catalog.surveyed.view):
         print(f"warning: {advice}", file=sys.stderr)
 
 

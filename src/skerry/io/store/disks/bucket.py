@@ -129,6 +129,9 @@ class Bucket:
                     advance()
         return {path.rpartition("/")[2]: size for path, size in paths.items()}
 
+    def names(self, key: str) -> list[str]:
+        return list(self.sizes(key))
+
     @_outlasting_pauses
     def age(self, key: str) -> float:
         with _as_os_errors():

@@ -186,16 +186,19 @@ class Disk:
             self._volume.remove(f"{RETIRED}/{version}")
         self._volume.remove(f"leases/{checked(VERSION, version)}")
 
-    def versions(self) -> dict[str, float]:
-        """Each version here, and the seconds since its saver was last heard from."""
+    def versions(self, key: str = "") -> dict[str, float]:
+        """Each version here, or of one key, and the seconds since its saver was last heard from."""
         if isinstance(self._volume, Folders):  # Every commit and every look by repair comes here.
             self._volume.renew_own_files(older_than=_FRESH_SEAT)
-        names = [x for top in ("versions", MANIFESTS, RETIRED) for x in self._volume.sizes(top)]
-        ages = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
-        for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
+        names = [x for top in ("versions", MANIFESTS, RETIRED) for x in self._named(top, key)]
+        ages = dict.fromkeys(names, math.inf)
+        for version in self._named("leases", key):
             with contextlib.suppress(FileNotFoundError):
                 ages[version] = self._volume.age(f"leases/{version}")
         return self._by_one_clock(ages, _RUNNING)
+
+    def _named(self, folder: str, key: str) -> list[str]:
+        return [x for x in self._volume.names(folder) if x.startswith(key) and VERSION.fullmatch(x)]
 
     def put_manifest(self, version: str, store: str, number: int, part: Bytes) -> None:
         """It must end up in that store, and not under its mount point."""

@@ -55,7 +55,7 @@ class StoredDocuments:
         return self._volume.age(_path(key))
 
     def names(self) -> Iterable[str]:
-        return filter(NAME_KEY.fullmatch, self._volume.sizes(_FOLDER))
+        return filter(NAME_KEY.fullmatch, self._volume.names(_FOLDER))
 
 
 def _path(key: str) -> str:

@@ -182,6 +182,9 @@ class Folders(Folder):
         parts = reversed(self._parts(key))
         return {name: size for part in parts for name, size in Folder.sizes(part, key).items()}
 
+    def names(self, key: str) -> list[str]:
+        return [name for part in self._parts(key) for name in Folder.names(part, key)]
+
     def remove(self, key: str) -> None:
         self._on_any(Folder.remove, key)
 

@@ -1,11 +1,14 @@
 """All of a store's disks, asked at once."""
 
 import contextlib
+import math
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
-from skerry.io.store.disks.link import MANY, DiskAddress
+from skerry.io.store.disks.hurry import Hurry
+from skerry.io.store.disks.link import MANY, DiskAddress, Links
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
@@ -21,14 +24,19 @@ class Fleet:
     the operation cannot do without it, and says so by `ask_again`."""
 
     def __init__(
-        self, addresses: Iterable[DiskAddress], check: Callable[[], object] = bool
+        self,
+        addresses: Iterable[DiskAddress],
+        check: Callable[[], object] = bool,
+        links: Links | None = None,
     ) -> None:
         self.addresses: dict[str, DiskAddress] = {}
         self.machines: dict[str, str] = {}  # of each disk; one that is left out has its own
         self.check = check  # may raise, to end a wait for `each`
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._open: dict[str, Any] = {}
-        self._retired: list[Any] = []  # links that another thread may still be using
+        self._links, self._owns_links = links or Links(), not links
+        self._hurries: dict[str, Hurry] = {}  # by method
+        self.linger = math.inf  # seconds; see `hurrying`
         self.patience = 0.0
         self.silent = set[str]()
         # Since when, and in which method. A stuck disk may still answer the others.
@@ -49,8 +57,7 @@ class Fleet:
         for disk in (x for x in before if before[x] != self.addresses.get(x)):
             self.silent.discard(disk)
             self.errors.pop(disk, None)
-            if link := self._open.pop(disk, None):
-                link.close()
+            self._open.pop(disk, None)
 
     def machine_of(self, disk: str) -> str:
         return self.machines.get(disk, disk)
@@ -107,8 +114,17 @@ class Fleet:
 
     def depend_on_all(self, patience: float) -> None:
         """From now on no disk can be spared, so each call waits this long for one that pauses."""
-        self.patience = patience
-        self._retired, self._open = [*self._retired, *self._open.values()], {}
+        self.patience, self._open = patience, {}
+
+    @contextlib.contextmanager
+    def hurrying(self, method: str, is_enough: Callable[[dict[str, Any]], bool]) -> Iterator[None]:
+        """Meanwhile a disk counts as silent if it is `linger` behind enough others' answers."""
+        if self.linger < math.inf:
+            self._hurries[method] = Hurry(self.linger, is_enough)
+        try:
+            yield
+        finally:
+            self._hurries.pop(method, None)
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
@@ -118,9 +134,11 @@ class Fleet:
         began = time.monotonic()
         try:
             if (link := self._open.get(disk)) is None:
-                link = self.addresses[disk].open(patience=self.patience)
+                address = self.addresses[disk]
+                link = self._links.to(address, self.patience) if address.server else address.open()
                 link = self._open.setdefault(disk, link)
-            result = link.call(method, *arguments, into=into)
+            call = partial(link.call, method, *arguments, into=into)
+            result = hurry.wait_for(disk, call) if (hurry := self._hurries.get(method)) else call()
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
@@ -174,5 +192,7 @@ class Fleet:
         return "".join(f"\n  {disk}: {error}" for disk, error in sorted(self.errors.items())[:8])
 
     def close(self) -> None:
-        for disk in [*self._retired, *self._open.values()]:
-            disk.close()
+        if self._owns_links:
+            self._links.close()
+        else:
+            self._links.trim()

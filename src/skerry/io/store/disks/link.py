@@ -1,7 +1,11 @@
 """Reaching another machine's disk, through its server."""
 
+import contextlib
 import errno
 import hmac
+import os
+import weakref
+from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.disk import Disk
@@ -10,6 +14,7 @@ from skerry.net.quotas import Limits
 from skerry.units import MiB
 
 PROTOCOL = 4  # Each request begins with it, as in "4/seat". Those of protocol 1 had no number.
+_KEPT = 3  # idle connections to one disk
 MANY = 2000  # small requests that may go as one
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
 # A piece has about 4 MiB. The longest message is a record of format 1, which lists its arrays.
@@ -29,6 +34,12 @@ class _Link(rpc.Client):
             ):
                 raise _mismatch(server=1, caller=PROTOCOL) from None
             raise
+
+    def trim(self) -> None:
+        """Close the connections that only a burst of calls has needed."""
+        with contextlib.suppress(IndexError):
+            while len(self._idle) > _KEPT:
+                self._idle.popleft().close()
 
 
 def numbered(method: str) -> str:
@@ -65,11 +76,39 @@ class DiskAddress(NamedTuple):
     ) -> Disk | rpc.Client:
         if (own and self.where) or self.server is None:
             return Disk(self.where, self.is_private)
+        return self.link(crowd, patience)
+
+    def link(self, crowd: int = 0, patience: float = 0.0) -> _Link:
+        assert self.server
         proof = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
         return _Link(self.server, proof, link_name(self.name), crowd, patience)
 
     def __repr__(self) -> str:
         return self.name
+
+
+class Links:
+    """Those of one store, which outlast its operations, since greeting a server costs far more
+    than a call. A forked process makes its own."""
+
+    def __init__(self) -> None:
+        self._links: dict[tuple[int, DiskAddress, float], _Link] = {}
+        self.close = partial(_close, self._links)
+        weakref.finalize(self, self.close)
+
+    def to(self, address: DiskAddress, patience: float) -> _Link:
+        key = os.getpid(), address, patience
+        return self._links.get(key) or self._links.setdefault(key, address.link(0, patience))
+
+    def trim(self) -> None:
+        for link in list(self._links.values()):
+            link.trim()
+
+
+def _close(links: dict[Any, _Link]) -> None:
+    for link in list(links.values()):
+        with contextlib.suppress(IndexError):  # Another thread has just taken its last connection.
+            link.close()
 
 
 def link_name(disk: str) -> str:

@@ -84,6 +84,9 @@ class Volume(Protocol):
     def sizes(self, key: str) -> dict[str, int]:
         """What is directly in a folder, which may be missing."""
 
+    def names(self, key: str) -> list[str]:
+        """The same without the sizes, which may cost more than the listing."""
+
     def age(self, key: str) -> float: ...
 
     def room(self) -> float:
@@ -230,6 +233,13 @@ class Folder(Tree):
                     sizes[name] = os.lstat(name, dir_fd=folder).st_size
                 advance()
         return sizes
+
+    def names(self, key: str) -> list[str]:
+        names = list[str]()
+        with contextlib.suppress(FileNotFoundError), self._opened(f"{key}/.") as folder:
+            names = os.listdir(folder)
+        advance()
+        return names
 
     def age(self, key: str) -> float:
         advance()

@@ -124,6 +124,21 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
     return view
 
 
+def survey_again(earlier: View) -> Procedure[View | None]:
+    """A view of the members alone, if they are enough, and are just as they were in `earlier`."""
+    seats = yield from ask(earlier.roster.members, "seat")
+    is_same = all(seat == earlier.seats.get(disk) for disk, seat in seats.items())
+    return View(earlier.roster, seats) if is_same and can_spare_the_rest(seats) else None
+
+
+def can_spare_the_rest(seats: dict[str, Document]) -> bool:
+    """Whether these disks show a store with many members, of whom enough are here to save."""
+    if len(rosters := stores_of(seats)) != 1 or (roster := rosters[0]).spare < _SPARED:
+        return False
+    view = View(roster, seats)
+    return sum(not (x in seats and view.can_vote(x)) for x in roster.members) <= roster.spare
+
+
 def _need_one_history(view: View) -> Procedure[None]:
     """A salvage cannot stop the disks that it does not see, and those may have gone on saving.
 

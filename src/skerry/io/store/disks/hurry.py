@@ -1,0 +1,47 @@
+"""Going on without the disks that are much slower to answer than the rest."""
+
+import queue
+import time
+from collections.abc import Callable
+from typing import Any
+
+from skerry.system.threads import in_background
+
+# Seconds to linger: for a small save or a load, and for what loses more by leaving a disk out.
+HURRIED, UNHURRIED = 0.1, 2.0
+_SLOWEST_PACE = 1.0  # seconds that the others' own slowness may add to a straggler's time
+
+
+class Hurry:
+    """One round of one method. Once `is_enough` is content with the answers, the other calls are
+    left behind when none has come for `linger` seconds, or for as long as those answers took."""
+
+    def __init__(self, linger: float, is_enough: Callable[[dict[str, Any]], bool]) -> None:
+        self._linger, self._is_enough = linger, is_enough
+        self._answers: dict[str, Any] = {}
+        self._began = self._last = time.monotonic()
+
+    def wait_for(self, disk: str, call: Callable[[], Any]) -> Any:
+        """Its result, or `TimeoutError` if it is left behind."""
+
+        def job() -> None:
+            try:
+                outcomes.put((call(), None))
+            except BaseException as error:
+                outcomes.put((None, error))
+
+        outcomes, began = queue.SimpleQueue[tuple[Any, BaseException | None]](), time.monotonic()
+        in_background(job)
+        while True:
+            try:
+                answer, error = outcomes.get(timeout=self._linger / 4)
+            except queue.Empty:
+                allowed = max(self._linger, min(self._last - self._began, _SLOWEST_PACE))
+                is_late = time.monotonic() - max(began, self._last) > allowed
+                if is_late and self._is_enough(self._answers.copy()):
+                    raise TimeoutError("it does not answer") from None
+            else:
+                if error:
+                    raise error
+                self._answers[disk], self._last = answer, time.monotonic()
+                return answer
