@@ -569,10 +569,9 @@ server.serve_forever()
 """
 
 
-@known_bug
 @case("promise", seconds=120)
 def load_that_met_a_throttled_bucket_outlives_its_name():
-    """Cause: a load goes on without a pin that is refused, and only the next renewal makes it."""
+    """A pin that is refused is tried again at once, and not only at the next renewal."""
     if not find_spec("moto"):
         raise Skipped("moto is not installed")
     pins._RENEWAL = 600.0  # So the next save comes first, however busy the machine is.
@@ -582,10 +581,12 @@ def load_that_met_a_throttled_bucket_outlives_its_name():
             os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{int(s3.stdout.readline())}"
             os.environ.update(AWS_ACCESS_KEY_ID="x", AWS_SECRET_ACCESS_KEY="x", AWS_REGION="x")
             save("x", values, store)
-            with sk.Mesh(1, store=store, memory_limit=16 * 2**20):
+            with sk.Mesh(1, store=store, memory_limit=16 * 2**20) as mesh:
                 Path("throttled").touch()
                 loaded = sk.load("x")
                 Path("throttled").unlink()
+                with mesh._store.catalog() as catalog:
+                    assert until(catalog.pinned, 60)
                 script = f"import skerry as sk\nwith sk.Mesh(1, store={store!r}):\n"
                 script += "    sk.save(sk.ones(4), 'x')"
                 subprocess.run([sys.executable, "-c", script], check=True)
@@ -1057,10 +1058,9 @@ def explaining_a_load_does_not_make_a_lost_roster_again():
     assert not roster.exists(), "the explanation wrote a roster"
 
 
-@known_bug
 @case("promise", seconds=120, measured=True, long=True)
 def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
-    """P51. Cause: the look at the roster's age hides its timeout, so clearing up waits again."""
+    """P51. Clearing up must hear of the timeout that the look at the roster's age has met."""
     from skerry.io.store.disks.bucket import Bucket
     from tests.io.formats.cases_files import s3_server
 

@@ -462,6 +462,7 @@ def _cuts(procedure: Generator[Any, Any, None], disks: dict[str, str]) -> Iterat
     with contextlib.suppress(StopIteration):
         while True:
             asked, method, arguments = procedure.send(replies)
+            asked = [name for name in asked if name in disks]
             after = {name: _deliver(disks[name], method, _text(arguments)) for name in asked}
             for some in _subsets(asked):
                 yield (cut := disks | {name: after[name][0] for name in some})

@@ -5,11 +5,13 @@
     format     manifests, chunk grids and Zarr
     places     `Store`, which is the way in, and its kinds
     kinds      whether a folder is plain or holds stand-in disks
-    catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
+    catalog    names and versions, on top of `lookup`, `retention` and `access`
+    saving     a whole save, for which `homes` chooses disks; `pins` holds what is being read
+    site       machines, racks and groups; `recollection` is what a driver remembers of them
     versions   what one save wrote, and the copies of its manifest
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks
     chunks     the workers' part, with `writing` and `reading` for one file
-    repair     lost copies and abandoned saves
+    repair     lost copies and abandoned saves; `stock` counts the copies, and `copies` makes more
 
 Nothing is imported here: a disk server has no use for the workers' part.
 """

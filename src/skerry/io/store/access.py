@@ -187,17 +187,23 @@ class Access:
                 self.store.remember(None)
         return self._vouched.intersection(disks)
 
+    def reach(self) -> View:
+        """Like `view`, but it tries again, and raises only the library's own errors."""
+        if self._view and self.fleet.silent.isdisjoint(self._view.seats):
+            return self._view
+        return self.persist("reach the store", self.view)
+
     def answering(self) -> list[str]:
-        """The disks that answer. Unlike `view`, it raises only the library's own errors."""
+        """All the disks that answer."""
         self.widen()
-        return list(self.persist("reach the store", self.view).seats)
+        return list(self.reach().seats)
 
     def copies_of(self, version: Version) -> int:
         return max(self.copies, version.copies) if self.copies > 1 else 1
 
     def site(self) -> Site:
         """The machines, racks and groups of the disks that answer."""
-        self.persist("reach the store", self.view)
+        self.reach()
         view = self.surveyed.view
         if not self._site or self._site[0] is not view:
             racks = dict.fromkeys(view.seats, "") | view.racks

@@ -60,11 +60,14 @@ class Lookup(Retention):
 
         doing = f"load {name!r}"
         try:
-            return self.persist(doing, lambda: self._open_current(current(), current))
+            version = self.persist(doing, lambda: self._open_current(current(), current))
         except NotSavedError:
             if self._is_provisional():
                 raise StoreError(f"cannot {doing}: {self._no_store()}") from None
             raise
+        if self.recalled and version.disks - self.fleet.addresses.keys():
+            self.widen()  # A machine may have been added, of which no voter knows yet.
+        return version
 
     def open(self, version: Version) -> Version:
         """The version with its arrays. Raises `NoManifest`."""
@@ -105,7 +108,7 @@ class Lookup(Retention):
     def open_all(self, batch: Sequence[Version]) -> list[Version]:
         """As `open_listed` would give them, but most take no request of their own."""
         closed = [version for version in batch if not version.arrays]
-        view = self.persist("reach the store", self.view)
+        view = self.reach()
         easy = read_manifests(self.fleet, view, closed) if closed else {}
         opened = (x if x.arrays else easy.get(x.folder) or self.open_listed(x) for x in batch)
         return list(filter(None, opened))

@@ -35,6 +35,7 @@ if TYPE_CHECKING:
 _log = logging.getLogger("skerry")
 
 _RENEWAL = 20.0  # seconds
+_RENEW_NOW = ""  # is the name of no pin
 _LAST_WORDS = 10.0  # seconds that a closing store gives to the removal of its pins
 
 _wanted = set[str]()  # the pins of all this process's stores, since several may be the same
@@ -78,6 +79,8 @@ class Holder:
             self._hold(pin)
             # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
             if not catalog.pin({pin.name: version.ticket}):
+                if any(isinstance(x, TimeoutError) for x in catalog.fleet.errors.values()):
+                    self.released.put(_RENEW_NOW)  # It may only be refusing writes for a while.
                 return pin
             try:
                 if (version := catalog.find(name)).folder == pin.version.folder:
@@ -126,7 +129,7 @@ class Holder:
             for name in filter(None, news if is_open else list(self._held)):
                 self._held.pop(name, None)
                 _wanted.discard(name)
-            if time.monotonic() >= due:
+            if time.monotonic() >= due or (is_open and _RENEW_NOW in news):
                 due = time.monotonic() + _RENEWAL
                 tickets = {name: version.ticket for name, version in self._held.copy().items()}
             try:

@@ -350,7 +350,7 @@ def _holders(
     fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
     heard, listings = listing = stock.listing_of(catalog, saved, known)
-    members = catalog.persist("reach the store", catalog.view).roster.members
+    members = catalog.reach().roster.members
     unheard = {*fleet.addresses, *members} - heard
     found = [
         (disk, index)

@@ -71,7 +71,7 @@ class Retention(Access):
 
     def pin(self, tickets: Mapping[str, str]) -> bool:
         """Make or renew pins, each with its version's ticket. False if no disk may be written."""
-        roster = self.persist("reach the store", self.view).roster
+        roster = self.reach().roster
         takers = self.fleet.ask(roster.members, "pin", tickets)
         self.fleet.try_reading()
         if self.fleet.silent.issuperset(self.fleet.addresses):  # or the workers would wait again

@@ -19,7 +19,7 @@ import itertools
 import math
 import os
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -66,9 +66,13 @@ class Disk:
         self._volume = _volume_at(where, is_private)
         self._documents = StoredDocuments(self._volume, has_copies=is_private)
         self._voter = Voter(self._documents)
+        self._timeouts: list[TimeoutError] = []  # that nobody has been told of
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
+        if self._timeouts:
+            with contextlib.suppress(IndexError):
+                raise self._timeouts.pop()
         is_piece = method == "append" or (method == "get" and len(arguments) > 2)
         return unless_hung(lambda: self._call(method, arguments, into), is_piece)
 
@@ -123,17 +127,27 @@ class Disk:
         replaced: dict[str, Document] = {}
         reply = self._atomically(change)
         for version, old in replaced.items():
-            with contextlib.suppress(OSError):  # repair brings it from another disk
+            with self._after_a_commit():  # repair brings it from another disk
                 is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
                 pins = filter(PIN.fullmatch, self._volume.sizes("pins") if is_gone else ())
                 for folder in set(map(pinned_version, pins)):
                     own_key, own_stamp = split_version(folder)
                     if own_stamp == version and key in (own_key, kept_key(folder)):
                         self.retire(folder, old)
-        with contextlib.suppress(OSError):
-            if self._documents.age(SEAT) > _FRESH_SEAT:
+        with self._after_a_commit():
+            if not self._timeouts and self._documents.age(SEAT) > _FRESH_SEAT:
                 self._atomically(self._rewrite_seat)
         return reply
+
+    @contextlib.contextmanager
+    def _after_a_commit(self) -> Iterator[None]:
+        """It stands whatever fails. The next call hears of a timeout, or it would wait as long."""
+        try:
+            yield
+        except TimeoutError as error:
+            self._timeouts = [error]
+        except OSError:
+            pass
 
     def _rewrite_seat(self) -> None:
         """Every save needs the roster, so a purge of old files must not find it older than they."""

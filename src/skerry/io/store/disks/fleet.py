@@ -117,12 +117,13 @@ class Fleet:
         self.patience, self._open = patience, {}
 
     @contextlib.contextmanager
-    def hurrying(self, method: str, is_enough: Callable[[dict[str, Any]], bool]) -> Iterator[None]:
+    def hurrying(self, method: str, is_enough: Callable[[dict[str, Any]], bool]) -> Iterator[Hurry]:
         """Meanwhile a disk counts as silent if it is `linger` behind enough others' answers."""
+        hurry = Hurry(self.linger, is_enough)
         if self.linger < math.inf:
-            self._hurries[method] = Hurry(self.linger, is_enough)
+            self._hurries[method] = hurry
         try:
-            yield
+            yield hurry
         finally:
             self._hurries.pop(method, None)
 

@@ -19,6 +19,7 @@ class Hurry:
     def __init__(self, linger: float, is_enough: Callable[[dict[str, Any]], bool]) -> None:
         self._linger, self._is_enough = linger, is_enough
         self._answers: dict[str, Any] = {}
+        self.left = set[str]()  # behind
         self._began = self._last = time.monotonic()
 
     def wait_for(self, disk: str, call: Callable[[], Any]) -> Any:
@@ -39,6 +40,7 @@ class Hurry:
                 allowed = max(self._linger, min(self._last - self._began, _SLOWEST_PACE))
                 is_late = time.monotonic() - max(began, self._last) > allowed
                 if is_late and self._is_enough(self._answers.copy()):
+                    self.left.add(disk)
                     raise TimeoutError("it does not answer") from None
             else:
                 if error:

@@ -5,7 +5,6 @@ import errno
 import hmac
 import os
 import weakref
-from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.disk import Disk
@@ -93,8 +92,10 @@ class Links:
 
     def __init__(self) -> None:
         self._links: dict[tuple[int, DiskAddress, float], _Link] = {}
-        self.close = partial(_close, self._links)
-        weakref.finalize(self, self.close)
+        weakref.finalize(self, _close, self._links)
+
+    def close(self) -> None:
+        _close(self._links)
 
     def to(self, address: DiskAddress, patience: float) -> _Link:
         key = os.getpid(), address, patience

@@ -16,6 +16,7 @@ from skerry.io.store.disks.link import (
     EACH_PERSON,
     TRUSTED,
     DiskAddress,
+    Links,
     link_name,
     method_in,
     numbered,
@@ -62,6 +63,7 @@ class DiskServer:
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
+        self._links = Links()
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
         relayed = {numbered("fetch")}
@@ -75,26 +77,31 @@ class DiskServer:
             *_, checksum, data = arguments
             if shards.crc(data) != checksum:
                 raise OSError(errno.EBADMSG, "the chunk was damaged on its way")
+        if caller == TRUSTED and method == "fetch":  # A guest could name any number of sources.
+            return self._fetch(self._links, *arguments)
         if caller == TRUSTED:
             return self._call(method, *arguments)
         return Guard(self._call, self._secret, person_in(caller)).call(method, *arguments)
 
     def _call(self, method: str, *arguments: Any) -> Any:
         if method == "fetch":
-            return self._fetch(*arguments)
+            with contextlib.closing(Links()) as links:
+                return self._fetch(links, *arguments)
         with self._stalls.watching(writes=method in _WRITES):
             answer = self._disk.call(method, *arguments)
         return answer | self._labels if method == "seat" else answer
 
     def _fetch(
-        self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]
+        self, links: Links, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]
     ) -> None:
         """Copy a file here from the disks with these names and servers, so that no data passes
         through whoever asked."""
-        with contextlib.ExitStack() as stack:
-            addresses = (DiskAddress(k, "", (x[0], x[1]), self._secret) for k, x in sources.items())
-            links = [stack.enter_context(contextlib.closing(x.open())) for x in addresses]
-            copy_file(shards.File(key, size, mark, count), [x.call for x in links], self._call)
+        addresses = (DiskAddress(k, "", (x[0], x[1]), self._secret) for k, x in sources.items())
+        calls = [links.to(address, 0.0).call for address in addresses]
+        try:
+            copy_file(shards.File(key, size, mark, count), calls, self._call)
+        finally:
+            links.trim()
 
 
 def _limits(caller: str) -> Limits:

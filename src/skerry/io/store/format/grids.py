@@ -96,6 +96,7 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
     inner = [-(-whole // count) for whole, count in zip(span, counts)]
     size = math.prod(inner) * math.prod(counts) * itemsize
     wanted = max(min(round(size / _SMALLEST_FILE), PEERS), -(-size // _LARGEST_FILE))
+    wanted = max(wanted, min(round(STREAMS * size / _SMALLEST_FILE), STREAMS))  # one for each
     # With several files for each peer, one's disk works while another is sent, and a path that is
     # slow ends up with more streams than the others.
     wanted = max(wanted, min(size // _LONG_FILE, 4 * PEERS))
