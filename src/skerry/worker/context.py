@@ -50,6 +50,7 @@ class Slot(IntEnum):
     READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
     CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
     DOUBTED = 24  # the same, if it is too soon to be sure
+    SHARED = 25  # its share of the bytes that it holds with others; see `replicas`
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -66,6 +67,7 @@ def enter(board: memoryview, state: State) -> None:
 class Worker:
     transport: Transport
     fail: Callable[[BaseException], NoReturn]  # tells the agent, and ends the process
+    tell_overdue: Callable[[BaseException], None]  # see `cluster.messages.Overdue`
 
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board
