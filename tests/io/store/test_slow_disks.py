@@ -201,7 +201,7 @@ def save_after_an_abandoned_draft():
 def test_copies_are_spread_evenly(ranks, machines, disks):
     names = [f"disk-{k}" for k in range(disks)]
     own = {rank: names[rank * machines // ranks] for rank in range(ranks)}
-    spec = Spec(Layout.of((ranks,), (ranks, 2**20), [sk.Shard(0)]), np.dtype(float))
+    spec = Spec(Layout.of((ranks,), (ranks, 2**19), [sk.Shard(0)]), np.dtype(float))
     for turn in range(3):
         homes = Homes(dict.fromkeys(names, math.inf), own, 2, turn).place("x", spec).homes
         assert all(first == own[rank] != second for rank, (first, second) in enumerate(homes))
