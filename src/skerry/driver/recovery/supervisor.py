@@ -40,13 +40,14 @@ class Supervisor:
     """
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
-        self._program, self._start, self.automatic = program, start, automatic
+        self._program, self._new_session, self.automatic = program, start, automatic
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self._last_cause: str | None = None
         self.uptimes = Uptimes()
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
+        self.on_work: Callable[[], None] = lambda: None  # a batch has left, or a save has ended
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
@@ -65,12 +66,12 @@ class Supervisor:
 
     @property
     def recoveries(self) -> int:
-        return self._recoveries + self.current.cuts.healed
+        return self._recoveries + self.current.recoveries
 
     @property
     def last_cause(self) -> str | None:
         """Of the failure that was last recovered from."""
-        return self.current.cuts.cause or self._last_cause
+        return self.current.last_cause or self._last_cause
 
     @property
     def failure(self) -> str | None:
@@ -94,6 +95,7 @@ class Supervisor:
             self.current.last_site = self.last_site
             self._sent.append((self.current.sent + 1, self._program.first_name))
             self.current.submit(batch, payloads)
+            self.on_work()
         except MeshError:
             pass
 
@@ -164,6 +166,7 @@ class Supervisor:
                 traceback.clear_frames(error.__traceback__)  # half-made values need no replay
             finally:
                 self._restartable = False
+                self.on_work()
 
     def count(self, moved: int, peak: int, read: int, spilled: int) -> tuple[int, int, int, int]:
         """These workers' counters, with the last that were heard from earlier ones."""
@@ -254,6 +257,14 @@ class Supervisor:
             self._settle(on_trust=True)
         if not self._answers():
             self._revive(lambda: None)
+
+    def _start(self) -> Session:
+        def note_fault() -> None:
+            self.uptimes.note(worked := self._newest.worked)
+            self.uptimes.note_release(-worked)  # The session goes on, and so does its count.
+
+        (session := self._new_session()).successions.on_fault = note_fault
+        return session
 
     def _first_start(self) -> Session:
         for _ in range(ATTEMPTS - 1 if self.automatic else 0):
@@ -353,12 +364,13 @@ class Supervisor:
         return answer
 
     def _recovered(self, lost: Session, failed: bool) -> None:
-        self._last_cause = lost.cause or lost.cuts.cause or self._last_cause
+        self._last_cause = lost.cause or lost.last_cause or self._last_cause
         self._reported = self._given_up = False
         if self._program.closed:  # by another thread, meanwhile
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
-        self._recoveries += failed + lost.cuts.healed
+        self._recoveries += failed + lost.recoveries
+        lost.successions.counts["restarts"] += failed
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:
