@@ -1,6 +1,6 @@
 # A load that meets a throttled bucket has no pin for a while
 
-Kind: promise. State: open.
+Kind: promise. State: fixed, but for a few seconds that saving.md states.
 
 Found by the tester who wrote [this review](../readings/tiles-scalars-and-sites.md).
 
@@ -16,11 +16,11 @@ No value is wrong, and the name's current version is whole.
 
 `Pins.pin` takes any refusal for a store that may only be read, and goes on in silence. The pin is then made by the next renewal, which comes every 20 s.
 
-## What a fix needs
+## Fix
 
-None has been tried. A bucket that is full for good answers as a throttled one does, and must still be readable, so the load cannot simply be refused.
-A pin that is missing could be tried again every second, which would narrow the gap, and the load could warn of it.
+A pin that has timed out is tried again at once, in the background. That try lasts 15 s, with pauses of up to 2 s, and the next begins 5 s after it.
+The load cannot simply be refused, as a bucket that is full for good answers in the same way. So a gap is left, which no client can close: another job's removal may be the first write to get through.
 
 ## Tests
 
-`tests/io/store/cases_store.py`: `load_that_met_a_throttled_bucket_outlives_its_name`, which is expected to fail. It puts the renewal off, so as not to depend on timing.
+`tests/io/store/cases_store.py`: `load_that_met_a_throttled_bucket_outlives_its_name`. It puts the renewal off, so that only the new try can make the pin.

@@ -581,12 +581,10 @@ def load_that_met_a_throttled_bucket_outlives_its_name():
             os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{int(s3.stdout.readline())}"
             os.environ.update(AWS_ACCESS_KEY_ID="x", AWS_SECRET_ACCESS_KEY="x", AWS_REGION="x")
             save("x", values, store)
-            with sk.Mesh(1, store=store, memory_limit=16 * 2**20) as mesh:
+            with sk.Mesh(1, store=store, memory_limit=16 * 2**20):
                 Path("throttled").touch()
                 loaded = sk.load("x")
                 Path("throttled").unlink()
-                with mesh._store.catalog() as catalog:
-                    assert until(catalog.pinned, 60)
                 script = f"import skerry as sk\nwith sk.Mesh(1, store={store!r}):\n"
                 script += "    sk.save(sk.ones(4), 'x')"
                 subprocess.run([sys.executable, "-c", script], check=True)

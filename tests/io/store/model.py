@@ -403,7 +403,9 @@ def cut_short(names: str, members: str, wanted: str) -> int:
     return len(states)
 
 
-def lost_together(names: str, members: str, copies: int, losses: Sequence[str]) -> int:
+def lost_together(
+    names: str, members: str, copies: int, losses: Sequence[str], racks: str = ""
+) -> int:
     """Each round of a save reaches any of the disks. If it returns, the disks of each loss go for
     good. A load must then find it and its manifest: at once if the voters can spare those disks,
     and otherwise once they are forgotten and Z is added.
@@ -413,7 +415,7 @@ def lost_together(names: str, members: str, copies: int, losses: Sequence[str]) 
 
     def save() -> Generator[Any, Any, str]:
         version = yield from records.reserve(roster, KEY, 2, "9")
-        yield from manifests.write(roster, version, ["text"], copies)
+        yield from manifests.write(roster, version, ["text"], copies, dict(zip(members, racks)))
         yield from records.commit(roster, KEY, {"version": version, "arrays": {}}, copies)
         return version
 

@@ -158,6 +158,13 @@ def test_they_outlive_two_of_many_voters(members):
     assert model.lost_together(f"{members}G", members, 3, ["ABG"]) > 1000
 
 
+@pytest.mark.parametrize(
+    ("racks", "lost"), [("112233", "AB"), pytest.param("111222", "ABC", marks=pytest.mark.long)]
+)
+def test_a_record_and_manifest_outlive_a_rack(racks, lost):
+    assert model.lost_together("ABCDEF", "ABCDEF", 2, [lost], racks) > 1000
+
+
 @pytest.mark.parametrize(("module", "step"), [(records, "commit"), (manifests, "write")])
 def test_it_catches_a_step_that_makes_only_two_copies(monkeypatch, module, step):
     real = getattr(module, step)

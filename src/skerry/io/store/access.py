@@ -71,7 +71,7 @@ class Access:
         self.founds = False  # a person has asked for a store to be begun here, if there is none
         self.is_dry_run = False  # so no lost roster is made again
         self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
-        self.restarting = frozenset[str]()  # absent disks whose copies are not to be made again yet
+        self.excused = frozenset[str]()  # If these disks are away, their copies are not made again.
         self.census = records.Census({}, set(), set(), set())  # that of the latest listing
         self._site: tuple[View, Site] | None = None
         # While it has this, only the voters are surveyed, and the view has no other disks.

@@ -365,10 +365,9 @@ def _holders(
         unheard |= silent
     for disk, index in found:
         holders[index].append(disk)
-    for index in holders if catalog.restarting else ():
-        holders[index] += (
-            catalog.restarting.intersection(saved.homes[saved.block_of(index)]) - heard
-        )
+    if restarting := catalog.excused - heard:
+        for index in holders:
+            holders[index] += restarting.intersection(saved.homes[saved.block_of(index)])
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - heard
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
@@ -505,8 +504,8 @@ class Scrubber:
             dict.fromkeys([*view.absent, *catalog.fleet.addresses], now) | self._last_seen
         )
         seen |= dict.fromkeys(view.seats, now)
-        away = seen.keys() - view.seats.keys()
-        catalog.restarting = restarting = frozenset(x for x in away if now - seen[x] < self._grace)
+        catalog.excused = frozenset(disk for disk in seen if now - seen[disk] < self._grace)
+        restarting = catalog.excused.difference(view.seats)
         held = catalog.fleet.ask(list(view.seats), "versions")
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
         disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}
@@ -518,7 +517,7 @@ class Scrubber:
         try:
             self._was_safe, lost = False, [x for x in view.absent if x not in restarting]
             healths = repair(catalog, deep=False, without=lost).values()
-            self._was_safe = all(health.short == health.lost for health in healths)
+            self._was_safe = not any(health.short for health in healths)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
             self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)

@@ -1,7 +1,7 @@
 """What one save wrote, and the copies of the manifest that lists its arrays."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from skerry.errors import StoreError
@@ -94,9 +94,11 @@ class Version(NamedTuple):
         return groups
 
 
-def write_manifest(fleet: Fleet, roster: Roster, version: Version, copies: int) -> Digest:
+def write_manifest(
+    fleet: Fleet, roster: Roster, version: Version, copies: int, racks: Mapping[str, str]
+) -> Digest:
     text = format2.encode(roster.store, version.folder, copies, version.arrays)
-    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text), copies))
+    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text), copies, racks))
     return format2.digest_of(text)
 
 
@@ -169,6 +171,8 @@ def manifest_risk(fleet: Fleet, view: View, version: Version, copies: int) -> st
         return f"its manifest on {', '.join(damaged)} is damaged"
     if fleet.count_machines(disk for disk in held if held[disk]) < copies:
         return "too few machines have its manifest"
+    if manifests.is_in_one_rack([disk for disk in held if held[disk]], view.roster, view.racks):
+        return "its manifest is in one rack"
     return ""
 
 

@@ -4,17 +4,32 @@ A manifest never changes, and its record has its digest. So it needs no vote, an
 is the right one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from skerry.io.store.protocol.terms import NoQuorum, Procedure, Roster, ask
 
 
-def write(roster: Roster, version: str, parts: Sequence[Any], copies: int = 1) -> Procedure[None]:
+def write(
+    roster: Roster,
+    version: str,
+    parts: Sequence[Any],
+    copies: int = 1,
+    racks: Mapping[str, str] = {},
+) -> Procedure[None]:
     """Every voter is given it. Only as many must take it as take a chunk: a full disk can vote."""
     takers = yield from copy_to(roster.members, roster, version, parts)
     if len(takers) < (needed := max(copies, min(2, roster.to_write))):
         raise NoQuorum(f"{needed} disks must take its manifest, and {len(takers)} did")
+    if is_in_one_rack(takers, roster, racks):
+        raise NoQuorum(f"only disks of rack {racks[takers[0]]} took its manifest")
+
+
+def is_in_one_rack(holders: Collection[str], roster: Roster, racks: Mapping[str, str]) -> bool:
+    """Whether it is, though some voter is known to be in another."""
+    held = set(map(racks.get, holders))
+    others = set(map(racks.get, roster.members)) - held - {None}
+    return len(held) == 1 and None not in held and bool(others)
 
 
 def copy_to(
