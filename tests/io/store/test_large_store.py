@@ -10,6 +10,7 @@ import pytest
 import skerry as sk
 from skerry.io.store import places, repair, standalone
 from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.hurry import Hurry
 from skerry.io.store.protocol import membership
 from skerry.net import rpc
 from skerry.tools.cli import store as commands
@@ -95,6 +96,48 @@ def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypa
             store.deadline = 3600.0
             save_on(store, "machine-9", number)
             assert load(store) == number
+
+
+@pytest.fixture
+def late(monkeypatch):
+    """Disks that are sound, but always answer too late for an operation that hurries."""
+
+    def wait_for(hurry, disk, call):
+        if disk in disks:
+            hurry.left.add(disk)
+            raise TimeoutError("it does not answer")
+        return call()
+
+    disks = set()
+    monkeypatch.setattr(Hurry, "wait_for", wait_for)
+    return disks
+
+
+def test_a_disk_that_is_only_late_serves_whatever_needs_it(large, servers, late, monkeypatch):  # noqa: F811
+    late.update(["machine-1", "machine-2", "machine-9"])
+    large.remember(None)
+    assert not large.source(large.find("x"), "a", {}).disks.absent
+    with monkeypatch.context() as patch:
+        patch.setattr(places, "_REMOVED_LATER", 0)
+        save_on(large, "machine-9", 1)
+    assert "machine-9" in large.find("x").disks
+
+    # A third voter goes, once the time for which a silent disk may wake is long past.
+    large.deadline = 1e-3
+    save(large, 2, between=lambda: servers.stop(0))
+    assert load(large) == 2
+
+
+def test_a_large_load_tells_the_workers_of_a_hung_disk(large, monkeypatch):
+    def call(link, *arguments, real=rpc.Client.call, **more):
+        if link._name == "disk machine-9":
+            raise TimeoutError
+        return real(link, *arguments, **more)
+
+    monkeypatch.setattr(rpc.Client, "call", call)
+    monkeypatch.setattr(places, "_REMOVED_LATER", 0)
+    pin = large.pin("x")
+    assert large.source(pin.version, "a", {}).disks.absent == {"machine-9"}
 
 
 def test_the_voters_alone_never_give_a_view_of_a_roster_that_has_been_replaced():

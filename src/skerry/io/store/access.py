@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import logging
+import math
 import random
 import secrets
 import time
@@ -171,6 +172,12 @@ class Access:
         self.store.locate(self.fleet, self.patience)
         return True
 
+    def stop_hurrying(self) -> None:
+        """Survey all the disks again, and give each its full time from now on."""
+        self._view, self.fleet.linger = None, math.inf
+        self.fleet.forgive_the_late()
+        self.widen()
+
     def vouched_for(self, disks: Collection[str]) -> set[str]:
         """Those of these that may be written to. One that is only recalled must first show that it
         is awake, and has not been exchanged for a blank disk or another store's."""
@@ -178,8 +185,10 @@ class Access:
             return set(disks) & {*self.surveyed.view.seats, *self._vouched}
         roster, earlier = self.recalled.view
         self._vouched.update(self._view.seats if self._view else ())
-        with self.fleet.hurrying("seat", lambda _: True):
+        with self.fleet.hurrying("seat", lambda _: True) as hurry:
             seats = self.fleet.ask(sorted((earlier.keys() & disks) - self._vouched), "seat")
+        if hurry.left:  # It may be the network that is slow, and then every disk would be left.
+            self.fleet.linger *= 4
         for disk, seat in seats.items():
             if (seat["roster"][0], seat.get("rack")) == (roster.store, earlier[disk].get("rack")):
                 self._vouched.add(disk)
@@ -236,8 +245,7 @@ class Access:
             try:
                 return attempt()
             except NoQuorum as error:
-                self._view = None
-                self.widen()
+                self.stop_hurrying()
                 waiting.limit = WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
                 if is_joining := isinstance(error, Awaited):
                     waiting.limit = self.patience

@@ -21,7 +21,6 @@ from typing import TYPE_CHECKING
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.hurry import UNHURRIED
 from skerry.io.store.disks.keys import pin_name
 from skerry.io.store.lookup import RESTARTS
 from skerry.io.store.protocol.terms import NoQuorum
@@ -133,7 +132,7 @@ class Holder:
                 due = time.monotonic() + _RENEWAL
                 tickets = {name: version.ticket for name, version in self._held.copy().items()}
             try:
-                with self._store.catalog(linger=UNHURRIED, is_brief=True) as catalog:
+                with self._store.catalog(is_brief=True) as catalog:
                     if tickets:
                         with contextlib.suppress(StoreError):  # unpinning may make the room
                             catalog.pin(tickets)

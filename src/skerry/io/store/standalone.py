@@ -159,9 +159,9 @@ class Standalone(Listed):
             in_parallel(follow, [place.name for place in new])
 
         lists, lock = dict[str, Any](), threading.Lock()
-        with fleet.hurrying("disks", _are_most_of_many) as hurry:
+        with fleet.hurrying("disks", _are_most_of_many):
             in_parallel(follow, names, waiting=fleet.check)
-        fleet.silent -= hurry.left  # Only a survey can tell whether the voters can spare them.
+        fleet.forgive_the_late()  # Only a survey can tell whether the voters can spare them.
         return [lists[x] for x in (*sorted(lists.keys() - set(names)), *names) if x in lists]
 
 

@@ -37,6 +37,7 @@ class Fleet:
         self._links, self._owns_links = links or Links(), not links
         self._hurries: dict[str, Hurry] = {}  # by method
         self.linger = math.inf  # seconds; see `hurrying`
+        self.late = set[str]()  # those of the silent that were only left behind
         self.patience = 0.0
         self.silent = set[str]()
         # Since when, and in which method. A stuck disk may still answer the others.
@@ -126,6 +127,14 @@ class Fleet:
             yield hurry
         finally:
             self._hurries.pop(method, None)
+            self.late |= hurry.left
+
+    def forgive_the_late(self) -> None:
+        late, self.late = self.late, set()
+        for disk in late:
+            self.silent.discard(disk)
+            self._silences.pop(disk, None)
+            self.errors.pop(disk, None)
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:

@@ -7,8 +7,7 @@ from typing import Any
 
 from skerry.system.threads import in_background
 
-# Seconds to linger: for a small save or a load, and for what loses more by leaving a disk out.
-HURRIED, UNHURRIED = 0.1, 2.0
+HURRIED = 0.1  # seconds for which a small save or a load lingers
 _SLOWEST_PACE = 1.0  # seconds that the others' own slowness may add to a straggler's time
 
 
