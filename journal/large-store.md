@@ -2,8 +2,6 @@
 
 Figures are from four cores of a machine whose load was 30 to 150, so trust the ratios. Most are scenarios of `benchmarks/hard_faults.py`.
 
-@@TABLE
-
 ## Asking fewer disks
 
 A tiny save and load is about five operations. Each made a new link to every disk, and asked each for its list and its seat. A save also asked each for its room and all its versions.
@@ -17,9 +15,18 @@ The version that a save replaces is sought on the disks that its manifest names,
 
 Putting small saves on the voters alone would have been simpler, but would fill seven disks and ignore the groups.
 
-**A straggler is left behind** once enough voters have answered, and nobody has for 0.1 s, or for as long as the others took. A large save gives it 2 s, as it loses more by leaving out a worker's own disk.
+**A straggler is left behind** once enough voters have answered, and nobody has for 0.1 s, or for as long as the others took.
 Only stores of six or more servers do this, as smaller ones have no slack. Repair and `verify` never do, or a slow disk would lose its vote.
 Only the rounds that begin an operation hurry. A voter that hangs later still costs 8 s once, and one whose drive hangs behind a live server 15 s.
+
+The first form (8ba7176e) took a late disk for a silent one. A reading found four costs of that, on a network that can delay a first packet by seconds:
+
+| It did | Now |
+|---|---|
+| A large save left out a disk that was 2 s late, so its worker sent both copies away | It waits the full 8 s |
+| A load told its workers to avoid any disk that was 0.1 s late, yet knew nothing of a hung one with no vote | Only a real timeout makes a disk absent, and a large load asks them all |
+| A late voter could not be called back after 15 s, so one real loss could then fail the save | The first refusal ends the hurry |
+| A distant driver would leave behind every disk that it had not greeted, two at a time | Each such round makes it four times as patient |
 
 ## Listing
 
