@@ -24,8 +24,7 @@ from skerry.errors import PlanError
 from skerry.integrations.xarray.pending_fills import PendingFill, opener_of
 from skerry.integrations.xarray.without_dask import HAS_DASK, delayed
 from skerry.io.formats import versions
-from skerry.io.formats.netcdf import drafts, hdf5_chunks, openers
-from skerry.io.formats.netcdf import reader as netcdf
+from skerry.io.formats.netcdf import drafts, extents, hdf5_chunks, openers
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.writing.targets import IcechunkTarget, NetcdfTarget, NotShared, SpoolTarget
@@ -357,14 +356,15 @@ def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
         )
         if not (draft := drafts.drafts.get(path)) or not (has_chunks or x.shape == target.shape):
             return False
-        if not has_chunks:
+        if is_classic := is_netcdf4s and "NETCDF3" in variable.group().data_model:
             last = tuple(size - 1 for size in x.shape)
             variable[last] = variable[last]  # which changes no element, but makes the room
     store.close()  # xarray opens it again when it needs to
-    if not os.path.samefile(path, draft.shared_path):
+    # Another of its groups may be being written through a handle of its own, even with locks off.
+    is_busy = not is_classic and versions.is_held_open(path)
+    if is_busy or not os.path.samefile(path, draft.shared_path):
         return False
-    # The file is locked if another of its groups is being written through a handle of its own.
-    with contextlib.suppress(NotShared, BlockingIOError):
+    with contextlib.suppress(NotShared, BlockingIOError, ModuleNotFoundError):  # of h5py
         return (_by_spools if has_chunks else _in_place)(x, draft, name, store.lock)
     return False
 
@@ -384,9 +384,9 @@ def _place_in_h5netcdf(variable: Any) -> tuple[str, str, bool]:
 
 def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
-    library has made room for it, and the workers fill that in."""
+    library makes room for it, and the workers fill that in."""
     with lock:
-        if not (extent := netcdf.extent(draft.own_path, name)):
+        if not (extent := extents.allocated(draft.own_path, name, x.shape)):
             return False
     recoveries = x.mesh.recoveries
     try:
@@ -398,8 +398,6 @@ def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
 
 def _by_spools(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
     """The workers encode a variable's chunks, and the driver only copies them into the file."""
-    if versions.is_held_open(draft.own_path):  # HDF5's locks may be off, and would not say so.
-        return False
     with lock:
         if not (encoding := hdf5_chunks.encoding_to_fill(draft.own_path, name, x.shape)):
             return False

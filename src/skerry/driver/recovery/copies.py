@@ -7,26 +7,32 @@ if no store will take it.
 
 import contextlib
 import errno
+import math
 import mmap
+import os
 import shutil
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
+from typing import IO
 
 import google_crc32c
 import numpy as np
 
 from skerry.driver.data import transfers
+from skerry.driver.display import progress
 from skerry.driver.program.graph import Value
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import StoreError
 from skerry.system.linux import map_over
 from skerry.units import GiB, MiB, format_bytes
+from skerry.worker import stripes
 from skerry.worker.spill import default_folder
 
 Put = Callable[[np.ndarray, Program], Value]
+_Checksums = dict[tuple[int, int], int]  # by the bounds of their bytes
 
 # Of each kind, for all the meshes of one process. More would keep the driver busy for half an hour.
 MOST_ON_DISK = 1024 * GiB
@@ -34,6 +40,7 @@ _MOST_WITH_NO_DISK = 1 * GiB  # The temporary folder is then in memory, as on ma
 # Of the disk's free room, which others need too. A persisted array may still have its files.
 _SHARE, _SHARE_OF_PERSISTED = 0.5, 0.25
 _SMALLEST, _MOST_FILES = 4 * MiB, 2**13  # Each file takes one of the process's mappings.
+_SHORTEST_STRIPE, _MOST_STRIPES = 64 * MiB, 16  # So does each stripe.
 _BLOCK = 2**20  # elements that are written at a time
 
 
@@ -68,7 +75,7 @@ def check_room(nbytes: int) -> None:
 def shelve(value: Value) -> Source:
     """Copy a value of one dimension to the driver's disk. Raises `OSError` if there is no room."""
     check_room(value.spec.nbytes)
-    _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value)))
+    _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value), value))
     return Source(partial(file.fetch, transfers.uploader(value.spec)))
 
 
@@ -91,21 +98,51 @@ class _File:
     """Its room is given back when nothing refers to it, or when the process ends in any way."""
 
     def __init__(
-        self, shape: tuple[int, ...], dtype: np.dtype, pieces: Iterable[tuple[int, np.ndarray]]
+        self,
+        shape: tuple[int, ...],
+        dtype: np.dtype,
+        pieces: Iterable[tuple[int, np.ndarray]],
+        value: Value | None = None,
     ) -> None:
-        """Each piece comes with the position of its first element, in any order."""
-        self.nbytes, self._checksums = 0, dict[tuple[int, int], int]()
+        """Each piece comes with the position of its first element, in any order. None is asked for
+        if the workers can write the `value` themselves."""
+        self.nbytes = math.prod(shape) * dtype.itemsize
+        # An ordinary mapping keeps a descriptor, and a job may persist thousands of arrays.
+        self._pages = mmap.mmap(-1, self.nbytes, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        self._data = np.frombuffer(self._pages, dtype).reshape(shape)
+        self._checksums = (value and self._by_workers(value)) or self._by_driver(pieces)
+
+    def _by_driver(self, pieces: Iterable[tuple[int, np.ndarray]]) -> _Checksums:
+        checksums = {}
         with tempfile.TemporaryFile(dir=_place()[0]) as file:
             for position, piece in pieces:
-                file.seek(start := position * dtype.itemsize)
+                file.seek(start := position * self._data.itemsize)
                 file.write(content := piece.tobytes())
-                self._checksums[start, start + len(content)] = google_crc32c.value(content)
-                self.nbytes += len(content)
+                checksums[start, start + len(content)] = google_crc32c.value(content)
             file.flush()
-            # An ordinary mapping keeps a descriptor, and a job may persist thousands of arrays.
-            self._pages = mmap.mmap(-1, self.nbytes, mmap.MAP_PRIVATE, mmap.PROT_READ)
-            self._data = np.frombuffer(self._pages, dtype).reshape(shape)
             map_over(self._data.ctypes.data, self.nbytes, file.fileno())
+        return checksums
+
+    def _by_workers(self, value: Value) -> _Checksums | None:
+        """None if any of them is on another machine, or cannot write for some other reason."""
+        dim, page = value.layout.dims[0], mmap.PAGESIZE
+        count = max(1, min(dim.parts, _MOST_STRIPES, self.nbytes // _SHORTEST_STRIPE))
+        cuts = [*(self.nbytes * k // count // page * page for k in range(count)), self.nbytes]
+        sizes, checksums = np.diff(dim.cuts) * value.dtype.itemsize, _Checksums()
+        with contextlib.ExitStack() as stack, progress.job("keeping a copy", self.nbytes) as job:
+            files = [stack.enter_context(tempfile.TemporaryFile(dir=_place()[0])) for _ in cuts[1:]]
+            own = list(map(_stripe, files, cuts, cuts[1:]))
+            for turn, due in enumerate(range(0, sizes.max(), stripes.TURN)):
+                replies = value.program.ask(stripes.WRITE, [value], (value.layout, own, turn))
+                written = {bounds: x for reply in replies.values() for bounds, x in reply.items()}
+                nbytes = sum(stop - start for start, stop in written)
+                if nbytes != (sizes - due).clip(0, stripes.TURN).sum():
+                    return None
+                checksums |= written
+                job.stage(nbytes)
+            for file, start, stop in zip(files, cuts, cuts[1:]):
+                map_over(self._data.ctypes.data + start, stop - start, file.fileno())
+        return checksums
 
     def fetch(self, put: Put, program: Program) -> Value:
         content = self._data.reshape(-1).view(np.uint8)
@@ -117,6 +154,12 @@ class _File:
             return put(self._data, program)
         finally:
             self._pages.madvise(mmap.MADV_DONTNEED)
+
+
+def _stripe(file: IO[bytes], start: int, stop: int) -> stripes.Stripe:
+    os.pwrite(number := file.fileno(), token := os.urandom(16), stop - start)
+    identity = (status := os.fstat(number)).st_dev, status.st_ino
+    return stripes.Stripe(f"/proc/{os.getpid()}/fd/{number}", identity, token, start, stop)
 
 
 _given: weakref.WeakSet[_File] = weakref.WeakSet()

@@ -13,6 +13,7 @@ import numpy as np
 
 from skerry.io.store.format import shards
 from skerry.io.store.format.shards import CHECKSUM, Bytes
+from skerry.layout.tiles import Box, extent, relative
 
 CHECKSUMS = "crc32c", "fletcher32"
 COMPRESSORS = "blosc", "gzip", "zlib", "zstd"
@@ -68,6 +69,17 @@ def decode(pipeline: Sequence[Codec], data: Bytes, out: np.ndarray) -> None:
                 raise ValueError(str(error)) from None
     if data is not flat:
         flat[...] = _exactly(data, flat.size)
+
+
+def decode_part(
+    pipeline: Sequence[Codec], data: Bytes, dtype: np.dtype, chunk: Box, part: Box, out: np.ndarray
+) -> None:
+    """Fill `out` with a `part` of a `chunk`. Both are boxes of one array."""
+    if part == chunk and out.dtype == dtype and out.flags.c_contiguous:
+        decode(pipeline, data, out)
+    else:
+        decode(pipeline, data, elements := np.empty(extent(chunk), dtype))
+        out[...] = elements[relative(part, chunk)]
 
 
 def _decompressed(name: str, data: Bytes, size: int, out: np.ndarray | None) -> Bytes:

@@ -4,6 +4,8 @@ Only one process may add to an HDF5 file. So each worker leaves its encoded chun
 a file of its own beside the draft, and the driver moves them into the draft as they are.
 """
 
+import array
+import math
 import os
 import struct
 from collections.abc import Iterator, Sequence
@@ -13,10 +15,14 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats import codecs
+from skerry.io.formats.base import Key, Part, chunks_in
 from skerry.io.formats.codecs import Codec
+from skerry.io.formats.reading import reader_process
 from skerry.io.formats.writing import publish_steps
 from skerry.io.store.format.shards import Bytes, crc
+from skerry.layout.tiles import relative
 from skerry.system import nfs
+from skerry.units import KiB
 
 _FILTERS = {1: "zlib", 2: "shuffle", 3: "fletcher32", 32015: "zstd"}
 
@@ -48,6 +54,57 @@ def pipeline_of(dataset: Any) -> tuple[Codec, ...] | None:
     is_plain = dataset.chunks and dataset.dtype.kind in "iuf" and codecs.is_usual(pipeline)
     is_plain = is_plain and dataset.id.get_type() == h5t.py_create(dataset.dtype)
     return tuple(pipeline) if is_plain else None
+
+
+class Index:
+    """Where a variable's chunks are. A damaged file could crash HDF5, so the sandbox finds that."""
+
+    def __init__(self, path: str, variable: str, shape: Part, grain: Part) -> None:
+        """Raises `ValueError` if only the library can read the variable."""
+        try:
+            found = reader_process.call(_index_of, path, variable, shape, grain)
+        except Exception as error:  # The library will meet it too, if it matters.
+            raise ValueError(error) from None
+        pipeline, self._dtype, self._spans = found
+        self._path, self._grain, self._pipeline = path, grain, [Codec(*x) for x in pipeline]
+
+    def read_into(self, key: Key, out: np.ndarray) -> None:
+        """Raises `ValueError` if a chunk is damaged, or was never written."""
+        with open(self._path, "rb", buffering=0) as file:
+            for part, box, common in chunks_in(key, self._grain):
+                start, length = self._spans[part].tolist()
+                if not length:
+                    raise ValueError("the chunk is absent")
+                stored, into = os.pread(file.fileno(), length, start), out[relative(common, key)]
+                codecs.decode_part(self._pipeline, stored, self._dtype, box, common, into)
+
+
+def _index_of(path: str, variable: str, shape: Part, grain: Part) -> tuple[Any, ...]:
+    import h5py
+
+    def note(chunk: Any) -> None:
+        found.extend((*chunk.chunk_offset, chunk.filter_mask, chunk.byte_offset, chunk.size))
+
+    with h5py.File(path) as file:
+        stored, found = stored_as(file, variable), array.array("Q")
+        is_here = isinstance(stored, h5py.Dataset) and stored.id.fileno == file.id.fileno
+        if not is_here or file.userblock_size or (stored.shape, stored.chunks) != (shape, grain):
+            raise ValueError("it is not simply a dataset of this file")
+        # HDF5 may leave a last chunk unfiltered, which nothing would show if it were only shuffled.
+        if (pipeline := pipeline_of(stored)) is None or {x.name for x in pipeline} == {"shuffle"}:
+            raise ValueError("its filters are unusual")
+        stored.id.chunk_iter(note)
+        dtype, table = stored.dtype, np.frombuffer(found, np.int64).reshape(-1, len(shape) + 3)
+    corners, (starts, lengths) = table[:, :-3], table[:, -2:].T
+    most = min(2 * math.prod(grain) * dtype.itemsize + KiB, size := os.path.getsize(path))
+    is_odd = (table < 0).any() or (corners % grain).any() or (corners >= shape).any()
+    if is_odd or (lengths > most).any() or (starts > size - lengths).any():
+        raise ValueError("its index makes no sense")
+    spans = np.zeros((*-(-np.array(shape) // grain), 2), np.int64)
+    spans[tuple((corners // grain).T)] = table[:, -2:]
+    if np.count_nonzero(spans[..., 1]) < len(table) or table[:, -3].any():
+        raise ValueError("its index has a chunk twice, or one that skips a filter")
+    return list(map(tuple, pipeline)), dtype, spans
 
 
 def encoding_to_fill(path: str, variable: str, shape: tuple[int, ...]) -> Encoding | None:

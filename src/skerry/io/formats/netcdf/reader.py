@@ -21,14 +21,16 @@ from skerry.io.formats.base import (
     location_of_file,
     opening,
 )
-from skerry.io.formats.netcdf import classic, hdf5_sources
+from skerry.io.formats.netcdf import classic, hdf5_chunks, hdf5_sources
 from skerry.io.formats.reading import reader_process
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
-from skerry.layout.tiles import extent as extent_of
-from skerry.units import MiB
+from skerry.layout.tiles import extent
+from skerry.units import KiB, MiB
 
 _MOST_IN_SANDBOX = 240 * MiB  # of one read, whose answer must fit in one message
 _MOST_REHEARSED = 2**22  # elements
+# To list a chunk takes about as long as the library takes over this many bytes.
+_LISTING, _MOST_LISTED = KiB, 2**18
 _TIMES = "units", "calendar"
 _numbers = itertools.count(1)
 _handles: dict[int, Any] = {}  # in the sandbox
@@ -82,6 +84,7 @@ class NetcdfFile(File):
         self.is_relative = unchanging or bool(self._sources)
         self.has_index = isinstance(chunks, (list, tuple))
         self._number: int | None = None  # of its handle in the sandbox
+        self._stored_dtype, self._asked = dtype.newbyteorder("="), 0  # bytes of chunks, so far
 
     def twin(self, path: str, version: int, location: str) -> "NetcdfFile":
         """The same variable, stored alike in a file that has been inspected and has no sources."""
@@ -101,6 +104,35 @@ class NetcdfFile(File):
         return np.full((1,) * len(self.shape), version, np.uint32)
 
     def read(self, key: Key) -> np.ndarray:
+        out = np.empty(tuple(map(_length, key)), self._stored_dtype)
+        return out if self._by_index(key, out) else self._by_library(key)
+
+    def read_into(self, key: Key, out: np.ndarray) -> bool:
+        if out.dtype != self._stored_dtype:
+            return False
+        if not self._by_index(key, out):
+            out[...] = self._by_library(key)
+        return True
+
+    def _by_index(self, key: Key, out: np.ndarray) -> bool:
+        """Whether it could decode the chunks itself. They are listed once that has come to pay."""
+        if not (self.has_index and out.size) or any(side.step != 1 for side in key):
+            return False
+        self._asked += max(out.nbytes, self._chunk_bytes)
+        count = math.prod(-(-size // side) for size, side in zip(self.shape, self.grain))
+        with contextlib.suppress(ValueError):
+            if count <= min(self._asked // _LISTING, _MOST_LISTED) and self._index:
+                self._index.read_into(key, out)
+                return True
+        return False
+
+    @functools.cached_property
+    def _index(self) -> hdf5_chunks.Index | None:
+        with contextlib.suppress(ValueError):
+            return hdf5_chunks.Index(self.path, self.variable, self.shape, self.grain)
+        return None
+
+    def _by_library(self, key: Key) -> np.ndarray:
         """A damaged index of chunks can crash the library, so those are read in the sandbox."""
         nbytes = math.prod(map(_length, key)) * max(8, self.dtype.itemsize)
         if self.has_index and max(nbytes, self._chunk_bytes) <= _MOST_IN_SANDBOX:
@@ -121,7 +153,7 @@ class NetcdfFile(File):
 
     def read_ahead(self, key: Key) -> None:
         """Only the library knows where a chunk lies, so it helps only if all is wanted at once."""
-        if extent_of(key) == self.shape:
+        if extent(key) == self.shape:
             advise_reading(self.path)
 
     def stamp(self, part: tuple[int, ...]) -> int:
@@ -231,37 +263,6 @@ def _variables_in(dataset: Any) -> list[Any]:
 def _close(number: int) -> None:
     if (dataset := _handles.pop(number, None)) is not None:
         dataset.close()
-
-
-class Extent(NamedTuple):
-    """Where the bytes of a variable without chunks are. `stride` is along its first dimension."""
-
-    start: int
-    stride: int
-    dtype: np.dtype
-
-    def is_one_run(self, shape: tuple[int, ...]) -> bool:
-        return self.stride == math.prod(shape[1:]) * self.dtype.itemsize
-
-
-def extent(path: str, variable: str) -> Extent | None:
-    """Of a variable in a file that we have just made, or None if that cannot be told."""
-    with open_raw(path) as dataset:
-        found = dataset[variable.lstrip("/")]
-        shape, dtype, is_classic = found.shape, found.dtype, "NETCDF3" in dataset.file_format
-    row = math.prod(shape[1:]) * dtype.itemsize
-    if is_classic:
-        start, stride = classic.place_of(path, variable.lstrip("/"))
-        return Extent(start, stride or row, dtype.newbyteorder(">"))
-    try:
-        import h5py
-    except ImportError:
-        return None
-    with h5py.File(path) as file:
-        stored = file.get(variable.lstrip("/"))  # one named for a dimension may be kept elsewhere
-        same = stored is not None and (stored.shape, stored.dtype.name) == (shape, dtype.name)
-        offset = stored.id.get_offset() if same else None
-        return None if offset is None else Extent(offset, row, stored.dtype)
 
 
 def open_netcdf(

@@ -13,9 +13,10 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, chunks_in, padded
+from skerry.io.formats.netcdf.extents import Extent
 from skerry.io.formats.netcdf.hdf5_chunks import Encoding, Spool
-from skerry.io.formats.netcdf.reader import Extent
 from skerry.io.formats.zarr import plain, stores
+from skerry.io.formats.zarr.encodings import encoding_of
 from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
@@ -65,9 +66,10 @@ class ZarrTarget(Target):
                 f"machines share, or an object store"
             )
         store.sync_in_batches()
+        self._encoding = encoding_of(self._array)
 
     def write(self, key: Key, block: np.ndarray) -> None:
-        plain.assign(self._array, key, block)
+        plain.assign(self._array, self._encoding, key, block, self.cores)
         self._array.store.sync()
 
 

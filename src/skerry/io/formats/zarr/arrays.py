@@ -30,14 +30,14 @@ class ZarrFile(File):
             self.paths = (str(inner.store.path),)
 
     @functools.cached_property
-    def _revalidated(self) -> set[str]:
+    def revalidated(self) -> set[str]:
         """Folders that this process sees as they were when the array was surveyed, or later."""
         return set()
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: x for name, x in vars(self).items() if name != "_revalidated"}
+        return {name: x for name, x in vars(self).items() if name != "revalidated"}
 
-    @property
+    @functools.cached_property
     def part_shape(self) -> tuple[int, ...]:
         return tuple(self.array.shards or self.array.chunks)
 
@@ -54,7 +54,7 @@ class ZarrFile(File):
 
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
-        store = RevalidatingStore(array.store, self._revalidated)
+        store = RevalidatingStore(array.store, self.revalidated)
         place = zarr.storage.StorePath(NotingMisses(store, self._missed), array.path)
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
@@ -66,7 +66,7 @@ class ZarrFile(File):
             self._missed.discard(place.path)
             return 0
         try:
-            return Stamps(place.store).of(place.path, self._revalidated)
+            return Stamps(place.store).of(place.path, self.revalidated)
         except FileNotFoundError:
             return 0
 

@@ -79,7 +79,7 @@ class Stamps:
         if self._root:
             return versions.of_path(os.path.join(self._root, key), revalidated)
         if self.kind == "ObjectStore":
-            return _object_stamp(store.store.head(key))
+            return object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
             path = posixpath.join(store.path.rstrip("/"), key)
             fresh = {} if self.is_on_the_web else {"refresh": True}  # That client has no cache.
@@ -127,7 +127,7 @@ class Stamps:
                 yield from ((path[len(top) :], versions.of_path(path, done)) for path in paths)
         elif self.kind == "ObjectStore":
             for page in store.store.list(prefix or None, chunk_size=1000):
-                yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
+                yield from ((entry["path"][skip:], object_stamp(entry)) for entry in page)
         elif self.kind == "FsspecStore":
             top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
             top = top.rstrip("/")
@@ -602,7 +602,7 @@ def _kind(store: Any) -> str:
     return next((c.__name__ for c in classes if c.__module__.startswith("zarr.storage")), "")
 
 
-def _object_stamp(entry: Mapping[str, Any]) -> int:
+def object_stamp(entry: Mapping[str, Any]) -> int:
     """obstore gives the start of 1970 for a date that the server did not send."""
     date = entry["last_modified"]
     dated = {"name": entry["path"], "last_modified": date if date.timestamp() else None}

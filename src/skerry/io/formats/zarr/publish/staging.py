@@ -12,12 +12,12 @@ import re
 import time
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import zarr
-from zarr.storage import MemoryStore, StorePath
+from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
@@ -79,6 +79,26 @@ class SyncedStore(RevalidatingStore):
             above, name = posixpath.split(key)
             await asyncio.to_thread(Disk(self._store, self._root).delete, above, [name])
 
+    def put_all(self, files: Mapping[str, Any]) -> None:
+        """Set some keys, and delete those whose bytes are None. It is for a worker, which syncs in
+        batches. Plain files are written by the caller's thread, and not through zarr's loop."""
+
+        def by_zarr(key: str) -> None:
+            is_gone = files[key] is None
+            stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
+
+        plain = {self._place_of(key): x for key, x in files.items() if x is not None}
+        if not (plain and self._root and type(self._store) is LocalStore):
+            in_threads(by_zarr, files)
+            return
+        assert self._unsynced is not None
+        Disk(self._store, self._root).write_unsynced(plain)
+        self._unsynced.extend([join(self._root, key) for key in plain])
+        in_threads(by_zarr, (key for key, x in files.items() if x is None))
+
+    def _place_of(self, key: str) -> str:
+        return key
+
     def sync_in_batches(self) -> None:
         """From now on, files are synced only by `sync`. That is quicker than one at a time."""
         self._unsynced = deque()
@@ -122,8 +142,11 @@ class StagedStore(SyncedStore):
             return staged
         return await super().get(key, prototype, byte_range)
 
+    def _place_of(self, key: str) -> str:
+        return self._staged(_CHUNKS, key)
+
     async def set(self, key: str, value: Any) -> None:
-        await super().set(self._staged(_CHUNKS, key), value)
+        await super().set(self._place_of(key), value)
 
     async def delete(self, key: str) -> None:
         """Zarr deletes a chunk that holds only the fill value."""

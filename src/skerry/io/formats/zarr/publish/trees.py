@@ -19,7 +19,7 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 from typing import Any, TypeVar
@@ -42,6 +42,7 @@ from skerry.io.formats.zarr.publish.leases import LEASES as LEASES
 from skerry.io.formats.zarr.stores import answered
 from skerry.io.store.disks import rights
 from skerry.system import nfs
+from skerry.system.linux import is_local
 from skerry.units import GiB, MiB
 
 _AT_ONCE = 32
@@ -276,6 +277,25 @@ class Disk(Tree):
             self.wait(store.set(name, buffer_of(content)))
             if content:
                 folders.sync_path(posixpath.basename(key), folder)
+
+    def write_unsynced(self, files: Mapping[str, Any]) -> None:
+        """Within one draft. Each takes its name once it is whole, since a worker that was given up
+        may be writing the same one."""
+        common = posixpath.commonpath(list(map(posixpath.dirname, files)))
+
+        def write(key: str) -> None:
+            above, name = posixpath.split(key[len(common) + 1 :])
+            with _opened_within(top, above, make=True, follows=False) as folder:
+                partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
+                with open(partial, "xb") as file:
+                    file.write(files[key])
+                os.replace(partial, name, dst_dir_fd=folder)
+
+        with self.opened(common, make=True) as top:
+            if not is_local(top):
+                return in_threads(write, files)
+            for key in files:
+                write(key)
 
     def names(self, folder: str) -> list[str]:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError), self.opened(folder) as top:
