@@ -44,7 +44,7 @@ def allocated(path: str, variable: str, shape: tuple[int, ...]) -> Extent | None
         start, size, dtype = stored.id.get_offset(), stored.nbytes, stored.dtype
     if not all(start and start <= a and b <= start + size for a, b in raw.spared):
         raise StoreError(
-            f"HDF5 wrote beyond {variable} as it made room, which Skerry cannot follow"
+            f"HDF5 wrote beyond {variable}, which is a bug in Skerry"
         )
     return start and Extent(start, size // shape[0], dtype)
 

@@ -59,7 +59,10 @@ class Unread(Chunked):
         """Announce the chunks that reads along the flow will come to after the `count` in `key`.
         If the reads go another way, what was announced stays unread, and so no more is."""
         most = memory.spare_for(math.prod(self._grain) * self.dtype.itemsize, _MOST_AHEAD)
-        self._announced = [chunk for chunk in self._announced if not intersect(chunk, key)]
+        if all(intersect(chunk, key) for chunk in self._announced[:count]):
+            del self._announced[:count]
+        else:
+            self._announced = [chunk for chunk in self._announced if not intersect(chunk, key)]
         self._lead -= count
         while max(self._lead, len(self._announced)) < most and (chunk := next(self._coming, None)):
             self._lead += 1

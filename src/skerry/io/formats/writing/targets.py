@@ -21,6 +21,7 @@ from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
 
+_MOST_UNSYNCED = 512  # files. A file system commits its journal once for all of them.
 _RUN = 4 * MiB  # for each write to a plain file
 
 
@@ -44,7 +45,7 @@ class Target(ABC):
     def write(self, key: Key, block: np.ndarray) -> None: ...
 
     def receipt(self) -> Any:
-        """What the driver must be told once this worker has written its part, as plain data."""
+        """Finish this worker's part. It returns what the driver must be told, as plain data."""
         return None
 
 
@@ -70,6 +71,9 @@ class ZarrTarget(Target):
 
     def write(self, key: Key, block: np.ndarray) -> None:
         plain.assign(self._array, self._encoding, key, block, self.cores)
+        self._array.store.sync(_MOST_UNSYNCED)
+
+    def receipt(self) -> None:
         self._array.store.sync()
 
 

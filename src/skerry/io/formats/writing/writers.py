@@ -6,7 +6,7 @@ import pickle
 import threading
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -100,7 +100,7 @@ def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
         with memory.recycling(), behind:
             for _ in heapq.merge(*streams):
                 worker.cancellation_point()
-        worker.reply = {k: target.receipt() for k, target in targets.items()}
+        worker.reply = {k: _reporting(x, x.receipt) for k, x in targets.items()}
 
 
 def _write_panel(
@@ -196,7 +196,11 @@ class _WriteBehind:
 
 
 def _write(target: Target, key: Box, block: np.ndarray) -> None:
+    _reporting(target, partial(target.write, key, block))
+
+
+def _reporting(target: Target, call: Callable[[], object]) -> object:
     try:
-        target.write(key, block)
+        return call()
     except OSError as error:
         raise StoreError(f"{target.location} cannot be written: {error!r}") from None

@@ -103,8 +103,10 @@ class SyncedStore(RevalidatingStore):
         """From now on, files are synced only by `sync`. That is quicker than one at a time."""
         self._unsynced = deque()
 
-    def sync(self) -> None:
-        """Several threads may call it, and all is synced once they have all returned."""
+    def sync(self, fewest: int = 0) -> None:
+        """If at least so many files await that. Several threads may call it at once."""
+        if len(self._unsynced or ()) < fewest:
+            return
         paths = []
         with contextlib.suppress(IndexError):
             while self._unsynced:
