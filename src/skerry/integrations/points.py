@@ -1,10 +1,11 @@
 """A gridded field between its nodes, at scattered points that the script holds.
 
-Only the corners of each point's cell are fetched. They are weighed as SciPy's `interpn` does.
+Only the corners of each point's cell are fetched. They are weighed and added in the order of
+SciPy's `interpn`, which gives its bits.
 """
 
+import functools
 import itertools
-import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -45,8 +46,13 @@ def interpolated(
     if method == "nearest":
         total = values.squeeze(axis)
     else:
-        weights = np.stack([math.prod(weight for _, weight in corner) for corner in corners])
-        total = (values * weights.reshape(len(corners), *column)).sum(axis)
+        factors = [[weight for _, weight in corner] for corner in corners]
+        # SciPy multiplies them together first, except in its loop for one map of doubles.
+        if not (x.ndim == len(grid) == 2 and x.dtype in (float, complex)):
+            factors = [[functools.reduce(np.multiply, own)] for own in factors]
+        for weights in zip(*factors, strict=True):
+            values = values * np.stack(weights).reshape(len(corners), *column)
+        total = sum(values[(*before, k)] for k in range(len(corners)))
     outside = [(at < nodes.min()) | (at > nodes.max()) for nodes, at in zip(grid, points)]
     result = sk.astype(total, dtype)
     for lost, value in (outside if fill is not None else [], fill), (np.isnan(points), np.nan):

@@ -43,9 +43,7 @@ def allocated(path: str, variable: str, shape: tuple[int, ...]) -> Extent | None
             raw.spare_from = math.inf
         start, size, dtype = stored.id.get_offset(), stored.nbytes, stored.dtype
     if not all(start and start <= a and b <= start + size for a, b in raw.spared):
-        raise StoreError(
-            f"HDF5 wrote beyond {variable}, which is a bug in Skerry"
-        )
+        raise StoreError(f"HDF5 wrote beyond {variable}, which is a bug in Skerry")
     return start and Extent(start, size // shape[0], dtype)
 
 

@@ -167,6 +167,8 @@ class ChunkDraft:
         self._store = StagedStore(tree.store, array.path, self.key, old_shape is None)
         self.array = stores.placed_at(array, StorePath(self._store, array.path))
         self.regions: list[Region] = []
+        self.finished = 0  # of those, how many had only writers that are known to have stopped
+        self._has_only_chunks = False
         self._versions: dict[Index, object] = {}  # of the old chunks that are only partly written
         self._chunks, self._absent, self._is_only_copy = set[str](), set[str](), False
 
@@ -286,11 +288,15 @@ class ChunkDraft:
             {key for key in keys if key in wanted or self._index_of(key) is not None}
             for keys in listed
         )
+        self._has_only_chunks = self._chunks == listed[0]
         self._tree.check_may_publish(self._folder, self._chunks)
 
     def publish(self) -> None:
         """Of what `check_is_whole` has found."""
-        self._tree.publish(join(self.key, _CHUNKS), self._folder, sorted(self._chunks))
+        what = join(self.key, _CHUNKS), self._folder, sorted(self._chunks)
+        is_still = self._has_only_chunks and self.finished == len(self.regions)
+        if not (is_still and self._old_shape is None and self._tree.publish_at_once(*what)):
+            self._tree.publish(*what)
         self._tree.delete(self._folder, self._absent - self._chunks)
         self._tree.delete(self.key, [WHOLE] if self._is_only_copy else [])
         self._is_only_copy = False

@@ -19,7 +19,15 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 from typing import Any, TypeVar
@@ -230,6 +238,11 @@ class Tree(ABC):
     def has_planted_link(self, key: str) -> bool:
         return False
 
+    def publish_at_once(self, source: str, target: str, keys: Collection[str]) -> bool:
+        """Whether it could do `publish` by one step. The `keys` must be all that `source` has, and
+        no process may still be about to write there."""
+        return False
+
     def check_may_publish(self, folder: str, keys: Iterable[str]) -> None:  # noqa: B027
         """Under the claim, and before anything is changed."""
 
@@ -333,6 +346,17 @@ class Disk(Tree):
 
             in_threads(move, by_folder)
             sync_folders(places, {above for folder in by_folder for above in chain_to(folder)})
+
+    def publish_at_once(self, source: str, target: str, keys: Collection[str]) -> bool:
+        within = {above for folder in _by_folder(keys) for above in chain_to(folder)}
+        if len(tops := {key.partition("/")[0] for key in keys}) != 1:
+            return False
+        with self.opened(source) as drafts, self.opened(target, make=True) as places:
+            if (name := tops.pop()) in os.listdir(places):
+                return False
+            _move(name, drafts, places)
+            sync_folders(places, within)
+        return True
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
         for below, names in _by_folder(keys).items():
