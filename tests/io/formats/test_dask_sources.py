@@ -12,11 +12,8 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-<<<<<<< HEAD
 from skerry.driver.data import transfers
-=======
 from tests.io.formats.test_caches import safe_caches  # noqa: F401
->>>>>>> main
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 

@@ -1,7 +1,10 @@
 """Workers encode and decode the chunks of NetCDF 4 themselves. The library is the reference."""
 
+import contextlib
 import os
+import zlib
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
@@ -9,7 +12,8 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats.netcdf import hdf5_chunks
+from skerry.io.formats.netcdf import extents, hdf5_chunks, reader
+from skerry.io.formats.reading.archives import Watched
 
 VALUES = np.random.default_rng(0).integers(-99, 99, (23, 211, 223)).astype("f4")
 DIMS = "t", "y", "x"
@@ -96,3 +100,50 @@ def test_a_damaged_spool_leaves_the_old_file(mesh, tmp_path, monkeypatch, positi
         dataset(sk.asarray(VALUES)).to_netcdf(path, encoding={"v": ENCODINGS[1]})
     assert path.read_text() == "old"
     assert os.listdir(tmp_path) == ["a.nc"]
+
+
+def read(path, key):
+    """In this process, as a worker would."""
+    with contextlib.closing(Watched(reader.open_netcdf(str(path), "v", decode=True))) as file:
+        return file.read(tuple(slice(*side.indices(n)) for side, n in zip(key, file.shape)))
+
+
+@pytest.mark.parametrize("encoding", [*ENCODINGS, {"compression": "zstd"}])
+def test_usual_chunks_are_read_without_the_library(tmp_path, monkeypatch, encoding):
+    monkeypatch.setattr(reader.NetcdfFile, "_by_library", None)
+    dataset(VALUES)[["v"]].to_netcdf(path := tmp_path / "a.nc", encoding={"v": encoding})
+    for key in np.s_[:, :, :], np.s_[7:, 99:, 30:37]:
+        assert_array_equal(read(path, key), VALUES[key])
+
+
+@pytest.mark.parametrize("oddity", ["absent", "unfiltered", "big-endian", "user's block", "scaled"])
+def test_odd_chunks_are_read_as_the_library_has_them(tmp_path, oddity):
+    path, values = tmp_path / "a.nc", VALUES[0, :8]
+    with h5py.File(path, "w", userblock_size=512 * (oddity == "user's block")) as file:
+        options = {"scaleoffset": 0} if oddity == "scaled" else {"compression": 1, "shuffle": True}
+        dtype = ">f4" if oddity == "big-endian" else "f4"
+        x = file.create_dataset("v", values.shape, dtype, chunks=(2, 223), fillvalue=7, **options)
+        x[2 * (oddity in ("absent", "unfiltered")) :] = values[-1]
+        if oddity == "unfiltered":
+            x.id.write_direct_chunk((0, 0), zlib.compress(values[:2].tobytes()), filter_mask=1)
+    with h5py.File(path) as file:
+        assert_array_equal(read(path, np.s_[:, :]), file["v"])
+
+
+def test_a_damaged_chunk_raises_and_the_others_are_read(tmp_path):
+    dataset(VALUES)[["v"]].to_netcdf(path := tmp_path / "a.nc", encoding={"v": ENCODINGS[1]})
+    with h5py.File(path) as file:
+        start = file["v"].id.get_chunk_info_by_coord((0, 0, 0)).byte_offset
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), b"damage", start + 999)
+    with pytest.raises(sk.StoreError, match="cannot be read"):
+        read(path, np.s_[:, :, :])
+    assert_array_equal(read(path, np.s_[5:, :, :]), VALUES[5:])
+
+
+def test_room_for_a_variable_without_chunks_is_not_filled(tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w") as file:
+        file.createVariable("v", "f4", [file.createDimension("n", 2**24)], fill_value=np.nan)
+    start, *_ = extents.allocated(str(path), "/v", (2**24,))
+    assert path.stat().st_size >= start + 2**26
+    assert not np.fromfile(path, "f4", 2**24, offset=start).any()

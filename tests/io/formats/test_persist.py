@@ -394,3 +394,22 @@ def test_dates_that_stay_on_the_driver_outlast_their_file_too(mesh, tmp_path, mo
     kept = xr.open_zarr(path, consolidated=False, chunked_array_type="skerry").persist()
     shutil.rmtree(path)
     assert_array_equal(kept.time, dates)
+
+
+@pytest.mark.parametrize("wrong", [{}, {"token": bytes(16)}, {"identity": (0, 0)}])
+def test_workers_write_the_copy_if_they_see_the_drivers_files(tmp_path, monkeypatch, wrong):
+    def pieces_of(value):
+        fetched.append(value.shape)
+        yield from original(value)
+
+    fetched, original, stripe = [], copies.transfers.pieces_of, copies._stripe
+    monkeypatch.setattr(copies.transfers, "pieces_of", pieces_of)
+    monkeypatch.setattr(copies, "_stripe", lambda *x: stripe(*x)._replace(**wrong if x[1] else {}))
+    monkeypatch.setattr(copies, "_SHORTEST_STRIPE", 2**20)
+    data = np.random.default_rng(1).random((701, 1001))
+    with sk.Mesh(3, on_failure="recover") as mesh:
+        kept = opened(tmp_path / "gone", data, (100, 1001)).persist()
+        assert bool(fetched) == bool(wrong)
+        shutil.rmtree(tmp_path / "gone")
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        assert_array_equal(kept.to_numpy(), data)

@@ -10,7 +10,6 @@ import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import Path
-from typing import BinaryIO
 
 from skerry.errors import StoreError
 from skerry.io.formats.writing import publish_steps
@@ -119,13 +118,6 @@ def sync(descriptor: int) -> None:
     except OSError as error:
         if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP, _ENOTSUPP):
             raise
-
-
-def start_writing_back(file: BinaryIO) -> None:
-    """So that a later sync has little to wait for. The pages are dirty, and so stay in the cache."""
-    file.flush()
-    with contextlib.suppress(OSError):
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def sync_path(path: str, parent: int | None = None) -> None:
