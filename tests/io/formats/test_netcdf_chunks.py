@@ -49,9 +49,9 @@ def test_no_value_passes_through_the_driver(mesh, tmp_path, downloads, engine, e
     assert max(downloads, default=0) < 100
     assert os.listdir(tmp_path) == ["ours.nc"]
     dataset(VALUES).to_netcdf(tmp_path / "plain.nc", **options)
-    for reader in {"netcdf4", engine}:
+    for by in {"netcdf4", engine}:
         ours, plain = (
-            xr.load_dataset(tmp_path / name, engine=reader, group=options.get("group"))
+            xr.load_dataset(tmp_path / name, engine=by, group=options.get("group"))
             for name in ("ours.nc", "plain.nc")
         )
         xr.testing.assert_identical(ours, plain)

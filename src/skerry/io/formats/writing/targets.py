@@ -35,7 +35,7 @@ class Target(ABC):
     location: str  # see `zarrs.location`
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
-    cores: threading.Semaphore  # A thread holds one while it encodes. The worker sets this.
+    cores = threading.Semaphore()  # A thread holds one while it encodes. A worker gives its own.
 
     @abstractmethod
     def open(self) -> None:
@@ -56,7 +56,7 @@ class ZarrTarget(Target):
 
     def __init__(self, array: Any) -> None:
         self._array, self.grain = array, tuple(array.shards or array.chunks)
-        self.location = stores.location(array.store_path)
+        self.location, self._encoding = stores.location(array.store_path), encoding_of(array)
 
     def open(self) -> None:
         store = self._array.store
@@ -67,7 +67,6 @@ class ZarrTarget(Target):
                 f"machines share, or an object store"
             )
         store.sync_in_batches()
-        self._encoding = encoding_of(self._array)
 
     def write(self, key: Key, block: np.ndarray) -> None:
         plain.assign(self._array, self._encoding, key, block, self.cores)

@@ -77,7 +77,7 @@ def encoding_of(array: Any) -> Encoding | None:
         order, pipeline = _in_version_3(named)
         if not order:
             return None
-        dtype = dtype.newbyteorder(order)  # type: ignore[arg-type]
+        dtype = dtype.newbyteorder(order)
     fill = np.array(0 if array.fill_value is None else array.fill_value, dtype)
     return Encoding(array.chunks, fill, pipeline, *sharding) if codecs.is_usual(pipeline) else None
 

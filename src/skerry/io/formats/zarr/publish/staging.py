@@ -44,7 +44,7 @@ class SyncedStore(RevalidatingStore):
         super().__init__(stores.portable_store(store))
         self.probe, self._root = join(draft, UNTOUCHED), stores.local_root(store)
         self._is_abandoned, self._writing = False, 0
-        self._unsynced: deque[str] | None = None
+        self._unsynced, self._is_in_batches = deque[str](), False
 
     async def set(self, key: str, value: Any) -> None:
         """The thread that writes a file cannot be cancelled. Its folder must stay open until it
@@ -65,7 +65,7 @@ class SyncedStore(RevalidatingStore):
                 entry = Disk(self._store, self._root).entry(key)
                 store, name, folder = await asyncio.to_thread(stack.enter_context, entry)
                 await store.set(name, value)
-                if len(value) and self._unsynced is not None:
+                if len(value) and self._is_in_batches:
                     self._unsynced.append(join(self._root, key))
                 elif len(value):
                     await asyncio.to_thread(folders.sync_path, posixpath.basename(key), folder)
@@ -80,8 +80,8 @@ class SyncedStore(RevalidatingStore):
             await asyncio.to_thread(Disk(self._store, self._root).delete, above, [name])
 
     def put_all(self, files: Mapping[str, Any]) -> None:
-        """Set some keys, and delete those whose bytes are None. It is for a worker, which syncs in
-        batches. Plain files are written by the caller's thread, and not through zarr's loop."""
+        """Set some keys, and delete those whose bytes are None. The caller must then `sync`.
+        Plain files are written by the caller's thread, and not through zarr's loop."""
 
         def by_zarr(key: str) -> None:
             is_gone = files[key] is None
@@ -91,7 +91,6 @@ class SyncedStore(RevalidatingStore):
         if not (plain and self._root and type(self._store) is LocalStore):
             in_threads(by_zarr, files)
             return
-        assert self._unsynced is not None
         Disk(self._store, self._root).write_unsynced(plain)
         self._unsynced.extend([join(self._root, key) for key in plain])
         in_threads(by_zarr, (key for key, x in files.items() if x is None))
@@ -101,11 +100,11 @@ class SyncedStore(RevalidatingStore):
 
     def sync_in_batches(self) -> None:
         """From now on, files are synced only by `sync`. That is quicker than one at a time."""
-        self._unsynced = deque()
+        self._is_in_batches = True
 
     def sync(self, fewest: int = 0) -> None:
         """If at least so many files await that. Several threads may call it at once."""
-        if len(self._unsynced or ()) < fewest:
+        if len(self._unsynced) < fewest:
             return
         paths = []
         with contextlib.suppress(IndexError):
