@@ -20,12 +20,15 @@ from skerry.cluster.messages import (
     Done,
     Entered,
     Failed,
+    Fenced,
+    Overdue,
     Reading,
     Start,
     Stop,
     Work,
 )
 from skerry.cluster.relay import Child, Relay
+from skerry.cluster.successions import Successions
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.net.wire import Garbled
@@ -42,11 +45,19 @@ FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
+_SUCCESSORS_WAIT = 3.0  # the same, if knowing that cause could spare everyone a restart
+# Without successors nothing is logged, and every fault restarts all the workers. That is only for
+# tests of restarts, and for comparisons: see journal/successors.md.
+HAS_SUCCESSORS = True
 
 
 class Onlooker(Protocol):
     def show(self, share: float, filed: int, site: int) -> None:
         """Called during a long wait: the share done, the bytes saved or loaded, and the line."""
+
+
+def _packed(payloads: Sequence[Payload]) -> list[tuple[frozenset[int], bytes]]:
+    return [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
 
 
 class Session:
@@ -80,6 +91,7 @@ class Session:
         self._failed_idle = False  # no line was running, so errors name the one that hears of it
         self.worked = 0.0  # seconds for which the workers have had something to do
         self.secured = 0.0  # of those, the ones that new workers would not have to repeat
+        self.securings = 0  # how often that has been noted
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
@@ -89,7 +101,11 @@ class Session:
         try:
             self.agents = tuple(launcher.start(secret, deadline))
             self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
-            start = start._replace(agents=self.agents, fan_out=FAN_OUT)
+            self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(self.agents) > 1
+            start = start._replace(agents=self.agents, fan_out=FAN_OUT, keeps_logs=self.keeps_logs)
+            self.successions = Successions(
+                start, self._relay, launcher, lambda: self.worked - self.secured
+            )
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -123,13 +139,22 @@ class Session:
         return self._finished
 
     @property
+    def recoveries(self) -> int:
+        """The faults that it has outlived."""
+        return self.cuts.healed + self.successions.recoveries
+
+    @property
+    def last_cause(self) -> str | None:
+        return self.successions.cause or self.cuts.cause
+
+    @property
     def readings(self) -> Sequence[Reading]:
         """Each worker as it was a second or so ago."""
         return self._relay.latest().readings
 
     def note_secured(self) -> None:
         """New workers would start from what has just been saved."""
-        self.secured = self.worked
+        self.secured, self.securings = self.worked, self.securings + 1
 
     def oldest_site(self) -> int:
         """The line that the hindmost worker is on."""
@@ -165,12 +190,20 @@ class Session:
         self._wait_until(self._sent - window + 1)
 
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
-        packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
+        packed = _packed(payloads)
         with self._lock:
             self.check()
             if self._cancelled_at is None:
                 self._sent += 1
-                self._relay.broadcast(Work(self._sent, batch, packed))
+                self._relay.broadcast(self.successions.keep(Work(self._sent, batch, packed)))
+
+    def begin_epoch(self, batch: bytes, payloads: Sequence[Payload]) -> bool:
+        """From now on a successor would run this, in place of all that has been sent. Returns
+        whether that is so."""
+        packed = _packed(payloads)
+        with self._lock:
+            is_at_rest = not (self.busy or self.is_cancelled or self.failure)
+            return is_at_rest and self.successions.begin_epoch(Work(self._sent, batch, packed))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
@@ -183,7 +216,10 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
+            if cause := self.successions.pending:  # Its successor could not tell where to stop.
+                self.fail(cause.reason)
             if self.failure is None and self._cancelled_at is None:
+                self.successions.forget()  # Ranks stop at different places, which no batch records.
                 self._cancelled_at, self._entered = watchdog.now(), []
                 self._relay.broadcast(Cancel(self._sent))
                 self._sent += 1
@@ -296,38 +332,59 @@ class Session:
     def _listen(self) -> None:
         with self._listening:
             self._follow()
+            with self._lock:
+                self.successions.close()
             self._launcher.stop()
 
     def _follow(self) -> None:
-        relay, ticker = self._relay, Ticker()
+        relay, ticker, is_hurried = self._relay, Ticker(), False
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
             while self.failure is None:
-                ready = relay.poller.poll(0.05 if self._reports else ticker.remaining())
+                ready = relay.poller.poll(0.02 if is_hurried else ticker.remaining())
                 with self._lock:
                     for fd, _ in ready:
                         if fd in relay.children:
                             self._hear(relay.children[fd])
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
+                    if self.keeps_logs and self.failure is None:
+                        self._mend()
                     if self._reports:
                         self._judge()
+                    is_hurried = bool(self._reports) or self.successions.is_starting
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
+
+    def _mend(self) -> None:
+        successions = self.successions
+        self._reports = successions.unexplained(self._reports)
+        if all(report.secondhand for report in self._reports):
+            successions.advance()
+            self._reports = successions.unexplained(self._reports)
+        if not self._reports:
+            self._firsthand = None
+        if successions.agents is not self.agents:
+            self.agents = successions.agents
+            self.cuts.seat(self.agents)
+            self._progress.feed()
 
     def _hear(self, child: Child) -> None:
         try:
             for message in self._relay.hear(child):
                 if isinstance(message, Done):
-                    if message.number != self._finished + 1:
-                        raise Garbled(f"it finished batch {message.number} out of turn")
-                    self._finished, self._replies = message
+                    self._finished, self._replies, _ = message
+                    self.successions.note(message)
                     self._progress.feed()
                     self._ring()
+                elif isinstance(message, Overdue):
+                    self._relay.broadcast(message)
                 elif isinstance(message, Entered):
                     self._entered.append(message.sequence)
                     if len(self._entered) == len(self.agents):
                         self._relay.broadcast(Cancel(self._sent - 1, max(self._entered)))
+                elif isinstance(message, Fenced):
+                    self.successions.hear(message)
                 else:
                     self._reports.append(message)
         except OSError as error:
@@ -342,9 +399,11 @@ class Session:
         if isinstance(news, Failed):
             self._reports.append(news)
             return
-        if cut := self.cuts.watch(news.readings, elapsed):
+        readings = self.successions.tick(news) if self.keeps_logs else news.readings
+        if cut := self.cuts.watch(readings, elapsed):
             self._reports.append(cut)
-        if self._progress.expired(news.progress or self.cuts.held > 0 or not self.busy):
+        is_held = self.cuts.held > 0 or (self.successions.pending and self.successions.is_starting)
+        if self._progress.expired(news.progress or bool(is_held) or not self.busy):
             waiting = [x for x in news.readings if x.state == State.WAITING][:4]
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
             reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
@@ -362,7 +421,10 @@ class Session:
         # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
         if cause.lasting:
             cause = self.cuts.excuse(cause, self.readings) or cause
-        self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
+        may_gain = self.successions.history and cause.ends
+        self._firsthand = self._firsthand or Watchdog(
+            _SUCCESSORS_WAIT if may_gain else _FIRSTHAND_WAIT
+        )
         if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site
             long = self._deadline / 2 + TICK

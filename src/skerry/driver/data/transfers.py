@@ -31,8 +31,9 @@ from skerry.ops import indexing, placing, points, views
 from skerry.ops.creation import pick, stretches
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
+from skerry.plan.movement import room_for
 from skerry.plan.operation import Rule
-from skerry.plan.steps import Allocate, Download, Upload
+from skerry.plan.steps import Download, Upload
 from skerry.units import KiB, MiB, format_bytes
 from skerry.worker.shards import CHECK
 
@@ -69,7 +70,7 @@ def upload_by_tiles(
     failures: list[MeshError] = []
 
     def fill() -> Value:
-        (value,) = program.emit(Allocate((spec,)))
+        (value,) = program.emit(room_for(spec, program.policy))
         program.compute([value])
         holders = _holders(spec.layout)
         for box in tiles(spec.shape, _CARRIED // dtype.itemsize) if program.session else ():
@@ -100,7 +101,7 @@ class _SourceFailed(Exception):
 def computed(value: Value) -> Value:
     """Reduced, and stored unless it is a view."""
     value = operations.resolve(value)
-    if value.node.name is None and not value.node.step.view:
+    if value.node.name is None and not (value.node.step.view or value.node.is_passed):
         value.program.compute([value])
     return value
 
@@ -197,7 +198,10 @@ def _few_runs(
 def raise_errors_of(values: Sequence[Value]) -> None:
     """Wait for some values, and raise now any error that reading them would."""
     program = operations.program_of(values)
-    (program.ask if program.session else program.tell)(CHECK, values)
+    if program.job:
+        program.job.raise_errors_of(values)
+    else:
+        (program.ask if program.session else program.tell)(CHECK, values)
 
 
 def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
@@ -206,7 +210,7 @@ def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
     `beside` is another result of the same step. One that its batch does not keep cannot be spilled.
     """
     program = value.program
-    if beside is not None:
+    if beside is not None and not beside.node.is_passed:
         program.compute([beside, value])
     if program.session is not None:
         return download(value)
@@ -222,6 +226,11 @@ def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
 
 
 def download(value: Value) -> np.ndarray:
+    job = value.program.job
+    return job.read(value, _from_workers) if job else _from_workers(value)
+
+
+def _from_workers(value: Value) -> np.ndarray:
     if value.spec.nbytes > _INLINE and value.spec.nbytes > (room := _driver_room()):
         raise PlanError(
             f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "
@@ -235,7 +244,7 @@ def download(value: Value) -> np.ndarray:
     out = whole.reshape(value.shape)
     program, index, missing = value.program, 0, out.size
     # The workers fill one mailbox while the other is being emptied.
-    mailboxes = _mailboxes(value.spec)
+    mailboxes = _mailboxes(value)
     copying = _Copying([])
 
     def read_next() -> int:
@@ -243,7 +252,7 @@ def download(value: Value) -> np.ndarray:
         agents, mailbox = program.session and program.session.agents, mailboxes[index % 2]
         replies = program.ask(step, [value], (index, mailbox and mailbox.slot(0)))
         if mailbox and program.session and program.session.agents is not agents:
-            mailboxes = _mailboxes(value.spec)  # a worker that was replaced might still write there
+            mailboxes = _mailboxes(value)  # a worker that was replaced might still write there
             return 0
         index, copies = index + 1, []
         if missing and not replies:
@@ -272,7 +281,7 @@ def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:
     """A stored value of one dimension, a tile at a time, and where each begins. A tile lasts only
     until the next is asked for. It must be within `restartable`, so that no worker is replaced."""
     step, missing, turns = _download(value.spec), value.layout.size, itertools.count()
-    mailbox = _mailboxes(value.spec)[0]
+    mailbox = _mailboxes(value)[0]
     with progress.job("keeping a copy", value.spec.nbytes) as job:
         while missing:
             replies = value.program.ask(step, [value], (next(turns), mailbox and mailbox.slot(0)))
@@ -292,7 +301,7 @@ def uploader(spec: Spec) -> Callable[[np.ndarray, Program], Value]:
 
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
-    (value,) = program.emit(Allocate((spec,)))
+    (value,) = program.emit(room_for(spec, program.policy))
     program.compute([value])
     if program.session:
         _fill(value, data)
@@ -311,7 +320,7 @@ def _fill(value: Value, data: np.ndarray) -> None:
     limit = _tile_size(value.spec)
     shards = [(ranks, data[box]) for box, ranks in _holders(value.layout)]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
-    mailboxes = _mailboxes(value.spec)
+    mailboxes = _mailboxes(value)
 
     def take_turn(mailbox: Mailbox | None) -> tuple[_Turn, _Copying]:
         turn = [
@@ -377,10 +386,13 @@ class _Copying:
             into[...] = tile
 
 
-def _mailboxes(spec: Spec) -> list[Mailbox | None]:
-    """Two, each with a slot for each rank, unless the array is too small to gain by them."""
+def _mailboxes(value: Value) -> list[Mailbox | None]:
+    """Two, each with a slot for each rank, unless the array is too small to gain by them. A mesh
+    that can have successors does without: they could not read one again, and a worker that has been
+    replaced could still write to it."""
+    spec, supervisor = value.spec, value.program.owner._supervisor
     with contextlib.suppress(OSError):
-        if spec.nbytes > MiB:
+        if spec.nbytes > MiB and not (supervisor and supervisor.newest.keeps_logs):
             slots, slot_bytes = math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize
             return [Mailbox(slots, slot_bytes), Mailbox(slots, slot_bytes)]
     return [None, None]
