@@ -74,8 +74,9 @@ def test_icechunk_with_no_commit_between_writes(mesh, plain, tmp_path, where):
         ({"format": "NETCDF3_64BIT"}, True),
         ({"format": "NETCDF3_64BIT", "unlimited_dims": ["time"]}, True),
         ({"encoding": {"sst": {"dtype": "f4", "scale_factor": 0.5}}}, True),
-        ({"encoding": {"sst": {"zlib": True}}}, False),
-        ({"unlimited_dims": ["time"]}, False),
+        ({"encoding": {"sst": {"zlib": True}}}, True),
+        ({"encoding": {"sst": {"zlib": True, "least_significant_digit": 1}}}, False),
+        ({"unlimited_dims": ["time"]}, True),
     ],
 )
 def test_netcdf(mesh, plain, downloads, tmp_path, options, by_workers):

@@ -386,8 +386,9 @@ def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
     library makes room for it, and the workers fill that in."""
     with lock:
-        if not (extent := extents.allocated(draft.own_path, name, x.shape)):
-            return False
+        extent = extents.allocated(draft.own_path, name, x.shape)
+    if not extent or extent.dtype.name != x.dtype.name:
+        return False
     recoveries = x.mesh.recoveries
     try:
         filled = NetcdfTarget(draft.shared_path, os.stat(draft.own_path).st_ino, extent, x.shape)

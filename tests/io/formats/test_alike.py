@@ -132,6 +132,18 @@ def test_preprocess_may_write_to_each_and_open_it_again(mesh, tmp_path):
     assert seen == [(8, "K!", "f8")] * COUNT
 
 
+def test_opening_reads_no_value_and_can_be_planned(mesh, tmp_path):
+    def ice():
+        with xr.open_mfdataset(paths, chunked_array_type="skerry", **JOIN) as opened:
+            return opened.ice.data
+
+    paths, before = [write(tmp_path / f"{k}.nc", k) for k in range(COUNT)], mesh.stats().bytes_read
+    opened = ice()
+    assert mesh.stats().bytes_read == before
+    with sk.Mesh(mesh.shape, dry_run=True):
+        assert ice().chunks == opened.chunks
+
+
 def test_each_is_watched(mesh, tmp_path):
     paths = [write(tmp_path / f"{k}.nc", k) for k in range(COUNT)]
     with xr.open_mfdataset(paths, chunked_array_type="skerry", **JOIN) as opened:

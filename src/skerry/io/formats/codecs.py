@@ -35,6 +35,7 @@ def is_usual(pipeline: Sequence[Codec]) -> bool:
 
 def encode(pipeline: Sequence[Codec], chunk: np.ndarray) -> Bytes:
     data: Bytes = _bytes_of(np.ascontiguousarray(chunk))
+    del chunk  # It may be a copy, which need not outlast the first codec.
     for name, setting in pipeline:
         if name == "shuffle":
             data = _shuffled(data, setting)

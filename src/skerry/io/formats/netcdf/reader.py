@@ -31,6 +31,7 @@ _MOST_IN_SANDBOX = 240 * MiB  # of one read, whose answer must fit in one messag
 _MOST_REHEARSED = 2**22  # elements
 # To list a chunk takes about as long as the library takes over this many bytes.
 _LISTING, _MOST_LISTED = KiB, 2**18
+_LARGEST_DECODED = 32 * MiB  # A chunk that is cut takes one buffer more than its read is allowed.
 _TIMES = "units", "calendar"
 _numbers = itertools.count(1)
 _handles: dict[int, Any] = {}  # in the sandbox
@@ -116,7 +117,8 @@ class NetcdfFile(File):
 
     def _by_index(self, key: Key, out: np.ndarray) -> bool:
         """Whether it could decode the chunks itself. They are listed once that has come to pay."""
-        if not (self.has_index and out.size) or any(side.step != 1 for side in key):
+        is_chunked = self.has_index and self._chunk_bytes <= _LARGEST_DECODED
+        if not (is_chunked and out.size) or any(side.step != 1 for side in key):
             return False
         self._asked += max(out.nbytes, self._chunk_bytes)
         count = math.prod(-(-size // side) for size, side in zip(self.shape, self.grain))

@@ -20,7 +20,7 @@ from skerry.worker.context import Worker
 from skerry.worker.lazy import Local
 from skerry.worker.spill import spill
 
-_MOST_AHEAD = 64  # chunks
+_MOST_AHEAD = 32  # chunks
 
 
 class Unread(Chunked):

@@ -171,9 +171,9 @@ class SpoolTarget(Target):
     def write(self, key: Key, block: np.ndarray) -> None:
         grain, dtype, fill, pipeline = self._encoding
         for _, box, common in chunks_in(key, grain):
-            chunk = padded(block[relative(common, key)].astype(dtype, copy=False), grain, fill)
+            own = block[relative(common, key)]
             with self.cores:
-                encoded = codecs.encode(pipeline, chunk)
+                encoded = codecs.encode(pipeline, padded(np.asarray(own, dtype), grain, fill))
             with self._lock:
                 self._spool.add([side.start for side in box], encoded)
 

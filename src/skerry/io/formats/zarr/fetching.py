@@ -17,7 +17,7 @@ from skerry.io.store.format.shards import Bytes
 from skerry.system import nfs
 from skerry.worker.chunked import BLOCK
 
-_AT_ONCE = 64  # requests
+_AT_ONCE = 32  # requests
 _MOST_INDICES = 64  # of shards, that are kept
 
 
