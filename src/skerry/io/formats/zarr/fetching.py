@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import io
 import math
 import os
 from abc import ABC, abstractmethod
@@ -9,15 +10,19 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from skerry.io.formats import versions
 from skerry.io.formats.base import Part, advise_reading
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import ABSENT, Encoding
 from skerry.io.store.format.shards import Bytes
+from skerry.net import rooms
 from skerry.system import nfs
+from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 
 _AT_ONCE = 32  # requests
+_LARGEST_REUSED = 8 * MiB
 _MOST_INDICES = 64  # of shards, that are kept
 
 
@@ -72,10 +77,10 @@ class _Files(Fetcher):
     def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
         nfs.revalidate(path := self._path(part), self._file.revalidated)
         with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
-            if not self._encoding.grid:
-                yield file.read(), None
-                return
             size, tail = os.fstat(file.fileno()).st_size, self._encoding.index_size
+            if not self._encoding.grid:
+                yield _all_of(file, size), versions.of_path(path, self._file.revalidated)
+                return
             index = self._encoding.index_in(os.pread(file.fileno(), tail, max(0, size - tail)))
             for place in places:
                 span = _span_in(index, place, size)
@@ -165,6 +170,14 @@ class _Requests(Fetcher):
 
     def _key(self, part: Part) -> str:
         return f"{self._file.array.path}/{self._name(part)}".lstrip("/")
+
+
+def _all_of(file: io.FileIO, size: int) -> Bytes:
+    """In a buffer that is used again, as fresh pages would cost more than the read."""
+    if MiB <= size <= _LARGEST_REUSED and file.readinto(room := rooms.take(size)) == size:
+        return room
+    file.seek(0)
+    return file.read()
 
 
 def _span_in(index: Any, place: Part, size: int) -> tuple[int, int] | None:
