@@ -11,4 +11,4 @@ Workers and writes already went past these caches. Two reads in the driver did n
 - `sk.open_zarr` read metadata through them. It now goes past, as its workers do.
 - The check for stale coordinates must ask the cache, and took any error to mean that there was no coordinate. The race could thus skip it. It now reads one key at a time.
 
-A cache with `compression=`, and `blockcache::`, are still read through, and are as safe as in plain zarr. So are xarray's own reads as it opens a dataset.
+A cache with `compression=`, and `blockcache::`, [were mended later](fsspecs-other-caches.md). xarray's own reads as it opens a dataset are as safe as in plain zarr.

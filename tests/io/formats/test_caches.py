@@ -1,5 +1,6 @@
 """A write through a store that caches builds on what is stored, and is seen through it."""
 
+import gzip
 import os
 import threading
 
@@ -240,3 +241,40 @@ def test_our_own_reads_enter_fsspecs_caches_one_at_a_time(mesh, tmp_path, monkey
     assert not together.is_set()
     stores.check_cached_labels(array)
     assert not together.is_set()
+
+
+def gzip_files(folder):
+    for path in folder.rglob("*"):
+        if path.is_file():
+            path.write_bytes(gzip.compress(path.read_bytes()))
+
+
+@pytest.mark.parametrize("shards", [None, (8,)])
+@pytest.mark.parametrize(
+    ("cache", "compression"),
+    [("blockcache", None), ("simplecache", "gzip"), ("filecache", "gzip"), ("filecache", "infer")],
+)
+def test_workers_go_past_the_other_caches_too(mesh, tmp_path, cache, compression, shards):
+    options = {cache: {"cache_storage": str(tmp_path / "cache"), "compression": compression}}
+    for values in np.arange(16), -np.arange(16):
+        zarr.create_array(tmp_path / "a", data=values, chunks=(2,), shards=shards, overwrite=True)
+        if compression == "gzip":
+            gzip_files(tmp_path / "a")
+        opened = sk.open_zarr(f"{cache}::file://{tmp_path}/a", storage_options=options)
+        assert_array_equal(opened[3:], values[3:])
+
+
+def test_a_cache_that_decompresses_takes_no_write(mesh, tmp_path):
+    zarr.create_array(tmp_path, data=np.ones(8))
+    gzip_files(tmp_path)
+    url, options = f"simplecache::file://{tmp_path}", {"simplecache": {"compression": "gzip"}}
+    with pytest.raises(sk.StoreError, match="can only read"):
+        sk.to_zarr(sk.full(8, 2.0), url, overwrite=True, storage_options=options)
+    assert_array_equal(sk.open_zarr(url, storage_options=options), 1)
+
+
+def test_appends_through_a_block_cache_all_stay(mesh, tmp_path):
+    days(0, 2).to_zarr(tmp_path, encoding={"v": {"chunks": (5, 4)}})
+    for day in 2, 4:
+        days(day, day + 2, sk.asarray).to_zarr(f"blockcache::file://{tmp_path}", append_dim="time")
+    xr.testing.assert_equal(stored(tmp_path), days(0, 6))

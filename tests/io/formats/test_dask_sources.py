@@ -12,6 +12,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
+from skerry.api import files
 from skerry.driver.data import transfers
 from tests.io.formats.test_caches import safe_caches  # noqa: F401
 
@@ -227,3 +228,23 @@ def test_workers_do_not_each_run_a_task_that_chunks_share(mesh, small_driver):
     lazy = dask.array.from_array(VALUES, (2, 6))
     with pytest.raises(sk.PlanError, match="unchanging=True"):
         sk.asarray(lazy - lazy.mean(0))
+
+
+@pytest.mark.parametrize("is_meanwhile", [False, True])
+def test_workers_refuse_a_netcdf_file_that_was_replaced(mesh, tmp_path, monkeypatch, is_meanwhile):
+    values = np.ones((2**15, 6))  # too many to be sent with the graph
+    monkeypatch.setattr(transfers, "_driver_room", lambda: values.nbytes)
+    dataset(values).to_netcdf(path := tmp_path / "a.nc")
+    dataset(-values).to_netcdf(successor := tmp_path / "b.nc")
+
+    def persist(x, original=files.persist, **options):
+        os.replace(successor, path)
+        return original(x, **options)
+
+    with xr.open_dataset(path, chunks={"t": 2**12}) as opened:
+        if is_meanwhile:
+            monkeypatch.setattr(files, "persist", persist)
+        else:
+            os.replace(successor, path)
+        with pytest.raises(sk.StoreError, match="since it was opened"):
+            sk.asarray(opened.v.data + 0)

@@ -411,9 +411,11 @@ def portable_store(store: Any) -> Any:
     if type(store) is LocalStore:
         return LocalStore(store.root.absolute(), read_only=store.read_only)
     if (cache := fsspecs_cache(store)) is not None:  # Each worker's would keep old chunks for ever.
+        from skerry.io.formats.zarr.caches import decompressing_as
+
         beneath = cache.fs.get_mapper(store.path)
         direct = type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
-        return portable_store(direct)
+        return decompressing_as(cache, portable_store(direct))
     if is_cached_by_fsspec(store) and "_store" in vars(store):
         (outer := copy.copy(store))._store = portable_store(store._store)
         return outer
@@ -425,12 +427,12 @@ def is_cached_by_fsspec(store: Any) -> bool:
 
 
 def fsspecs_cache(store: Any) -> Any:
-    """The file system of a `simplecache::` or `filecache::` URL, unless it also decompresses."""
+    """The file system of a `simplecache::`, `filecache::` or `blockcache::` URL."""
     if type(store).__name__ != "FsspecStore":
         return None
     fs = vars(store.fs).get("sync_fs", store.fs)
-    is_cache = type(fs).__name__ in ("SimpleCacheFileSystem", "WholeFileCacheFileSystem")
-    return fs if is_cache and not fs.compression else None
+    kinds = "SimpleCacheFileSystem", "WholeFileCacheFileSystem", "CachingFileSystem"
+    return fs if type(fs).__name__ in kinds else None
 
 
 def placed_at(array: Any, place: Any) -> Any:
