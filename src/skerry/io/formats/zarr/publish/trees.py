@@ -353,9 +353,8 @@ class Disk(Tree):
         with self.opened(source) as drafts, self.opened(target, make=True) as places:
             if (name := tops.pop()) in os.listdir(places):
                 return False
-            folders.check_claims()
             try:
-                os.replace(name, name, src_dir_fd=drafts, dst_dir_fd=places)
+                _move(name, drafts, places)
             except OSError:  # A bucket that is mounted as a folder may rename only files.
                 return False
             sync_folders(places, within)
