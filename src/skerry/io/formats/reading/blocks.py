@@ -20,7 +20,7 @@ from skerry.worker.context import Worker
 from skerry.worker.lazy import Local
 from skerry.worker.spill import spill
 
-_MOST_AHEAD = 16  # chunks
+_MOST_AHEAD = 32  # chunks
 
 
 class Unread(Chunked):
@@ -59,7 +59,10 @@ class Unread(Chunked):
         """Announce the chunks that reads along the flow will come to after the `count` in `key`.
         If the reads go another way, what was announced stays unread, and so no more is."""
         most = memory.spare_for(math.prod(self._grain) * self.dtype.itemsize, _MOST_AHEAD)
-        self._announced = [chunk for chunk in self._announced if not intersect(chunk, key)]
+        if all(intersect(chunk, key) for chunk in self._announced[:count]):
+            del self._announced[:count]
+        else:
+            self._announced = [chunk for chunk in self._announced if not intersect(chunk, key)]
         self._lead -= count
         while max(self._lead, len(self._announced)) < most and (chunk := next(self._coming, None)):
             self._lead += 1

@@ -13,13 +13,15 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, chunks_in, padded
+from skerry.io.formats.netcdf.extents import Extent
 from skerry.io.formats.netcdf.hdf5_chunks import Encoding, Spool
-from skerry.io.formats.netcdf.reader import Extent
 from skerry.io.formats.zarr import plain, stores
+from skerry.io.formats.zarr.encodings import encoding_of
 from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
 
+_MOST_UNSYNCED = 512  # files. A file system commits its journal once for all of them.
 _RUN = 4 * MiB  # for each write to a plain file
 
 
@@ -33,7 +35,7 @@ class Target(ABC):
     location: str  # see `zarrs.location`
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
-    cores: threading.Semaphore  # A thread holds one while it encodes. The worker sets this.
+    cores = threading.Semaphore()  # A thread holds one while it encodes. A worker gives its own.
 
     @abstractmethod
     def open(self) -> None:
@@ -43,7 +45,7 @@ class Target(ABC):
     def write(self, key: Key, block: np.ndarray) -> None: ...
 
     def receipt(self) -> Any:
-        """What the driver must be told once this worker has written its part, as plain data."""
+        """Finish this worker's part. It returns what the driver must be told, as plain data."""
         return None
 
 
@@ -54,7 +56,7 @@ class ZarrTarget(Target):
 
     def __init__(self, array: Any) -> None:
         self._array, self.grain = array, tuple(array.shards or array.chunks)
-        self.location = stores.location(array.store_path)
+        self.location, self._encoding = stores.location(array.store_path), encoding_of(array)
 
     def open(self) -> None:
         store = self._array.store
@@ -67,7 +69,10 @@ class ZarrTarget(Target):
         store.sync_in_batches()
 
     def write(self, key: Key, block: np.ndarray) -> None:
-        plain.assign(self._array, key, block)
+        plain.assign(self._array, self._encoding, key, block, self.cores)
+        self._array.store.sync(_MOST_UNSYNCED)
+
+    def receipt(self) -> None:
         self._array.store.sync()
 
 
@@ -166,9 +171,9 @@ class SpoolTarget(Target):
     def write(self, key: Key, block: np.ndarray) -> None:
         grain, dtype, fill, pipeline = self._encoding
         for _, box, common in chunks_in(key, grain):
-            chunk = padded(block[relative(common, key)].astype(dtype, copy=False), grain, fill)
+            own = block[relative(common, key)]
             with self.cores:
-                encoded = codecs.encode(pipeline, chunk)
+                encoded = codecs.encode(pipeline, padded(np.asarray(own, dtype), grain, fill))
             with self._lock:
                 self._spool.add([side.start for side in box], encoded)
 
