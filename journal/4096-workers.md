@@ -46,7 +46,7 @@ There was no false alarm. It is sound, but slow. [Workers' fixed costs](fixed-co
 
 The large one used 15 MB/s of links that give 300, and held 2.3 to 3.4 shards of 4 MiB. It was forwarded in 32 rounds, each of three transfers with 63 peers. And each worker listed, cut and placed 8,192 pieces of 1 KiB, whose lists outweigh them.
 
-Such a move now goes by way of the layout in which only the later mesh axes have moved. That is two ordinary exchanges of 64 pieces, and the bytes that forwarding sent. It is a route of `plan.bundles`, so no plan and no bit changes.
+Such a move now goes by way of the layout in which only the later mesh axes have moved. That is two ordinary exchanges of 64 pieces, and 0.8% more bytes than forwarding sent. It is a route of `plan.bundles`, so no plan and no bit changes.
 On 24x24 with six cores, 1.3 GB took 20.6 and 19.5 s before, and 3.1 and 1.6 after. It has not run on real machines.
 
 [We had ruled this out](machines-in-routes.md), since the stop is a whole shard. But it is released as it is sent. On 6x6, with shards of 1 to 16 MiB, workers added at most 1.2 MiB more than the bound's 1.1 shards, or its 0.5
