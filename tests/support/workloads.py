@@ -180,6 +180,9 @@ sk.linalg.cholesky(square + 4096 * sk.eye(4096))
 sk.linalg.solve(square, square[0])
 sk.linalg.inv(square)
 sk.linalg.slogdet(square)
+sk.linalg.eigh(square[:2900, :2900])
+sk.linalg.svd(square[:, :200])
+sk.linalg.qr(square[:, :200], "complete")
 """.strip().splitlines()
 
 
