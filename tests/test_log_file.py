@@ -29,3 +29,12 @@ def test_a_stuck_disk_is_not_waited_for(tmp_path, monkeypatch):
     with pytest.raises(TimeoutError):
         log.append(bytes(16 * 2**20))
     freed.set()
+
+
+def test_a_short_log_takes_no_more_memory_than_it_began_with(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_file, "_STALL", 120)
+    log, data = log_file.LogFile(str(tmp_path)), bytes(range(256)) * (12 * log_file._BLOCK // 256)
+    monkeypatch.setattr(log_file, "_new_block", lambda: pytest.fail("it took another block"))
+    log.append(data)
+    assert log.read(0, len(data)) == data
+    log.close()

@@ -18,6 +18,9 @@ from skerry.units import GiB, MiB
 LARGEST = 8 * GiB
 _SHARE = 4  # A machine's logs together take one part in so many of their disk's free room.
 _BLOCK, _BLOCKS = MiB, 8  # so much may be on its way to the disk
+# It begins with two, and may take another for each so many that it has filled. So a move of a small
+# array takes hardly more memory than it would without a log.
+_FIRST_BLOCKS, _EARNS_A_BLOCK = 2, 16
 _CACHED = 128 * MiB  # What follows passes the page cache by, whose first touch costs the most.
 _STALL, _STALL_SHARE = 2.0, 0.02  # seconds of waiting for the disk, and a share of the log's age
 
@@ -32,6 +35,8 @@ class LogFile:
         self._full, self._empty = queue.SimpleQueue[int | None](), queue.SimpleQueue[memoryview]()
         self._began, self._stalled = time.monotonic(), 0.0
         self._error: OSError | None = None
+        for _ in range(_FIRST_BLOCKS):
+            self._empty.put(_new_block())
 
     def append(self, data: bytes | bytearray | memoryview) -> None:
         """Raises `OSError` if the log is too long, or its disk is failing or slow."""
@@ -73,8 +78,9 @@ class LogFile:
                 raise OSError(str(error)) from None
         if number:
             self._full.put(number - 1)
-        if self._empty.empty() and len(self._unwritten) < _BLOCKS:
-            return memoryview(mmap.mmap(-1, _BLOCK, mmap.MAP_PRIVATE))
+        allowed = min(_BLOCKS, _FIRST_BLOCKS + number // _EARNS_A_BLOCK)
+        if self._empty.empty() and len(self._unwritten) < allowed:
+            return _new_block()
         began = time.monotonic()
         patience = _STALL + _STALL_SHARE * (began - self._began) - self._stalled
         try:
@@ -102,3 +108,7 @@ class LogFile:
         except OSError as error:
             self._error = error.with_traceback(None)
             self._empty.put(memoryview(bytearray(_BLOCK)))  # for an append that is waiting
+
+
+def _new_block() -> memoryview:
+    return memoryview(mmap.mmap(-1, _BLOCK, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
