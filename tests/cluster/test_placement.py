@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.cluster.remote.placement import RayNode, crowded, shape_for, software_label
+from skerry.cluster.remote.placement import RayNode, crowded, preferring, shape_for, software_label
 from skerry.cluster.remote.protocol import Request
 from skerry.units import GiB
 
@@ -93,3 +93,11 @@ def test_machines_that_are_silent_blamed_or_unlike_are_left_out():
     assert shape(1, nodes, 31, avoid=("n2",)).excluded == ("n0", "n1")
     assert shape(1, nodes, avoid=("n2", "n3")).excluded == ("n0", "n1")
     assert shape(1, nodes, avoid=("n2",)).instruction_sets == ("v3",)  # wherever it lands
+
+
+def test_the_last_meshs_machines_are_preferred_unless_they_are_busy():
+    nodes = [x._replace(name=x.id) for x in cluster(2, 2, 2, 2, 2)]
+    wish = shape(4, nodes, machines=2, spares=1)
+    assert preferring({"n3", "n4"}, wish, nodes, {}).excluded == ("n1", "n2")
+    assert preferring({"n3", "n4"}, wish, nodes, {"n3": 1}).excluded == ("n2", "n3")
+    assert preferring({"n3", "n4"}, wish, nodes, {"n0": 2, "n3": 1}) == wish

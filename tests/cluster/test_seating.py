@@ -23,7 +23,8 @@ def offers(*speeds):
 def test_only_clearly_slow_machines_are_left_out_and_the_others_keep_their_seats():
     machines = offers(10, 3, 9, 11, 4, 5, 12)
     assert seating.too_slow(machines, 1) == [machines[1]]
-    assert seating.too_slow(machines, 4) == [machines[1], machines[4]]
+    assert seating.too_slow(machines, 4) == [machines[1]]
+    assert seating.too_slow(machines, 2, have_chunks=False) == [machines[1], machines[4]]
     assert seating.too_slow(machines[:3], 1) == []
     left = [x for x in machines if x is not machines[1]]
     chosen = seating.seated(machines[:4], left, lambda *_: False)
@@ -83,3 +84,9 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
             x = sk.load("x", placements=rows)
             assert all(are_at_home(mesh)) and not mesh.recoveries
             np.testing.assert_array_equal(x.to_numpy(), data)
+        seats = set()
+        for _ in range(4):  # Ray alone would choose any two of the four.
+            with sk.Mesh(2, cluster=head, machines=2) as mesh:
+                seats.add(tuple(worker.machine for worker in mesh.workers))
+            wait_for(head, lambda status: not status.meshes)
+        assert len(seats) == 1

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from skerry.cluster.remote.protocol import Request
@@ -22,6 +22,7 @@ class RayNode(NamedTuple):
     software: str | None = None  # only `skerry node` tells these three; see `software_label`
     instruction_sets: tuple[str, ...] = ()
     stay: str = ""
+    name: str = ""
 
 
 class Shape(NamedTuple):
@@ -70,6 +71,19 @@ def crowded(request: Request, idle: int, waited: float) -> Request:
     would_fit = idle < request.slots <= request.workers <= min(_SMALL, 2 * idle)
     is_due = is_plain and would_fit and waited > _CROWD_AFTER
     return request._replace(slots=idle) if is_due else request
+
+
+def preferring(
+    names: Collection[str], shape: Shape, nodes: Sequence[RayNode], held: Mapping[str, int]
+) -> Shape:
+    """Ray takes any machines that it may. So if more than enough have room, it is left only as many
+    as are needed, with those of these names among them. `held` has each one's busy cores."""
+    most, needed = max(shape.bundles), len(shape.bundles)
+    roomy = [x for x in nodes if x.id not in shape.excluded and x.cores - held.get(x.id, 0) >= most]
+    if not names or shape.strategy != "STRICT_SPREAD" or len(roomy) <= needed:
+        return shape
+    chosen = sorted(roomy, key=lambda x: (x.name not in names, x.id in held, x.id))[:needed]
+    return shape._replace(excluded=tuple(sorted({x.id for x in nodes} - {x.id for x in chosen})))
 
 
 def _check(request: Request) -> None:

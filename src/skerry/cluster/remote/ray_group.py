@@ -31,7 +31,7 @@ from skerry.cluster.messages import Failed
 from skerry.cluster.remote import holder, probes
 from skerry.cluster.remote.node_pilots import STAY_LABEL, NodePilots, Tenure, tenure_of
 from skerry.cluster.remote.pilot import Host, Pilot
-from skerry.cluster.remote.placement import RayNode, Shape, crowded, shape_for
+from skerry.cluster.remote.placement import RayNode, Shape, crowded, preferring, shape_for
 from skerry.cluster.remote.protocol import (
     Ended,
     Full,
@@ -168,6 +168,7 @@ def _nodes() -> list[RayNode]:
                 if key.startswith("skerry-runs-")
             ),
             node["Labels"].get(STAY_LABEL, ""),
+            _name_of(node),
         )
         for node in alive
     ]
@@ -288,6 +289,10 @@ def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
     return cores
 
 
+def _held() -> Counter[str]:
+    return sum(map(_cores_by_node, _groups()), Counter[str]())
+
+
 class RayGroup:
     def __init__(
         self, request: Request, new_pilots: Callable[[], NodePilots | _ActorPilots]
@@ -367,6 +372,8 @@ class RayGroup:
         is_lent = is_lent and may_borrow(shape, first, _claims(), _nodes())
         if is_held_back := first and not is_lent:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
+        elif not first and now - self._began < _NOTICING:  # Ray's own tasks may be in the way.
+            shape = preferring(set(_seats.get(self._size, ())), shape, _nodes(), _held())
         if self._shape is None or (shape[:3], is_lent) != (self._shape[:3], self._is_lent):
             if self._group and not _remove(self._group):
                 return state
@@ -385,7 +392,7 @@ class RayGroup:
         shape = shape_for(self._request, nodes := _nodes(), waited)
         if shape.shortage or _closing:
             self._blocked = time.monotonic()
-        held = sum(map(_cores_by_node, _groups()), Counter[str]())
+        held = _held()
         idle = sum(x.cores - held[x.id] for x in nodes if x.id not in shape.excluded)
         request = crowded(self._request, idle, time.monotonic() - self._blocked)
         return shape if request is self._request else shape_for(request, nodes, waited)

@@ -16,10 +16,9 @@ from skerry.cluster.remote.protocol import Offer
 from skerry.system.threads import in_parallel
 from skerry.units import KiB, MiB
 
-# Times the median machine's seconds. Healthy virtual machines reach 1.7 by chance, and one that is
-# left out for nothing may have chunks that must then cross the network.
-SLOW = 2.0
-_DOUBTFUL = 1.2
+# Times the median machine's seconds. Healthy virtual machines reach 1.7 by chance. One that has
+# chunks must be slower still, or their crossing the network would cost more than it does.
+_DOUBTFUL, SLOW, _SLOW_WITH_CHUNKS = 1.2, 2.0, 3.0
 _FEWEST = 5  # machines, for their median to mean something
 _TIMED = 0.07  # seconds: many of the scheduler's turns, so that a shared core shows
 _SIZES = 256 * KiB, 32 * MiB  # within a core's cache, and beyond it
@@ -52,7 +51,9 @@ def too_slow(offers: Sequence[Offer], spares: int, have_chunks: bool = True) -> 
         return []
     usual = median_high(offer.speed for offer in offers)
     slowest = sorted(offers, key=lambda offer: offer.speed)[:spares]
-    doubted = [] if have_chunks else [x for x in slowest[:-1] if _DOUBTFUL * x.speed < usual]
+    if have_chunks:
+        return [x for x in slowest if _SLOW_WITH_CHUNKS * x.speed <= usual]
+    doubted = [x for x in slowest[:-1] if _DOUBTFUL * x.speed < usual]
     return max(doubted, [x for x in slowest if SLOW * x.speed < usual], key=len)
 
 
