@@ -21,6 +21,7 @@ from skerry.worker.context import Slot, State
 _FASTEST = 8 * GiB  # a second: more than one core can fill
 _TRANSFER = 4 * KiB  # on one connection. Less might be only pings, which a stuck worker may answer
 _SOONEST = 0.02  # seconds between looks at memory
+_FILING = (Slot.READ, Slot.READING), (Slot.WROTE, Slot.WRITING)
 _SLACK, _EACH = 1.05, 64 * MiB  # a job at its `memory_limit` also has buffers, and Python's own
 
 
@@ -91,13 +92,14 @@ class WorkerMonitor:
         busy, waiting, receiving = (amount / elapsed for amount in more)
         self._before, self._lately = totals, (2 * self._lately + min(busy, 1)) / 3
         left = min(1, (board[Slot.LEFT] + (state != State.IDLE)) / max(board[Slot.LENGTH], 1))
+        read, wrote = (board[a] / 1e9 + (board[b] and now - board[b] / 1e9) for a, b in _FILING)
         return Reading(
             *(self.rank, state, stopped, board[Slot.SITE], board[Slot.PEER]),
             *(batch - left, batch, board[Slot.FILED], memory),
             *totals[1:],
             *(min(busy, 1), min(waiting, 1), self._lately, receiving),
             *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
-            *(board[Slot.READ] / 1e9, board[Slot.WROTE] / 1e9),
+            *(read, wrote),
             *(board[Slot.CUT] - 1, board[Slot.DOUBTED] - 1),
         )
 

@@ -64,7 +64,7 @@ class Laggards:
             return None
         now = {agent.key: max(by_rank.get(x, 0.0) for x in agent.workers) for agent in agents}
         spent = {key: now[key] - self._before.get(key, now[key]) for key in now}
-        allowed, self._before = _FASTER * median_low(spent.values()), now
+        allowed, self._before = _FASTER * max(0.0, median_low(spent.values())), now
         self._excess = {k: max(0.0, self._excess.get(k, 0) + x - allowed) for k, x in spent.items()}
         slowest = max(agents, key=lambda agent: self._excess[agent.key])
         cost = max(_WORTH_A_TRIAL, _FETCHING * median_low(reading.read for reading in readings))

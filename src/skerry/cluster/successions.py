@@ -179,10 +179,12 @@ class Successions:
         self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
         ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
         suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
+        suspects &= {agent.key for agent in self.agents}
         self._spurned &= suspects
+        is_needed = not suspects <= self._cases.keys()
         for key, case in list(self._cases.items()):
             # A silent machine has more need of a spare than a slow one.
-            is_on_trial = case.trial and not (case.trial.has_failed or self._spurned)
+            is_on_trial = case.trial and not (case.trial.has_failed or is_needed)
             if not (case.cause or key in suspects or is_on_trial):
                 self._call_off(case)
                 self._spurned.clear()

@@ -54,6 +54,7 @@ class Slot(IntEnum):
     CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
     DOUBTED = 24  # the same, if it is too soon to be sure
     SHARED = 25  # its share of the bytes that it holds with others; see `replicas`
+    READING, WRITING = 26, 27  # since when, if it is now. That is not yet in READ or WROTE
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -150,10 +151,12 @@ class Worker:
 
     @contextlib.contextmanager
     def timing(self, slot: Slot) -> Iterator[None]:
-        began = time.monotonic_ns()
+        since = Slot.READING if slot == Slot.READ else Slot.WRITING
+        began = self.board[since] = time.monotonic_ns()
         try:
             yield
         finally:
+            self.board[since] = 0
             self.board[slot] += time.monotonic_ns() - began
 
     def seconds_at_work(self) -> float:

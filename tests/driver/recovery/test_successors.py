@@ -4,6 +4,7 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -380,6 +381,44 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
         lose(mesh, 1)
         assert bits(stir(x, 5)) == calm(8) and paths(mesh) == (1, 0) and float(scalar) == want[0]
         np.testing.assert_allclose(partial.to_numpy(), want[1])
+
+
+def test_a_load_that_is_under_way_does_not_pass_for_computing(tmp_path):
+    def hold_reads():
+        from skerry.io.store.reading import Reader
+
+        def read(*given, real=Reader.read):
+            while not gate.exists():
+                time.sleep(0.01)
+            real(*given)
+
+        Reader.read = read
+
+    def open_once_seen():
+        try:
+            until(lambda: any(x.read > 0.5 for x in mesh._supervisor.current.readings))
+        finally:
+            gate.touch()
+
+    gate = tmp_path / "gate"
+    with recovering(2, 2, store=tmp_path / "store", setup=hold_reads) as mesh:
+        sk.save(start(), "x")
+        with ThreadPoolExecutor(1) as pool:
+            seen = pool.submit(open_once_seen)
+            assert bits(sk.load("x")) == bits(start())
+            seen.result()
+
+
+def test_a_silent_machine_ends_a_slow_ones_trial(monkeypatch):
+    monkeypatch.setattr(pace.Trial, "has_failed", False)
+    with recovering(deadline=25) as mesh:
+        x, slow = stir(start(), 2), [mesh._supervisor.current.agents[1]]
+        monkeypatch.setattr(pace.Laggards, "look", lambda *_: slow and slow[0])
+        until(lambda: any(case.trial for case in cases(mesh)))
+        with paused(machine_of(mesh, 2)):
+            slow.clear()
+            until(lambda: [(case.old.machine, case.cause) for case in cases(mesh)] == [(2, None)])
+        assert bits(stir(x)) == calm(3)
 
 
 @pytest.mark.long
