@@ -12,12 +12,12 @@ import re
 import time
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import zarr
-from zarr.storage import MemoryStore, StorePath
+from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
@@ -44,7 +44,7 @@ class SyncedStore(RevalidatingStore):
         super().__init__(stores.portable_store(store))
         self.probe, self._root = join(draft, UNTOUCHED), stores.local_root(store)
         self._is_abandoned, self._writing = False, 0
-        self._unsynced: deque[str] | None = None
+        self._unsynced, self._is_in_batches = deque[str](), False
 
     async def set(self, key: str, value: Any) -> None:
         """The thread that writes a file cannot be cancelled. Its folder must stay open until it
@@ -65,7 +65,7 @@ class SyncedStore(RevalidatingStore):
                 entry = Disk(self._store, self._root).entry(key)
                 store, name, folder = await asyncio.to_thread(stack.enter_context, entry)
                 await store.set(name, value)
-                if len(value) and self._unsynced is not None:
+                if len(value) and self._is_in_batches:
                     self._unsynced.append(join(self._root, key))
                 elif len(value):
                     await asyncio.to_thread(folders.sync_path, posixpath.basename(key), folder)
@@ -79,12 +79,33 @@ class SyncedStore(RevalidatingStore):
             above, name = posixpath.split(key)
             await asyncio.to_thread(Disk(self._store, self._root).delete, above, [name])
 
+    def put_all(self, files: Mapping[str, Any]) -> None:
+        """Set some keys, and delete those whose bytes are None. The caller must then `sync`.
+        Plain files are written by the caller's thread, and not through zarr's loop."""
+
+        def by_zarr(key: str) -> None:
+            is_gone = files[key] is None
+            stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
+
+        plain = {self._place_of(key): x for key, x in files.items() if x is not None}
+        if not (plain and self._root and type(self._store) is LocalStore):
+            in_threads(by_zarr, files)
+            return
+        Disk(self._store, self._root).write_unsynced(plain)
+        self._unsynced.extend([join(self._root, key) for key in plain])
+        in_threads(by_zarr, (key for key, x in files.items() if x is None))
+
+    def _place_of(self, key: str) -> str:
+        return key
+
     def sync_in_batches(self) -> None:
         """From now on, files are synced only by `sync`. That is quicker than one at a time."""
-        self._unsynced = deque()
+        self._is_in_batches = True
 
-    def sync(self) -> None:
-        """Several threads may call it, and all is synced once they have all returned."""
+    def sync(self, fewest: int = 0) -> None:
+        """If at least so many files await that. Several threads may call it at once."""
+        if len(self._unsynced) < fewest:
+            return
         paths = []
         with contextlib.suppress(IndexError):
             while self._unsynced:
@@ -122,8 +143,11 @@ class StagedStore(SyncedStore):
             return staged
         return await super().get(key, prototype, byte_range)
 
+    def _place_of(self, key: str) -> str:
+        return self._staged(_CHUNKS, key)
+
     async def set(self, key: str, value: Any) -> None:
-        await super().set(self._staged(_CHUNKS, key), value)
+        await super().set(self._place_of(key), value)
 
     async def delete(self, key: str) -> None:
         """Zarr deletes a chunk that holds only the fill value."""
@@ -142,6 +166,8 @@ class ChunkDraft:
         self._store = StagedStore(tree.store, array.path, self.key, old_shape is None)
         self.array = stores.placed_at(array, StorePath(self._store, array.path))
         self.regions: list[Region] = []
+        self.finished = 0  # of those, how many had only writers that are known to have stopped
+        self._has_only_chunks = False
         self._versions: dict[Index, object] = {}  # of the old chunks that are only partly written
         self._chunks, self._absent, self._is_only_copy = set[str](), set[str](), False
 
@@ -261,11 +287,15 @@ class ChunkDraft:
             {key for key in keys if key in wanted or self._index_of(key) is not None}
             for keys in listed
         )
+        self._has_only_chunks = self._chunks == listed[0]
         self._tree.check_may_publish(self._folder, self._chunks)
 
     def publish(self) -> None:
         """Of what `check_is_whole` has found."""
-        self._tree.publish(join(self.key, _CHUNKS), self._folder, sorted(self._chunks))
+        what = join(self.key, _CHUNKS), self._folder, sorted(self._chunks)
+        is_still = self._has_only_chunks and self.finished == len(self.regions)
+        if not (is_still and self._old_shape is None and self._tree.publish_at_once(*what)):
+            self._tree.publish(*what)
         self._tree.delete(self._folder, self._absent - self._chunks)
         self._tree.delete(self.key, [WHOLE] if self._is_only_copy else [])
         self._is_only_copy = False
