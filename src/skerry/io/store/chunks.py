@@ -31,6 +31,8 @@ from skerry.worker.context import Slot, Worker
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.tree import Tree
 
+_GOLDEN = 0.618  # Any few of its multiples in a row have fractions that are far apart.
+
 
 class Target(NamedTuple):
     """One array of a draft."""
@@ -305,14 +307,20 @@ def _scatter(
         streams = reader.hedges = _afforded(reader.pace, reader.for_a_stream).streams
         with worker.timing(Slot.READ):
             _for_each(worker, plan, list(reader.saved.indices(wanted)), streams)
-            # The files take turns, since each may be on another disk.
-            turns = itertools.chain.from_iterable(itertools.zip_longest(*later))
-            _for_each(worker, get, list(filter(None, turns)), streams)
+            _for_each(worker, get, in_turns(later), streams)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
         raise StoreError(f"rank {worker.rank} could not read its chunks: {error!r}") from None
     return sum(counts)
+
+
+def in_turns(files: Sequence[list[Piece]]) -> list[Piece]:
+    """The files take turns, since each may be on another disk. Each starts at another point, as
+    neighbours fill the same huge pages, and two threads that meet at a fresh one both clear it."""
+    starts = (int(k * _GOLDEN % 1 * len(pieces)) for k, pieces in enumerate(files))
+    turns = itertools.zip_longest(*(x[start:] + x[:start] for x, start in zip(files, starts)))
+    return [piece for turn in turns for piece in turn if piece]
 
 
 def _backlog(worker: Worker) -> str:
