@@ -188,7 +188,8 @@ class CompiledNest(Nest):
 
     def _entry(self, sweep: Sweep, number: int, boxes: Sequence[int], patch: Patch) -> list[int]:
         track = sweep.tracks[number]
-        ahead = _AHEAD if track.swept is None else sweep.step * track.loop.stride(patch)
+        rows = sweep.step + track.lag  # to the next window of the pass that is furthest on
+        ahead = _AHEAD if track.swept is None else rows * track.loop.stride(patch)
         entry = Entry(*patch.block, patch.offset, ahead)
         fold = sweep.folds.get(patch.block.number)
         if not (fold and (access := fold.accesses.get((number, patch)))):
