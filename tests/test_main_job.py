@@ -87,3 +87,18 @@ def test_a_mesh_axis_of_length_one_costs_no_second_shard(shape):
             found.append({"ensemble": t.to_numpy()})
     assert shards < 1.3
     assert_same_bits(*found, nan_payloads=True)
+
+
+def test_small_inputs_stay_when_the_loaded_ensemble_gives_way(tmp_path):
+    """Or every cycle would read its observations again, and so need a plan of its own."""
+    settings = {"memory_limit": "7 GiB", "spill": False, "store": str(tmp_path)}
+    with sk.Mesh((2, 2), dry_run=True, past_writes=True, **settings) as mesh:
+        sk.save(reanalysis.inputs(sk, (50, 50, 1080, 1080), seed=0), "inputs")
+        inputs = sk.load("inputs")
+        mesh.wait()
+        t, read = inputs["ensemble"], mesh.stats().bytes_read
+        for cycle in range(2):
+            t = reanalysis.forecast(sk, t, inputs["u"], inputs["v"], inputs["ocean"])
+            t = reanalysis.analysis(sk, t, inputs["observed"][cycle], inputs["precision"])
+            mesh.wait()
+        assert mesh.stats().bytes_read == read

@@ -13,6 +13,7 @@ from skerry.driver.passes.liveness import LiveRange, Schedule
 from skerry.driver.passes.panels import columns, stretches
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import SLACK
+from skerry.driver.passes.terms import NARROW
 from skerry.layout import Spec
 from skerry.units import MiB
 
@@ -107,9 +108,14 @@ def _fastest_first(batch: Batch, room: int, rereadable: Collection[int]) -> Iter
     yield batch, schedule(batch)
     batch = batch._replace(reordered=True)
     yield batch, (planned := schedule(batch))
-    if loaded := {x.call for x in planned.ranges if x.call in rereadable} & _optional(batch):
-        batch = batch._replace(unkept=batch.unkept | loaded)
-        yield batch, (planned := schedule(batch))
+    optional = _optional(batch).intersection(rereadable)
+    loaded = {x.call: x.nbytes for x in planned.ranges if x.call in optional}
+    # The small ones seldom need go too, and each turn of a loop would read its slice of them again.
+    largest = max(loaded.values(), default=0)
+    for going in ({k for k in loaded if NARROW * loaded[k] > largest}, set(loaded)):
+        if not going <= batch.unkept:
+            batch = batch._replace(unkept=batch.unkept | going)
+            yield batch, (planned := schedule(batch))
     yield from _reliefs(batch, planned, room)
     if not batch.may_spill:
         batch = only_required(batch)._replace(lean=True)
