@@ -569,10 +569,9 @@ server.serve_forever()
 """
 
 
-@known_bug
 @case("promise", seconds=120)
 def load_that_met_a_throttled_bucket_outlives_its_name():
-    """Cause: a load goes on without a pin that is refused, and only the next renewal makes it."""
+    """A pin that is refused is tried again at once, and not only at the next renewal."""
     if not find_spec("moto"):
         raise Skipped("moto is not installed")
     pins._RENEWAL = 600.0  # So the next save comes first, however busy the machine is.
@@ -1057,10 +1056,9 @@ def explaining_a_load_does_not_make_a_lost_roster_again():
     assert not roster.exists(), "the explanation wrote a roster"
 
 
-@known_bug
 @case("promise", seconds=120, measured=True, long=True)
 def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
-    """P51. Cause: the look at the roster's age hides its timeout, so clearing up waits again."""
+    """P51. Clearing up must hear of the timeout that the look at the roster's age has met."""
     from skerry.io.store.disks.bucket import Bucket
     from tests.io.formats.cases_files import s3_server
 

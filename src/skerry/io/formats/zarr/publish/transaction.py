@@ -91,6 +91,11 @@ class MetadataLast(WrapperStore[Any]):
             self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
         return self._drafts[array.path].stage(array, region)
 
+    def note_finished(self, array: Any) -> None:
+        """Every process that was given a region of this staged array has stopped writing it."""
+        if draft := self._drafts.get(array.path):
+            draft.finished += 1
+
     def rely_on_labels(self, group: Any, region: dict[str, slice]) -> None:
         """Where xarray has read a coordinate of `group` to find the region, nothing is published
         unless that part of the coordinate is still as it was read."""
