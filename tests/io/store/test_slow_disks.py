@@ -1,6 +1,7 @@
 """Saves and loads go around a disk that is slow or full, and spread their copies evenly."""
 
 import contextlib
+import gc
 import math
 import os
 import shutil
@@ -23,6 +24,7 @@ from skerry.io.store.homes import Homes
 from skerry.io.store.repair import repair
 from skerry.io.store.saving import Draft
 from skerry.layout import Layout, Spec
+from skerry.worker import memory
 from tests.io.store.support import chunk_files, field, is_whole, same_bits, version_folders
 from tests.support.lab import run_in_lab, script
 
@@ -56,6 +58,30 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
     shutil.rmtree(tmp_path / "machine-0")
     with sk.Mesh(1, store=tmp_path):
         assert same_bits(sk.load("x"), field(0, LARGE))
+
+
+def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, monkeypatch):
+    begin, finish = Draft.begin, Draft.finish
+
+    def begin_and_pause(*arguments):
+        begin(*arguments)
+        server.send_signal(signal.SIGSTOP)
+
+    def lose_and_finish(draft):
+        server.kill()
+        finish(draft)
+
+    def held(_, block):
+        return np.full_like(block, memory.usage.held)
+
+    (tmp_path / "machine-2").mkdir()
+    with sk.Mesh(2, machines=2, store=tmp_path, setup=gc.disable) as mesh:
+        server = mesh._store._servers["machine-2"]
+        monkeypatch.setattr(Draft, "begin", begin_and_pause)
+        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        sk.save(sk.asarray(field(0, LARGE)).compute(), "x")
+        seats = sk.zeros(2, placements=(sk.Shard(0),))
+        assert sk.local_map(held, seats, placements=seats.placements).to_numpy().max() < 2**20
 
 
 def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):

@@ -96,9 +96,9 @@ def write(
         if set(file.holders) != set(file.homes):
             written.moved[folder][index] = file.holders
 
-    def read(shard: lazy.Local, box: Box, place: Box) -> np.ndarray:
+    def read(number: int, box: Box, place: Box) -> np.ndarray:
         with computing:  # a lazy shard is not made for two threads
-            chunk = lazy.read(shard, relative(place, box))
+            chunk = lazy.read(lent[number], relative(place, box))
             worker.board[Slot.FILED] += chunk.nbytes
             worker.board[Slot.PROGRESS] += 1
         return chunk
@@ -139,14 +139,15 @@ def write(
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
     pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
-    for shard, target in zip(shards, targets, strict=True):
+    lent = list(shards)
+    for number, target in enumerate(targets):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
             box = slab.of(box) if slab else box
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
             is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
             how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
-            job = Job(saved, partial(read, shard, box), partial(prepare, target), *how)
+            job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             tasks += [(job, index) for index in saved.indices(box)]
     try:
@@ -159,6 +160,7 @@ def write(
             raise
     finally:
         ended.set()  # An error in the data does not wait for the other files.
+        lent.clear()  # A request to a lost disk, or its error, would keep a whole shard alive.
         rooms.release()
     files, moved, strays, failures = written
     worker.reply = Written(dict(files), dict(moved), dict(strays), failures)
@@ -349,6 +351,9 @@ def _for_each(
         worker.board[Slot.PROGRESS] += 1
 
     in_parallel(attempt, tasks, threads, advance)
-    worker.cancellation_point()
-    if failures:
-        raise failures[0]
+    try:
+        worker.cancellation_point()
+        if failures:
+            raise failures[0]
+    finally:
+        failures.clear()  # Their tracebacks lead back here, and to the shard that was being read.
