@@ -48,3 +48,18 @@ def test_cuts_that_make_no_sense_are_passed_over(factor):
     even = Layout.of((2,), (8,), (sk.Shard(0),))
     saved = Saved("", (8,), "float64", 8, (8,), (1,), (), "", ((2,), ((factor,),)))
     assert cuts.restored(saved, even) is even
+
+
+@pytest.mark.parametrize("machines", [1, 4])
+def test_a_few_large_rows_are_saved_where_they_lie(tmp_path, machines):
+    """Equal blocks would have two rows each, and leave the last worker none."""
+    data = np.random.default_rng(0).random((3, 6, 180_001))
+    with sk.Mesh(
+        4, machines=machines, store=tmp_path if machines > 1 else tmp_path.as_uri()
+    ) as mesh:
+        x = sk.asarray(data, placements=[sk.Shard(1)]).persist()
+        moved = mesh.stats().bytes_moved
+        sk.save(x, "x")
+        assert mesh.stats().bytes_moved == moved
+        for dim in range(3):
+            np.testing.assert_array_equal(sk.load("x", placements=[sk.Shard(dim)]).to_numpy(), data)

@@ -47,8 +47,8 @@ class Homes:
         for rank in filter(layout.is_first_copy, range(math.prod(layout.mesh))):
             box, own = layout.box(rank), self._own.get(rank, "")
             near = own if own in self._room else self._disks[(self._turn + rank) % len(self._disks)]
-            for index in itertools.islice(saved.indices(box), None if self._copies > 1 else 1):
-                size = saved.file_bytes * (1 if self._copies > 1 else saved.count(box))
+            for block, files in Counter(map(saved.block_of, saved.indices(box))).items():
+                size = saved.file_bytes * files
                 if self._fits(own, size):
                     first = own
                 else:
@@ -56,7 +56,7 @@ class Homes:
                         size
                     )
                 self.load[first] += size
-                blocks[saved.block_of(index)] = [first], size
+                blocks[block] = [first], size
         # Machines take turns, or the last one might find that only its own disk is short of blocks.
         turns = defaultdict[str, Iterator[int]](itertools.count)
         paths = defaultdict[str, Counter[str]](Counter)  # the files from each disk to each other

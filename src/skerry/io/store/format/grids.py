@@ -33,7 +33,7 @@ _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
 class Grid(NamedTuple):
-    layout: Layout  # each worker's shard is a whole block, or empty
+    layout: Layout  # each worker's shard is whole blocks, and mostly one
     chunk: tuple[int, ...]  # of a file
     block: tuple[int, ...]  # in files
     inner: tuple[int, ...]
@@ -91,7 +91,10 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
         span[d] = max(1, min(layout.shape[d], span[d] * short, shard * sources))
         sources //= -(-span[d] // shard)
 
-    cuts = _cuts(span, parts, itemsize)
+    kept = _kept_uneven(spec, span, parts)
+    taken = [(d, side) for d, side in enumerate(span) if d == kept]
+    rest = _cuts([1 if d == kept else side for d, side in enumerate(span)], parts, itemsize)
+    cuts = taken + rest
     counts = _counts(cuts, len(span))
     inner = [-(-whole // count) for whole, count in zip(span, counts)]
     size = math.prod(inner) * math.prod(counts) * itemsize
@@ -100,7 +103,7 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
     # With several files for each peer, one's disk works while another is sent, and a path that is
     # slow ends up with more streams than the others.
     wanted = max(wanted, min(size // _LONG_FILE, 4 * PEERS))
-    rest, taken = sorted(cuts, key=lambda cut: cut[::-1]), list[_Cut]()
+    rest.sort(key=lambda cut: cut[::-1])
 
     def take(count: int, suits: Callable[[_Cut], bool] = bool) -> None:
         for cut in filter(suits, list(rest)):
@@ -115,11 +118,25 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
     take(0 if appends else -(-size // (2 * pace_for(size).piece)))
     block = _counts(taken, len(span))
     chunk = [side * count // files for side, count, files in zip(inner, counts, block)]
-    dims = (
+    dims = [
         Dim.cut(along, (min(size, k * side * count) for k in range(ways + 1)))
         for along, size, side, count, ways in zip(axes, layout.shape, chunk, block, parts)
-    )
+    ]
+    if kept is not None:
+        dims[kept], block[kept] = layout.dims[kept], 1
     return Grid(Layout(layout.mesh, dims), tuple(chunk), tuple(block), tuple(inner))
+
+
+def _kept_uneven(spec: Spec, span: Sequence[int], parts: Sequence[int]) -> int | None:
+    """A dimension whose shards have a few large rows each. Equal blocks would drift right off
+    them, and most of the array would move. So each row gets files of its own, and none does."""
+    for d, dim in enumerate(spec.layout.dims) if spec.layout.plain else ():
+        is_balanced = (dim.parts, dim.longest) == (parts[d], span[d])
+        drifts = is_balanced and dim.parts * dim.longest - dim.size >= dim.longest
+        row = math.prod(span) * spec.dtype.itemsize // span[d]
+        if drifts and 1 < span[d] <= 4 * PEERS and 2 * row >= _SMALLEST_FILE:
+            return d
+    return None
 
 
 _Cut = tuple[int, int]  # a dimension, and into how many parts each of its parts so far is cut
