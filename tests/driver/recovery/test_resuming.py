@@ -292,6 +292,18 @@ def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, even
         assert (mesh._store.find("x").folder == first) == total._get().node.is_passed == (not event)
 
 
+def test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin(tmp_path):
+    def pin(*arguments):
+        with store.catalog() as catalog:
+            seen.append(claim.Claim(store, "job")._may_be_held(catalog))
+        return real(*arguments)
+
+    with unfinished(tmp_path, 1) as mesh:
+        store, seen = mesh._store, []
+        real, store.pin = store.pin, pin
+    assert seen == [True]
+
+
 def test_what_has_no_dependable_identity_is_never_reused(tmp_path):
     def mapped(folder, k):
         x = sk.ones(9)

@@ -29,7 +29,7 @@ _log = logging.getLogger("skerry")
 
 class Claim:
     pin: Pin | None = None  # of the latest checkpoint that this driver has found or made
-    _ages: dict[str, float] | None = None  # of the pins on the current version, at the last look
+    _ages: dict[str, float] | None = None  # of the pins on its versions, at the last look
     _renewer: threading.Thread | None = None
 
     def __init__(self, store: Store, job: str) -> None:
@@ -82,7 +82,8 @@ class Claim:
     def _may_be_held(self, catalog: Catalog) -> bool:
         """Raises if it surely is."""
         folder, before = catalog.current_folder(self.name), self._ages
-        self._ages = ages = self._others(catalog, folder) if folder else {}
+        # A holder that has just committed has yet to move its pin from the version before.
+        self._ages = ages = self._others(catalog, split_version(folder)[0]) if folder else {}
         if before is not None and any(age < before.get(x, math.inf) for x, age in ages.items()):
             pid = next(iter(ages)).partition(".")[2].split("-")[1]
             where = "this machine" if any(map(is_holder_alive, ages)) else "another machine"
@@ -92,14 +93,14 @@ class Claim:
             )
         return bool(ages)
 
-    def _others(self, catalog: Catalog, folder: str) -> dict[str, float]:
-        """The others' pins on a version that may be alive, and the seconds since their renewal."""
+    def _others(self, catalog: Catalog, prefix: str) -> dict[str, float]:
+        """The ages of the others' pins that may be alive, on one version or on all of a key's."""
         members = catalog.persist("reach the store", catalog.view).roster.members
-        ages: dict[str, float] = {}
+        ages, ours = dict[str, float](), self.pin and self.pin.name
         for pin, age in (
             x for own in catalog.fleet.ask(members, "pins").values() for x in own.items()
         ):
-            is_others = pinned_version(pin) == folder and not (self.pin and self.pin.name == pin)
+            is_others = pinned_version(pin).startswith(prefix) and pin != ours
             if is_others and age < ages.get(pin, SILENCE) and is_holder_alive(pin) is not False:
                 ages[pin] = age
         return ages
