@@ -31,6 +31,8 @@ from skerry.worker.context import Slot, Worker
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.tree import Tree
 
+_GOLDEN = 0.618  # Any few of its multiples in a row have fractions that are far apart.
+
 
 class Target(NamedTuple):
     """One array of a draft."""
@@ -94,9 +96,9 @@ def write(
         if set(file.holders) != set(file.homes):
             written.moved[folder][index] = file.holders
 
-    def read(shard: lazy.Local, box: Box, place: Box) -> np.ndarray:
+    def read(number: int, box: Box, place: Box) -> np.ndarray:
         with computing:  # a lazy shard is not made for two threads
-            chunk = lazy.read(shard, relative(place, box))
+            chunk = lazy.read(lent[number], relative(place, box))
             worker.board[Slot.FILED] += chunk.nbytes
             worker.board[Slot.PROGRESS] += 1
         return chunk
@@ -137,14 +139,15 @@ def write(
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
     pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
-    for shard, target in zip(shards, targets, strict=True):
+    lent = list(shards)
+    for number, target in enumerate(targets):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
             box = slab.of(box) if slab else box
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
             is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
             how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
-            job = Job(saved, partial(read, shard, box), partial(prepare, target), *how)
+            job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             tasks += [(job, index) for index in saved.indices(box)]
     try:
@@ -157,6 +160,7 @@ def write(
             raise
     finally:
         ended.set()  # An error in the data does not wait for the other files.
+        lent.clear()  # A request to a lost disk, or its error, would keep a whole shard alive.
         rooms.release()
     files, moved, strays, failures = written
     worker.reply = Written(dict(files), dict(moved), dict(strays), failures)
@@ -305,14 +309,20 @@ def _scatter(
         streams = reader.hedges = _afforded(reader.pace, reader.for_a_stream).streams
         with worker.timing(Slot.READ):
             _for_each(worker, plan, list(reader.saved.indices(wanted)), streams)
-            # The files take turns, since each may be on another disk.
-            turns = itertools.chain.from_iterable(itertools.zip_longest(*later))
-            _for_each(worker, get, list(filter(None, turns)), streams)
+            _for_each(worker, get, in_turns(later), streams)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
         raise StoreError(f"rank {worker.rank} could not read its chunks: {error!r}") from None
     return sum(counts)
+
+
+def in_turns(files: Sequence[list[Piece]]) -> list[Piece]:
+    """The files take turns, since each may be on another disk. Each starts at another point, as
+    neighbours fill the same huge pages, and two threads that meet at a fresh one both clear it."""
+    starts = (int(k * _GOLDEN % 1 * len(pieces)) for k, pieces in enumerate(files))
+    turns = itertools.zip_longest(*(x[start:] + x[:start] for x, start in zip(files, starts)))
+    return [piece for turn in turns for piece in turn if piece]
 
 
 def _backlog(worker: Worker) -> str:
@@ -341,6 +351,9 @@ def _for_each(
         worker.board[Slot.PROGRESS] += 1
 
     in_parallel(attempt, tasks, threads, advance)
-    worker.cancellation_point()
-    if failures:
-        raise failures[0]
+    try:
+        worker.cancellation_point()
+        if failures:
+            raise failures[0]
+    finally:
+        failures.clear()  # Their tracebacks lead back here, and to the shard that was being read.

@@ -19,7 +19,15 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Callable,
+    Collection,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 from typing import Any, TypeVar
@@ -42,6 +50,7 @@ from skerry.io.formats.zarr.publish.leases import LEASES as LEASES
 from skerry.io.formats.zarr.stores import answered
 from skerry.io.store.disks import rights
 from skerry.system import nfs
+from skerry.system.linux import is_local
 from skerry.units import GiB, MiB
 
 _AT_ONCE = 32
@@ -229,6 +238,11 @@ class Tree(ABC):
     def has_planted_link(self, key: str) -> bool:
         return False
 
+    def publish_at_once(self, source: str, target: str, keys: Collection[str]) -> bool:
+        """Whether it could do `publish` by one step. The `keys` must be all that `source` has, and
+        no process may still be about to write there."""
+        return False
+
     def check_may_publish(self, folder: str, keys: Iterable[str]) -> None:  # noqa: B027
         """Under the claim, and before anything is changed."""
 
@@ -277,6 +291,25 @@ class Disk(Tree):
             if content:
                 folders.sync_path(posixpath.basename(key), folder)
 
+    def write_unsynced(self, files: Mapping[str, Any]) -> None:
+        """Within one draft. Each takes its name once it is whole, since a worker that was given up
+        may be writing the same one."""
+        common = posixpath.commonpath(list(map(posixpath.dirname, files)))
+
+        def write(key: str) -> None:
+            above, name = posixpath.split(key[len(common) + 1 :])
+            with _opened_within(top, above, make=True, follows=False) as folder:
+                partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
+                with open(partial, "xb") as file:
+                    file.write(files[key])
+                os.replace(partial, name, dst_dir_fd=folder)
+
+        with self.opened(common, make=True) as top:
+            if not is_local(top):
+                return in_threads(write, files)
+            for key in files:
+                write(key)
+
     def names(self, folder: str) -> list[str]:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError), self.opened(folder) as top:
             return os.listdir(top)
@@ -312,6 +345,20 @@ class Disk(Tree):
 
             in_threads(move, by_folder)
             sync_folders(places, {above for folder in by_folder for above in chain_to(folder)})
+
+    def publish_at_once(self, source: str, target: str, keys: Collection[str]) -> bool:
+        within = {above for folder in _by_folder(keys) for above in chain_to(folder)}
+        if len(tops := {key.partition("/")[0] for key in keys}) != 1:
+            return False
+        with self.opened(source) as drafts, self.opened(target, make=True) as places:
+            if (name := tops.pop()) in os.listdir(places):
+                return False
+            try:
+                _move(name, drafts, places)
+            except OSError:  # A bucket that is mounted as a folder may rename only files.
+                return False
+            sync_folders(places, within)
+        return True
 
     def delete(self, folder: str, keys: Iterable[str]) -> None:
         for below, names in _by_folder(keys).items():
