@@ -37,3 +37,18 @@ A life of 9.8 s spent 2.7 on starting, about 2.4 on bringing the arrays back, an
 
 A check under Slurm saw a chain of 95 s take 174 s, with four moves between jobs, after two faults. Reading the code for that showed that each move forgot the work since the last fault,
 so checkpoints never grew rarer again. That work now counts. Whether this was the cause of the slow chain was not measured.
+
+## With successors
+
+One run each, on three cores of a busy machine, and all with the same bits.
+
+| | Times undisturbed | Aim |
+|---|---|---|
+| 120 cycles, with a fault in every quarter | 2.25: 107 s against 47.6, with seven recoveries | 3 |
+| `preemptible_machines`, with one in every half | 1.36 | 2.5 |
+| `rack_lost_job`: three machines of six at once | **1.59**: 16.2 s against 10.2. Those 6 s were not broken down | 1.25 |
+
+Four of the seven were by successors, in 3 to 6 s. The other three successors failed, and the restarts took 4 to 12 s.
+
+Three more changes were made, and no figure of any by itself was kept. A stepwise replay leaves out the batches that have only sources. A loop of thousands of calls has a state of up to 16 MiB copied to the driver.
+Moving the checkpoint nearest to an expected fault to end just before it (bf00a6b7) was taken out again. It could help only where faults come at even intervals.

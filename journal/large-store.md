@@ -2,6 +2,18 @@
 
 Figures are from four cores of a machine whose load was 30 to 150, so trust the ratios. Most are scenarios of `benchmarks/hard_faults.py`.
 
+| The final code: one run each, on three cores | Figure | Target |
+|---|---|---|
+| `many_disks` | 0.93: 0.17 s on 32 disks, where the study had 1.7 | 1.5 |
+| `one_disk_hangs` | 1.62: 0.48 s, where it had 9 | 3 |
+| `many_names` | 0.94 | 1.25 |
+| `repair_after_lost_disk` | 0.84, where it had 1.7 | 1 |
+| `repair_in_rolling_reboot` | 1.69, but again with two copies too many. Their cause was not found | 2 |
+| `rack_lost_saves`; `rack_lost_voters` | 0; 0.70 | 0; 3 |
+| `save_after_many_scalars` | **4.03**: 0.7 s against 0.18 | 3 |
+
+A profile of that last save took 0.35 s: 0.13 to copy the 2,000 scalars to the driver, 0.08 to walk the lineage three times, and 0.09 for the save itself. The next three saves took 0.11 to 0.17 s.
+
 ## Asking fewer disks
 
 A tiny save and load is about five operations. Each made a new link to every disk, and asked each for its list and its seat. A save also asked each for its room and all its versions.
@@ -37,7 +49,7 @@ The first form also gave a quick verdict on names whose voters disagreed. Four t
 
 ## Repair
 
-It makes all missing copies of a batch of versions together, and reads the rest only afterwards. Each disk has its own grace. One that is within it is taken to have the files that were meant for it, so a rolling reboot neither stops repair nor causes copies.
+It makes all missing copies of a batch of versions together, and reads the rest only afterwards. Each disk has its own grace. One that is within it is taken to have the files that were meant for it, so a rolling reboot does not stop repair.
 The first form excused only the disks that were away as a pass began, and the scenario ended with two copies too many.
 
 With 10,000 tiny saves that had each lost a copy, `repair` took 134 s, the reading of every copy included. That was before servers kept their links to one another. It was not profiled.

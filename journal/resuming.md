@@ -29,3 +29,22 @@ A name for each value would avoid that, but needs its own collector, and the sto
 
 The name needed nothing new of the store. A pin shows that its holder lives, and the stamps that keep a retried save in its place keep an earlier driver's checkpoints below a later one's.
 A removal is only checked beforehand: a driver that is paused between the check and the removal can take the name from its heir's checkpoint, which the heir has pinned and writes again.
+
+## When to checkpoint
+
+Young's interval assumes an hour between faults, but a script also dies of its own bugs, at any age. So a named job risks at most a third of its work so far, once a checkpoint spares four times its cost.
+
+## Skipping a save
+
+A save is skipped if the last run's version is still current and whole. A reading found that too little: a later save of that name, cut off in its commit, can lie on a voter that is away, and only a new stamp outranks it.
+So it is done again if a voter does not answer, or has any trace of a later version.
+
+## Figures
+
+The main job ends at 90%, and is run again. Each is one run, on three cores of a busy machine. The aim is 0.5.
+
+| Job | The second run | Why |
+|---|---|---|
+| `driver_killed`: 531 MB, 20 cycles | **0.92 and 1.18**, with the same bits | The job is about as long as the least interval. The run that was logged had made no checkpoint |
+| 265 MB, 60 cycles, ended by `sys.exit`, and run again in a new process | 5.3 s with its save, where the first had taken 12.5 s to reach 90% | It passed 48 cycles in 0.5 s. Its bits were not compared |
+| 531 MB, 120 cycles, killed, and run again in a process that had had other meshes and faults | **1.19**, with the same bits | **Not found.** It read a checkpoint after 20,007 of some 23,600 calls, and gained nothing. One checkpoint of its own took 9.6 s of the 56 |
