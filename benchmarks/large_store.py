@@ -72,7 +72,7 @@ def driver() -> None:
     racks = {f"n{k:03}": f"r{k // 32}" for k in range(512)}
     own = {rank: f"n{rank // 8:03}" for rank in range(4096)}
     catalog = mock.Mock(copies=2, site=lambda: Site(racks), vouched_for=set)
-    catalog.persist().roster, catalog.fleet.addresses = ("s", 1, ()), {}
+    catalog.reach().roster, catalog.fleet.addresses = ("s", 1, ()), {}
     catalog.fleet.count_machines = len
     catalog.fleet.ask, catalog.fleet.each = lambda disks, *_: dict.fromkeys(disks), lambda _: []
 

@@ -46,6 +46,7 @@ One run each, on three cores of a busy machine, and all with the same bits.
 |---|---|---|
 | 120 cycles, with a fault in every quarter | 2.25: 107 s against 47.6, with seven recoveries | 3 |
 | `preemptible_machines`, with one in every half | 1.36 | 2.5 |
+| `long_loop`, killed at 90% | **1.26**: 11.1 s against 8.8, where the study had 2. One run cannot tell that from its aim | 1.25 |
 | `rack_lost_job`: three machines of six at once | **1.59**: 16.2 s against 10.2. Those 6 s were not broken down | 1.25 |
 
 Four of the seven were by successors, in 3 to 6 s. The other three successors failed, and the restarts took 4 to 12 s.

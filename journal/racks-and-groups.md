@@ -9,6 +9,8 @@ It builds the rest of [the second format's design](store-format-2.md). The forma
 | `rack_lost_saves`: two disks of six go | 8 of 20 saves lost | None, with `copies=3` |
 | `rack_lost_voters`: three machines of seven go | Every save and load raised | 0.20 s against 0.21, with `--rack` |
 
+With no racks named, three of seven off still make saves and loads raise `StoreError`, and `repair --forget` then finds the save whole. With racks of 2, 2 and 3, both succeed.
+
 Voters were chosen in order of name, and so from one rack. Groups were worked out from the disks that answered, so one absent disk dealt them all anew.
 
 ## Voters

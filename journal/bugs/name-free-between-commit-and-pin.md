@@ -2,7 +2,7 @@
 
 Kind: promise. State: fixed.
 
-## Symptom
+## How it shows
 
 A second `Mesh(resume=...)` opened while the first was open and healthy, and removed that one's checkpoint as it closed. The outside check met it with seed 12103.
 
@@ -14,6 +14,6 @@ A checkpoint is committed and then pinned. A newcomer looked only at the pins of
 
 It looks at the live pins on every version of the name.
 
-## Test
+## Tests
 
 `test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin` in `tests/driver/recovery/test_resuming.py`.
