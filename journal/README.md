@@ -23,6 +23,9 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Moving only what is needed, and only once](moving-less.md)
 - [Halos travel while the tiles run](hiding-halos.md)
 - [Small collectives: together, by a wider tree, and along the axes](small-collectives.md)
+- [Moving an array, and not its repeats](moving-the-source.md)
+- [A machine holds a large replica once](shared-replicas.md)
+- [Planning a product on a long mesh of 4,096](planning-on-long-meshes.md)
 
 ## The graph, the scheduler and the compiler
 
@@ -56,6 +59,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reducing by group](reducing-by-group.md)
 - [Factorising tall and wide matrices](tall-matrices.md)
 - [Factorising one large square matrix](large-square-matrices.md)
+- [`eigh`, `svd` and `qr` of one large matrix](large-spectra.md)
 - [Random arrays that no mesh can change](random-numbers.md)
 - [Scans and sorts of a merged dimension](merged-scans.md)
 - [Sparse operators are placed once](sparse-operators.md)
@@ -75,6 +79,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Declared imports, in place of mirroring packages' state](declared-imports.md)
 - [Auditing a user's function on real blocks](audit-of-functions.md)
 - [A checksum for each cell of a function's result](checksums-of-functions.md)
+- [Elements that a function never writes](unwritten-elements.md)
 - [Our scalars are read at each entrance to a table](pandas-entrances.md)
 - [SciPy from tables and a few mechanisms](scipy-by-tables.md)
 
@@ -88,6 +93,8 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [A write that fails invents nothing](failed-writes.md)
 - [The store's second format](store-format-2.md)
 - [Saving and loading at the hardware's pace](lean-store.md)
+- [Racks, fixed groups and three copies](racks-and-groups.md)
+- [A large store stays quick](large-store.md)
 - [A store is begun on purpose, and is known by its identity](store-identity.md)
 - [A source is read lazily only if its version was noted before it was described](file-versions.md)
 - [Another mesh, saved times, slow sites and files of many variables](carrying-and-slow-sites.md)
@@ -100,6 +107,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 - [Slurm and Ray own the cluster](engines.md)
 - [Which machine gets which ranks](seating.md)
+- [A small mesh does not wait beside idle cores](lending-cores.md)
 - [One format, TLS, one RPC and one watchdog, and a seal on array traffic](links.md)
 - [Large buffers on the one RPC](bulk-rpc.md)
 - [Several TCP streams to a neighbour](streams.md). Built, and taken out.
@@ -117,6 +125,8 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Three kinds of recovery, and what keeps them apart](three-kinds-of-recovery.md)
 - [Successors on 16 real machines](losses-on-sixteen-machines.md)
 - [A job gets further, however often its machines are taken](getting-further.md)
+- [A mesh outlives its head](outliving-the-head.md)
+- [A new driver carries on from the last one's checkpoint](resuming.md)
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 
@@ -134,6 +144,9 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [First calls, and one line at a time](first-calls-and-single-lines.md), with the present figures for the speed targets
 - [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
 - [The lean save, hidden halos and fewer rounds, on 16 machines](sixteen-machines.md)
+- [The main job at 3 TB, with the lean save and successors](three-terabytes-again.md)
+- [1,024 workers on one computer, and 4,096 on 32 machines](4096-workers.md)
+- [512 workers on one computer: a target that was missed](fixed-costs-of-a-worker.md)
 - [What refusing in place of guessing cost](cost-of-refusing.md)
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
@@ -450,6 +463,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function's work array and its view are two arrays on a worker](bugs/views-arrive-as-copies.md)
 - [A waiting save blanks a damaged record, and a load then says that nothing is saved](bugs/waiting-save-blanks-a-damaged-record.md)
 - [Values that were packed for one Zarr store were written into its replacement](bugs/write-packed-for-another-store.md)
+- [Workers kept old chunks in a cache that decompresses, and in `blockcache::`](bugs/fsspecs-other-caches.md)
 
 ### Security
 
@@ -555,10 +569,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Partly fixed.**
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
-- [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md). **Open.**
+- [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)
-- [A cut during `local_map` is not recovered from](bugs/cut-during-local-map.md). **Partly fixed.**
+- [A cut during `local_map` is not recovered from](bugs/cut-during-local-map.md)
 - [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md). **Open.**
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md). **Open.**
@@ -582,7 +596,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md). **Partly fixed.**
 - [A repair clears the last roster, and then takes the store for unmounted](bugs/repair-misses-the-roster-it-cleared.md)
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
-- [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md). **Open.**
+- [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md). **Open.**
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
 - [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
@@ -693,3 +707,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A result was computed again while its write was published](bugs/written-result-computed-again.md)
 - [Recovery leaves out the sound machines, and keeps the one that is cut off](bugs/wrong-machine-left-out.md)
 - [`interp` and `compute=False` raise where Dask is not installed](bugs/xarray-needs-dask.md)
+- [Each checkpoint began a loop's audits anew](bugs/checkpoints-multiplied-audits.md)
+- [Three failures in other packages' suites](bugs/found-by-the-suites.md)
+- [fsspec's caches are not safe among zarr's threads](bugs/fsspecs-caches-among-threads.md)
+- [A second driver could take the name of a live job](bugs/name-free-between-commit-and-pin.md)
+- [A save that went around a lost disk kept its shard in memory](bugs/save-kept-the-shard.md)

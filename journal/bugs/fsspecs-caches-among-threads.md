@@ -1,6 +1,8 @@
 # fsspec's caches are not safe among zarr's threads
 
-A test's own read of a `filecache::` URL once raised `TypeError: cannot unpack non-iterable bool object`. The cache's `save` replaces its table with a copy, and so
+Kind: promise. State: fixed.
+
+Found by a test, whose own read of a `filecache::` URL once raised `TypeError: cannot unpack non-iterable bool object`. The cache's `save` replaces its table with a copy, and so
 loses an entry that another thread has just added. Both caches also copy a file straight to its final name, where another thread may open it.
 
 Without Skerry, and with a switch interval of 1 µs, xarray met that error in 5 loads of 80 through `filecache`, and in none through `simplecache`. With zarr's

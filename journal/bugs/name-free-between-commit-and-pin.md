@@ -2,9 +2,11 @@
 
 Kind: promise. State: fixed.
 
+Found by [the outside check](../promise-checks.md), as seed 12103.
+
 ## How it shows
 
-A second `Mesh(resume=...)` opened while the first was open and healthy, and removed that one's checkpoint as it closed. The outside check met it with seed 12103.
+A second `Mesh(resume=...)` opened while the first was open and healthy, and removed that one's checkpoint as it closed.
 
 ## Cause
 

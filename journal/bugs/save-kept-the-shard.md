@@ -1,6 +1,8 @@
 # A save that went around a lost disk kept its shard in memory
 
-**Kind:** promise. **State:** fixed. Found by a run on 16 real machines, with one destroyed during the save.
+Kind: promise. State: fixed.
+
+Found by a run on 16 real machines, with one destroyed during the save.
 
 **Symptom.** The save ended well. The script dropped its results and loaded them again, and the kernel then killed three workers, on two meshes, for want of memory. Each had about two shards. Successors gave the right bits.
 

@@ -1,6 +1,6 @@
 # A load that meets a throttled bucket has no pin for a while
 
-Kind: promise. State: fixed, but for a few seconds that saving.md states.
+Kind: promise. State: fixed. A gap of a few seconds is left, which saving.md states.
 
 Found by the tester who wrote [this review](../readings/tiles-scalars-and-sites.md).
 
