@@ -5,10 +5,8 @@ give it old lengths and old chunks, and has the cache forget what it holds. We c
 anybody else's cache; see `Tree.refuse_a_cache`.
 """
 
-import asyncio
 import contextlib
 import copy
-import io
 import operator
 import os
 import sys
@@ -19,6 +17,7 @@ from zarr.storage import MemoryStore, WrapperStore
 
 from skerry.errors import StoreError
 from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr.cache_reads import Decompressing
 
 
 class _Bypass(WrapperStore[Any]):
@@ -67,7 +66,7 @@ class _FsspecBypass(WrapperStore[Any]):
     def __init__(self, cached: Any) -> None:
         super().__init__(stores.portable_store(cached))
         self._cached = cached
-        if any(isinstance(x, _Decompressing) for x in stores.wrappers_of(self._store)):
+        if any(isinstance(x, Decompressing) for x in stores.wrappers_of(self._store)):
             raise StoreError(
                 f"nothing was written to {self}, since a cache with compression= can only read"
             )
@@ -98,45 +97,6 @@ class _FsspecBypass(WrapperStore[Any]):
         path = cache._strip_protocol(f"{self._cached.path}/{key}")
         with contextlib.suppress(FileNotFoundError):
             os.remove(os.path.join(cache.storage[-1], cache.hash_name(path)))
-
-
-class _Decompressing(WrapperStore[Any]):
-    """It reads as a cache of fsspec's with `compression=` does, but keeps nothing."""
-
-    def __init__(self, store: Any, compression: str) -> None:
-        super().__init__(store)
-        self._compression = compression
-
-    def _with_store(self, store: Any) -> Any:
-        return _Decompressing(store, self._compression)
-
-    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
-        from fsspec.compression import compr
-
-        if (stored := await self._store.get(key, prototype)) is None:
-            return None
-        with compr[self._compression](io.BytesIO(stored.to_bytes()), mode="rb") as file:
-            content = prototype.buffer.from_bytes(await asyncio.to_thread(file.read))
-        return await MemoryStore({key: content}).get(key, prototype, byte_range)
-
-
-def decompressing_as(cache: Any, beneath: Any) -> Any:
-    """No key of Zarr's has an ending from which a compression would be inferred."""
-    is_plain = not cache.compression or cache.compression == "infer"
-    return beneath if is_plain else _Decompressing(beneath, cache.compression)
-
-
-class OneAtATime(WrapperStore[Any]):
-    """For asking what a cache holds. Among threads, fsspec's lose entries, and give out files that
-    are half copied."""
-
-    def __init__(self, store: Any) -> None:
-        super().__init__(store)
-        self._turn = asyncio.Lock()
-
-    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
-        async with self._turn:
-            return await self._store.get(key, prototype, byte_range)
 
 
 @contextlib.contextmanager

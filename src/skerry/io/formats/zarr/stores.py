@@ -318,7 +318,7 @@ def check_cached_labels(array: Any) -> None:
     So new values would be given the labels of an old version."""
     import zarr
 
-    from skerry.io.formats.zarr.caches import OneAtATime
+    from skerry.io.formats.zarr.cache_reads import OneAtATime
 
     if (beneath := _beneath_caches(array.store)) is None:
         return
@@ -411,7 +411,7 @@ def portable_store(store: Any) -> Any:
     if type(store) is LocalStore:
         return LocalStore(store.root.absolute(), read_only=store.read_only)
     if (cache := fsspecs_cache(store)) is not None:  # Each worker's would keep old chunks for ever.
-        from skerry.io.formats.zarr.caches import decompressing_as
+        from skerry.io.formats.zarr.cache_reads import decompressing_as
 
         beneath = cache.fs.get_mapper(store.path)
         direct = type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
