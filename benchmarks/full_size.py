@@ -68,7 +68,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--steps", nargs="+", choices=STEPS, default=STEPS)
     add("--runs", type=int, default=1, help="how many calm ones")
-    add("--scratch", default=".", help="a folder on each machine, on the same disk as the store")
+    add("--scratch", nargs="+", default=["."], help="a folder on each drive of a machine's store")
     add("--weights", help="from reference_weights.py; by default they are worked out after the run")
     add("--destroy", help="a command that destroys the machine called {machine}")
     add("--notice", type=float, default=30, help="seconds of warning, if there is no such command")
@@ -128,7 +128,7 @@ def checksum(xp: Any, x: Any) -> int:
 
 
 def measure_floors(options: argparse.Namespace) -> None:
-    shard, folder = 8 * math.prod(options.shard), options.scratch
+    shard, folder = 8 * math.prod(options.shard), options.scratch[0]
     nbytes = min(shard, _FLOOR_BYTES)
     with open_mesh(options) as mesh:
         known = addresses(options.cluster) if options.cluster else {}
@@ -151,10 +151,10 @@ def measure_floors(options: argparse.Namespace) -> None:
 
 def make_inputs(options: argparse.Namespace) -> None:
     """First see that the disks can hold the inputs and one set of results, in two copies each."""
-    began, folder = time.perf_counter(), options.scratch
+    began, folders = time.perf_counter(), options.scratch
     with open_mesh(options) as mesh:
         needed = 4 * 1.03 * 8 * math.prod(options.shard)
-        free = on_each_rank(mesh, lambda _: shutil.disk_usage(folder).free)
+        free = on_each_rank(mesh, lambda _: sum(shutil.disk_usage(x).free for x in folders))
         report("disks", needed_gib=round(needed / 2**30, 1), free_gib=spread(free / 2**30))
         if free.mean() < needed:
             raise SystemExit("the disks are too small; remove what earlier runs have saved")
