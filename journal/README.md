@@ -2,6 +2,7 @@
 
 One entry for each design decision: the problem, the options and their figures, and the wrong guesses.
 An entry is not rewritten when the design moves on, so this page marks what no longer holds. Add a line for each new one.
+The developers, readers and testers in these entries are models. None of their reviews is a person's.
 
 ## Layouts, rules and movement
 
@@ -233,6 +234,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
+- [What changed before 1df7273, and what each fix cost](earlier-changes.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](readings/constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](readings/netcdf-fixes.md)
 - [What four testers found at e6a87bc](testers.md)
