@@ -28,7 +28,7 @@ Times in this table are single runs on a busy machine. Sizes are in archives.
 **The variance.** [Streaming](streaming.md) had declined one pass for fear of cancellation. But the square of a single is exact in
 a double, so the loss is about that of rounding the mean to a single, which two passes suffer too. Two first tries were wrong.
 Pairwise sums of large maps held 193 MiB where two passes had held 78, so those are added as one group, in 51. And taking any
-scatter under the sums' error bound for zero turned a real spread of 3 in 10,000,000 into none, which a reviewer found. Now it must also
+scatter under the sums' error bound for zero turned a real spread of 3 in 10,000,000 into none, which a model's review found. Now it must also
 have an exact mean, and the bound follows the order of adding. `docs/accuracy.md` says what remains.
 
 ## What did not pay

@@ -16,7 +16,7 @@ tile at a time by whatever comes next. The baseline already had them inside one 
 `var` makes no temporary. Fusion only stops storing them at the end of each operation.
 
 The driver decides what is stored (`driver/stream/fusion.py`), by sending a `Store` instruction.
-DESIGN.md expected the workers to decide. They do not, for two reasons: 512 workers would each
+The first design expected the workers to decide. They do not, for two reasons: 512 workers would each
 repeat the same analysis, and a refusal must be made on the user's line, by the driver, with the
 memory that will really be used. Placements and bytes moved never depend on it.
 

@@ -1,6 +1,6 @@
 # A maintainer's reading
 
-**Problem.** The code was written fast and by several hands. Someone who wrote none of it followed `x @ w` from
+**Problem.** The code was written fast and by several hands. A model that wrote none of it followed `x @ w` from
 the user's line to the socket and back, then read on through `src/`, asking what would trip its next
 maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. What that reader
 passed over had [readers of its own](#a-second-reading-algorithms-and-kernels).

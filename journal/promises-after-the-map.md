@@ -3,7 +3,7 @@
 **Problem.** The scheduler, the compiler and the writers of files were rewritten, and a lost machine
 can now be [mended](mending.md) alone. `make chaos` wrote one small file and looked at it only if the write
 returned. It read every load whole. Each of its meshes ran a `local_map` at once, which rules out mending.
-And it would have passed if some job had always been refused. This check was made by someone who wrote
+And it would have passed if some job had always been refused. This check was made by a model that wrote
 none of the library.
 
 ## What is promised, and what checks it

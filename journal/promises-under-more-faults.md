@@ -2,7 +2,7 @@
 
 **Problem.** [The last check](promises-after-the-map.md) left most of what was new unchecked: spill, appends, NetCDF, cancelling,
 time limits and other users. Since then mending has been deleted, `to_zarr(mode="w")` has learnt to keep the old store, and the scheduler
-has gained panels and blocks of time. This check was made by two people who wrote none of the library.
+has gained panels and blocks of time. This check was made by two models that wrote none of the library.
 
 ## What is promised, and what checks it
 

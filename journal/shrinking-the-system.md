@@ -1,7 +1,7 @@
 # Shrinking the launchers, the links and the store
 
 The source had to lose 4,100 lines of code, and 1,300 of them were to come from `cluster`, `net`, `io/store` and the driver's shell, which had about 10,000.
-One person who had written none of it read it all, to find jobs that were done twice, and to try whatever looked like lost data or a hang.
+One model that had written none of it read it all, to find jobs that were done twice, and to try whatever looked like lost data or a hang.
 
 **The figure was missed by far: 170 lines went.** That is after the fixes below. Deleting the successor of a lost machine is [counted apart](mending.md).
 

@@ -1,6 +1,6 @@
 # What four testers found at e6a87bc
 
-Four people who had written none of the code spent an hour each on the real system. They were given the promises and the known bugs, and nobody's view of what was safe.
+Four models that had written none of the code spent an hour each on the real system. They were given the promises and the known bugs, and nobody's view of what was safe.
 Each find was repeated, and passed with its trigger left out. Each has its own entry, which says who found it. Others then tried to break each fix; see the readings in [the index](README.md#bugs).
 
 | Part | Finds | What was run beside the reading |

@@ -30,4 +30,4 @@ Dask did not finish the sixteenth, and the last of the fifteen may have run with
 `test_a_module_that_workers_import_sees_the_packages_that_it_uses_and_no_more` has a function that is meant to differ between the driver and a worker, which a sample
 now refuses. It differs only for the real data now, and checks the same. No case's body was changed.
 
-Someone else read the change to `test_a_module_that_workers_import_sees_the_packages_that_it_uses_and_no_more`. Its data are ones, so it asserts what it did.
+Another model read the change to `test_a_module_that_workers_import_sees_the_packages_that_it_uses_and_no_more`. Its data are ones, so it asserts what it did.

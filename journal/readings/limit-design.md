@@ -34,5 +34,5 @@ long tapers, joins of files and the driver's room.
 
 ## A second reading of the excuse
 
-Someone who had not written `unless_indivisible`, or its clause for thin slices, compared it with 650ea22. A read or a write is excused only if a file has chunks of
+A model that had not written `unless_indivisible`, or its clause for thin slices, compared it with 650ea22. A read or a write is excused only if a file has chunks of
 over 786,000 elements, and the programs then had none of over 300,000. So no read or write that used to be checked is excused. What is excused is an open bug with a case of its own.

@@ -1,6 +1,6 @@
 # Readings of the new scheduler and the compiler
 
-Changes to the scheduler and the compiler were read by someone who had not written them, who then
+Changes to the scheduler and the compiler were read by a model that had not written them, which then
 tried to break them. A few small ones were read only after they were merged. This lists what those readings found. All was fixed unless it says otherwise.
 [The writers and the store](../readings-of-writers-and-store.md) have an entry of their own.
 

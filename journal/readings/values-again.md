@@ -56,7 +56,7 @@ These held:
 - 300 ways to store a scalar. The journal records those that are refused. One of ours wrapped at an index that was an array of no dimensions, and now raises. A `timedelta64` is stored as its count, where NumPy refuses it.
 - 82 of xarray's operations on eight kinds of variable, on two meshes, and 81 of NumPy's on eleven. Only a histogram with an infinite weight differed, in bins that NumPy's running sum makes NaN.
 
-`np.errstate(all="raise")` breaks no promise: docs/accuracy.md said at 212931b that it has no effect on the workers, and issue 41 asks only that a function's own `np.seterr` costs no mesh.
+`np.errstate(all="raise")` breaks no promise: docs/accuracy.md said at 212931b that it has no effect on the workers, and the requirement is only that a function's own `np.seterr` costs no mesh.
 The changed test of the guard is as strict as before, but for the one assertion that was the bug.
 
 ## A last reading
