@@ -8,7 +8,6 @@ import abc
 import collections.abc
 import contextlib
 import contextvars
-import copyreg
 import ctypes
 import enum
 import functools
@@ -36,7 +35,14 @@ from skerry.shipping.environment.option_table import Options, Packed, is_simple
 from skerry.shipping.environment.surroundings import Surroundings
 from skerry.shipping.importing import Imports
 from skerry.shipping.packages import ACCELERATORS, TESTED, Declared, Undeclared
-from skerry.shipping.pickling import identities, memos, namespaces, numba_functions, views
+from skerry.shipping.pickling import (
+    identities,
+    memos,
+    namespaces,
+    numba_functions,
+    reductions,
+    views,
+)
 from skerry.shipping.pickling.fingerprints import (
     closure_of,
     is_drawn_from,
@@ -66,7 +72,6 @@ _ABSTRACT = [
     x for y in (numbers, collections.abc) for x in vars(y).values() if type(x) is abc.ABCMeta
 ]
 _BASICS = ("__file__", "__package__", "__version__", "__all__")  # Every stand-in has these.
-_OF_OS_ERRORS = "errno", "strerror", "filename"  # They are in no instance's dict.
 _MACHINERY = {"__builtins__", "__loader__", "__spec__", "__path__"}
 # These only spare a function a refusal. Whatever else imports a module is met by `importing`.
 _IMPORTING = {"import_module", "__import__", "modules", "resolve_name", "locate"}
@@ -156,7 +161,8 @@ class _Namespace:
         self._names, self._shared = names, shared
 
     def __reduce__(self) -> Any:
-        return _same, (self._shared,), list(self._names.items()), None, None, _refill
+        items = list(self._names.items())
+        return reductions.same, (self._shared,), items, None, None, reductions.refill
 
 
 class _Attributes:
@@ -246,17 +252,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         float_errors: dict[str, Any] = dict(np.geterr())
         if {"call", "log"} & {*float_errors.values()}:
             float_errors["call"] = np.geterrcall()
-            self.dump(_Call(_nothing, float_errors))
+            self.dump(_Call(reductions.nothing, float_errors))
         self._dump_what_is_named()
         early, late = ({}, {}) if self._is_setup else self._options()
         backends = transforms.chosen()
         if backends or late:
-            self.dump(_Call(_nothing, (backends, late)))
+            self.dump(_Call(reductions.nothing, (backends, late)))
             self._dump_what_is_named()
         if self._tables and "id" in self._names:
             sent = self.memo.copy()
             keyed = [(x, k, sent[k][1]) for x in self._tables.values() for k in x if k in sent]
-            self.dump(_Call(_rekey, keyed))
+            self.dump(_Call(reductions.rekey, keyed))
         if self._sets and not self._compared.isdisjoint(("set", "frozenset")):
             raise pickle.PicklingError(
                 "it compares a type with `set`, but a set arrives as a subclass that keeps the "
@@ -359,7 +365,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if not attributes and len(later) == done:
                 return
             self.dump(attributes)
-            self.dump(_Call(_nothing, later))  # These are only made here, and put in place later.
+            # These are only made here, and put in place later.
+            self.dump(_Call(reductions.nothing, later))
             done = len(later)
 
     def persistent_id(self, obj: Any) -> Any:
@@ -409,9 +416,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif kind is _CACHED and self._sends(obj.__module__):
             return self._cached(obj)
         elif kind in (threading.local, contextvars.ContextVar):
-            return _of_context(obj)
+            return reductions.of_context(obj)
         elif kind in (logging.Logger, logging.RootLogger) and logging.getLogger(obj.name) is obj:
-            return _logger, (obj.name, obj.getEffectiveLevel())
+            return reductions.logger, (obj.name, obj.getEffectiveLevel())
         elif kind is TypeVar and self._sends(obj.__module__):
             return TypeVar, (obj.__name__,)
         elif kind is functools.cached_property:  # before Python 3.12, it has a lock
@@ -461,7 +468,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return pkgutil.resolve_name, (f"{home}:{obj.__name__}",)
         if not isinstance(home, str) or type(obj) in self.dispatch_table:
             return NotImplemented
-        if issubclass(type(obj), BaseException) and (reduced := _reduced_error(obj)):
+        if issubclass(type(obj), BaseException) and (reduced := reductions.reduced_error(obj)):
             return reduced
         if not self._sends(home):
             if callable(obj) and any(x is obj for x in list(attributes_of(home).values())):
@@ -473,15 +480,15 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NewType, (obj.__name__, obj.__supertype__)
         if isinstance(reduced := obj.__reduce_ex__(self.proto), str):
             raise pickle.PicklingError("it is known only by its name, and must be imported")
-        reduced = _without_constructing(obj, reduced)
+        reduced = reductions.without_constructing(obj, reduced)
         has_state = len(reduced) > 2 and reduced[2] is not None
         if isinstance(obj, collections.defaultdict | collections.Counter) and not has_state:
             self._keep_attributes(obj, getattr(obj, "__dict__", {}))
         if len(reduced) < 3:
             return reduced
         self._note_arrays(reduced[1:3])
-        if len(reduced) == 5 and _has_shared_attributes(obj, reduced[2]):
-            return *reduced[:2], vars(obj), *reduced[3:], _use_as_attributes
+        if len(reduced) == 5 and reductions.has_shared_attributes(obj, reduced[2]):
+            return *reduced[:2], vars(obj), *reduced[3:], reductions.use_as_attributes
         return reduced
 
     def _keep_attributes(self, obj: Any, attributes: dict[str, Any]) -> None:
@@ -494,21 +501,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _module(self, module: ModuleType) -> Any:
         if type(module) is ModuleType and _is_loose(vars(module)):
             attributes = {k: x for k, x in vars(module).items() if k != "__builtins__"}
-            return _same, (self._loose_module(vars(module)),), attributes
+            return reductions.same, (self._loose_module(vars(module)),), attributes
         if not self._sends(module.__name__):
             self._by_name.add(module.__name__)
             if module.__name__ in sys.modules:  # Any other goes by value.
                 self._require(module.__name__)
             return super().reducer_override(module)
         self._referred[module] = None
-        return _same, (self._stand_in(module),)
+        return reductions.same, (self._stand_in(module),)
 
     def _loose_module(self, attributes: dict[str, Any]) -> _Call:
         """One that was loaded from a path, and is not in `sys.modules`. Its functions must have its
         dict as their globals."""
         if id(attributes) not in self._loose:
             basics = {x: attributes.get(x) for x in ("__name__", "__file__", "__package__")}
-            self._loose[id(attributes)] = made = _Call(_new_module, basics)
+            self._loose[id(attributes)] = made = _Call(reductions.new_module, basics)
             self.globals_ref[id(attributes)] = _Call(vars, made)
         return self._loose[id(attributes)]
 
@@ -797,66 +804,6 @@ def _is_of_a_module(names: dict[str, Any]) -> bool:
     return type(name) is str and (attributes_of(name) is names or _is_loose(names))
 
 
-def _refill(names: dict[str, Any], items: list[tuple[str, Any]]) -> None:
-    names.clear()
-    names.update(items)
-
-
-def _new_module(basics: dict[str, Any]) -> ModuleType:
-    vars(module := ModuleType(basics["__name__"])).update(basics)
-    return module
-
-
-def _without_constructing(obj: Any, reduced: Any) -> Any:
-    """A pickle hands a built-in type's contents to the subclass's own `__new__` or `__setitem__`,
-    which would convert them a second time."""
-    kind, helpers = type(obj), vars(copyreg)
-    if reduced[0] is not helpers["__newobj__"] or len(reduced) != 5:
-        return reduced
-    if base := getattr(getattr(kind, "__getnewargs__", None), "__objclass__", None):
-        return base.__new__, *reduced[1:]
-    if issubclass(kind, dict) and type(kind.__setitem__) is FunctionType:
-        return (
-            helpers["_reconstructor"],
-            (kind, dict, dict(dict.items(obj))),
-            reduced[2],
-            None,
-            None,
-        )
-    return reduced
-
-
-def _reduced_error(error: BaseException) -> Any:
-    """A pickle calls the class with the arguments that its constructor has passed on, which would
-    format the message twice. None if it has another way, or does not do without its constructor."""
-    kind: Any = type(error)
-    base: Any = next(x for x in kind.__mro__ if x.__module__ == "builtins")
-    is_plain = (kind.__reduce_ex__, kind.__reduce__) == (base.__reduce_ex__, base.__reduce__)
-    if is_plain and type(kind.__init__) is FunctionType and not hasattr(kind, "__slots__"):
-        with contextlib.suppress(Exception):
-            _, arguments, *state = kind.__reduce__(error)
-            fields = operator.attrgetter("args", *_OF_OS_ERRORS * issubclass(kind, OSError))
-            if fields(_error(kind, base, arguments)) == fields(error):
-                return _error, (kind, base, arguments), *state
-    return None
-
-
-def _error(kind: type, base: Any, arguments: Any) -> Any:
-    base.__init__(error := base.__new__(kind, *arguments), *arguments)
-    return error
-
-
-def _has_shared_attributes(x: Any, state: Any) -> bool:
-    """As after `self.__dict__ = self`, or when all instances have one dict of their class's."""
-    own = getattr(x, "__dict__", {})
-    shared = [x, *(y for cls in type(x).__mro__ for y in vars(cls).values())]
-    return (state is own or (state is None and not own)) and any(own is y for y in shared)
-
-
-def _use_as_attributes(x: Any, attributes: dict[str, Any]) -> None:
-    object.__setattr__(x, "__dict__", attributes)
-
-
 class _Counter:
     def __init__(self, most: int) -> None:
         self.size, self._most = 0, most
@@ -874,45 +821,3 @@ def _pickled_size(x: Any, most: int) -> int:
     except Exception:
         return 0
     return counter.size
-
-
-def _of_context(x: Any) -> Any:
-    if type(x) is threading.local:
-        return threading.local, (), dict(vars(x))
-    default = []
-    with contextlib.suppress(LookupError):
-        default = [contextvars.Context().run(x.get)]
-    return _context_variable, (
-        x.name,
-        default,
-        [x.get()] if x in contextvars.copy_context() else [],
-    )
-
-
-def _context_variable(name: str, default: list[Any], value: list[Any]) -> Any:
-    """Each list may be empty. The value is also the default, for the sake of other threads."""
-    made = contextvars.ContextVar[Any](name, **dict(zip(["default"], value or default)))
-    for x in value:
-        made.set(x)
-    return made
-
-
-def _rekey(entries: list[tuple[dict[Any, Any], int, Any]]) -> list[Attribute]:
-    """Each table had the driver's `id` of an object as a key."""
-    values = [table.pop(key) for table, key, _ in entries]
-    for (table, _, x), value in zip(entries, values, strict=True):
-        table[id(x)] = value
-    return []
-
-
-def _logger(name: str, level: int) -> logging.Logger:
-    (logger := logging.getLogger(name)).setLevel(level)
-    return logger
-
-
-def _same(x: Any) -> Any:
-    return x
-
-
-def _nothing(_: Any) -> list[Attribute]:
-    return []
