@@ -1,0 +1,37 @@
+# What the main job lost at its real size, and where its time goes at "medium"
+
+**Problem.** [On 16 machines](sixteen-machines.md) the forecast cost three times what [its loop](faster-loops.md) should, and at "medium" on 32 cores `run` had gained nothing.
+The loops had been tuned on a shard of six depths, on 2x2, with no memory limit. Most of what follows appears only without one of those three.
+
+Unless it says otherwise, a figure is from four cores of an EPYC whose others were all busy, where a fixed loop's time varied by half. Nothing here was timed on a cluster.
+
+## Each change by itself
+
+| What was wrong | Change | Gain |
+|---|---|---|
+| A halo's box is all of it, and was taken for the tile. At 124 MiB that ruled out whole planes in place, so every result waited in a ring and was copied back | A halo does not count towards a tile's size | The real shard's forecast: 2.01 processor seconds to 1.21. That may include the next row |
+| The first step of a stencil waited for `u` and `v`, once they were too large for the second cache | Each later step prefetches one of them, as far ahead as the first step needs | 1.08, and 1.03 for the distance, which is noise |
+| With two threads a maximum had too many totals to keep its lanes, and left the sweep | The bound is for each part | Not timed alone. The sweep had been worth 1.19 to the analysis |
+| The 32,000 faults a cycle: the spectrum's product packed each block in fresh pages | A large product lets the allocator keep them | The faults. Not timed alone |
+| A mesh axis of length 1 moves from one dimension to another, so the result seemed not to lie as its input did | `Layout.in_effect` | Under 1.3 shards on such a mesh, where it took a second one |
+| Under a limit, all loaded arrays gave way together. Each cycle then read its observations from the store, and so needed a plan of its own | The large go first | The gap before a cycle was 75 ms on 2x2, against about 15 with no limit. A dry run's cycle on 16x32 went from 245 ms to 10; about half of that was its own counting |
+| Neighbouring files fill the same huge pages. Two threads of a load that met at one both cleared it | Each file starts at another point | Pages cleared in vain: 6% to 1%, by the kernel's count. The clock could not see it |
+| 8,640 rows lie on 512 ranks as 16 or 17 each, and drift right off equal blocks of 17 | A few large rows get files of their own | By a dry run, the save at 3 TB moves 0.26 GB and not 52.5. It costs 4,500 more files |
+
+I had hoped that the load's two threads met at most pages, and that its time would halve. They did not: the first touch already used both cores.
+So does every stage over the ensemble, in 32 parts. What runs on one core is the spectrum's product, about 2% of a cycle.
+
+## What failed
+
+The forecast's variants took turns on a shard of 50x10x540x540, on four cores at once, 7 or 11 times. A figure is the median of the ratios to the present loop.
+
+- **Several planes in a tile,** so that `u` and `v` are read less often: 0.90 to 0.96 with two, 0.81 to 0.90 with five, and 0.88 at best with ten.
+- **Other windows:** 0.49 with one row, 0.78 with two, 0.96 with four and 0.99 with sixteen. It has eight. Prefetching two windows ahead: 0.97.
+- **Several inner loops uncut** (8f03ec3d) was taken out again. Its figures were not kept.
+- The first step takes as long as the other two together, and I guessed at nested page walks. In a model in C, **touching each page early** gained nothing.
+  **Sharing the shard's prefetches among the three steps** lost again, by up to 18%, whether by thirds or in turns. That step waits for bandwidth, which strangers share.
+- **More threads for the first touch.** A GiB took 2.3 s on one thread, 1.2 on two and 1.4 on sixteen, with two cores. Small pages took 0.4, but probably because they had just been freed and the host still had them. That was not followed up.
+- **Other settings of Blosc,** on chunks like the job's results. Shuffling bits saves 3% of the bytes for up to 0.25 s/GB more, and doubles the time to decode. Level 9 saves up to 2%, and level 1 up to 0.13 s/GB. Zstd takes four times as long for at most 2%.
+  At 7 s/GB for the network, all are about even. The save's profile has no peak: LZ4, copying, CRC and AES each have 4 to 5% of it, and Python 18%.
+
+*Not built: sending less to a slow machine.* The slowest of 16 wrote for 36 s and the median for 27, and about half of a machine's work is receiving. But a file's homes are fixed before the save, and only a cluster could show the gain.
