@@ -9,10 +9,10 @@ Unless it says otherwise, a figure is from four cores of an EPYC whose others we
 
 | What was wrong | Change | Gain |
 |---|---|---|
-| A halo's box is all of it, and was taken for the tile. At 124 MiB that ruled out whole planes in place, so every result waited in a ring and was copied back | A halo does not count towards a tile's size | The real shard's forecast: 2.01 processor seconds to 1.21. That may include the next row |
+| A halo's box is all of it, and was taken for the tile. At 124 MiB that ruled out whole planes in place, so every result waited in a ring and was copied back | A halo does not count towards a tile's size | 1.27 for the forecast. An early measurement of the whole real shard had 2.01 processor seconds against 1.21, and was not repeated |
 | The first step of a stencil waited for `u` and `v`, once they were too large for the second cache | Each later step prefetches one of them, as far ahead as the first step needs | 1.08, and 1.03 for the distance, which is noise |
-| With two threads a maximum had too many totals to keep its lanes, and left the sweep | The bound is for each part | Not timed alone. The sweep had been worth 1.19 to the analysis |
-| The 32,000 faults a cycle: the spectrum's product packed each block in fresh pages | A large product lets the allocator keep them | The faults. Not timed alone |
+| With two threads a maximum had too many totals to keep its lanes, and left the sweep | The bound is for each part | 1.13 for the analysis |
+| The 32,000 faults a cycle: the spectrum's product packed each block in fresh pages | A large product lets the allocator keep them | 31,000 faults to 4,000, and 50 to 200 ms a cycle |
 | A mesh axis of length 1 moves from one dimension to another, so the result seemed not to lie as its input did | `Layout.in_effect` | Under 1.3 shards on such a mesh, where it took a second one |
 | Under a limit, all loaded arrays gave way together. Each cycle then read its observations from the store, and so needed a plan of its own | The large go first | The gap before a cycle was 75 ms on 2x2, against about 15 with no limit. A dry run's cycle on 16x32 went from 245 ms to 10; about half of that was its own counting |
 | Neighbouring files fill the same huge pages. Two threads of a load that met at one both cleared it | Each file starts at another point | Pages cleared in vain: 6% to 1%, by the kernel's count. The clock could not see it |
