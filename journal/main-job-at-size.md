@@ -35,3 +35,38 @@ The forecast's variants took turns on a shard of 50x10x540x540, on four cores at
   At 7 s/GB for the network, all are about even. The save's profile has no peak: LZ4, copying, CRC and AES each have 4 to 5% of it, and Python 18%.
 
 *Not built: sending less to a slow machine.* The slowest of 16 wrote for 36 s and the median for 27, and about half of a machine's work is receiving. But a file's homes are fixed before the save, and only a cluster could show the gain.
+
+## "Medium" on 32 cores is not halved
+
+`main_job.py --size medium --mesh 4x8`, three runs of each in turn, on a machine that ran nothing else but whose host was busy. All gave one checksum, and matched the job fused by hand.
+
+| Seconds | 1df7273 | ac80b5a7 |
+|---|---|---|
+| Start | 0.47, 0.65, 0.70 | 0.46, 0.60, 0.75 |
+| Load | 0.35, 0.37, 0.42 | 0.37, 0.37, 0.45 |
+| `run` | 3.34, 3.43, 4.65 | 3.28, 3.63, 4.22 |
+| Save | 1.18, 1.32, 1.49 | 1.09, 1.21, 1.25 |
+| All | 5.44, 5.67, 7.26 | 5.34, 5.71, 6.64 |
+
+So nothing was gained. In a quieter sitting, `benchmarks/breakdown.py` gave these medians of three, for a `run` of 3.1 s on the mean rank:
+
+| Where | Seconds | Floor |
+|---|---|---|
+| The forecast, with 0.16 of waiting for its halo | 0.90 | 0.53: 13 passes over memory, of 41 ms each |
+| The analysis | 0.74 | 0.53 |
+| Collectives, nearly all of it waiting | 0.50 | |
+| The driver plans the first cycle, the second, and the end | 0.30, 0.08, 0.05 | |
+| The driver records the other cycles, each after the program's read | 0.21 | |
+| Small steps | 0.3 | |
+
+**With all 32 cores at it, the memory is the limit,** so loops that are faster on one core gain nothing. Half of `run` would be 1.55 s, and the 26 passes and the driver take 1.7 as they are.
+The driver's profile has no peak: its first cycle is half rules and half passes. To get there, a cycle must be one pass. The forecast and the analysis are parted by a reduction over the surface, so the
+surface would have to be forecast first, by itself, and the rest in a stage with rings for every member. That was not built, and several planes in a tile lost above.
+
+Other trials there (973527c6), three runs of each, with plans already cached. `run` took 2.87 to 3.54 s with polling, 2.73 to 3.40 with workers pinned to cores, 3.04 to 3.43 keeping freed memory, 2.98 to 3.21
+with eight planes in a tile, 3.10 to 3.42 prefetching `u` and `v`, and 2.67 to 3.34 with the halo fetched before the tiles and not behind them. Four of them together gave 2.79 to 3.31.
+The halo's was tried again in whole jobs: 3.11, 3.15 and 3.78 s, beside the table's 3.28, 3.63 and 4.22. That may be a real twentieth, for one-core workers whose neighbours are all on their machine. It was too near the noise to build on.
+
+## Inputs made in the same program
+
+On 2x2, with shards of 131 MB, a limit of 1.3 shards and no spill, the job peaked at 1.12 shards. Its first cycle took 0.4 to 0.7 s, and the others 0.2. That needed no change here.
