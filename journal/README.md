@@ -145,6 +145,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [First calls, and one line at a time](first-calls-and-single-lines.md), with the present figures for the speed targets
 - [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
 - [The lean save, hidden halos and fewer rounds, on 16 machines](sixteen-machines.md)
+- [What the main job lost at its real size, and where its time goes at "medium"](main-job-at-size.md)
 - [The main job at 3 TB, with the lean save and successors](three-terabytes-again.md)
 - [1,024 workers on one computer, and 4,096 on 32 machines](4096-workers.md)
 - [512 workers on one computer: a target that was missed](fixed-costs-of-a-worker.md)

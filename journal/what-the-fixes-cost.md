@@ -81,3 +81,13 @@ The archive benchmark again, three times each in turn, with no run to warm up.
 | Anomaly | 3.50 (3.46 to 4.28) | 4.73 (4.59 to 4.77) | 1.4 |
 | Resample | 1.18 (0.98 to 1.21) | 1.56 (1.51 to 1.62) | 1.3 |
 | Rolling | 2.31 (2.26 to 2.40) | 3.58 (3.55 to 3.86) | 1.5 |
+
+## Drafts and syncing
+
+Measured before workers encoded chunks themselves. These are seconds for
+xarray's `to_zarr`, with two workers and a local disk on a busy machine, with and without drafts and syncing:
+
+| | A new store | `mode="r+"` | `mode="w"` |
+|---|---|---|---|
+| 400 MB in 50 chunks | 1.2, against 0.4 | 0.8, against 0.3 | 0.6, against 0.5 |
+| 4,000 tiny chunks | 13, against 9 | 13, against 7 | 12, against 12 |
