@@ -23,7 +23,7 @@ from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
 from skerry.api.wrappers import PLAIN
-from skerry.driver import operations
+from skerry.driver import operations, powers
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.program.graph import Value
@@ -349,6 +349,8 @@ def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: A
 def by_element(function: Any, *operands: Any) -> Array:
     """An elementwise function of arrays and scalars. Only inside an @operation."""
     values = operands_of(operands)
+    if function is np.power and powers.is_product(*values):
+        return Array(powers.product(*values))
     result = Array(operations.elementwise(function, values))
     is_power_of_integers = function is np.power and result.dtype.kind == "i"
     may_be_negative = is_power_of_integers and (isinstance(values[1], Value) or values[1] < 0)

@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from skerry.worker import elementary
+
 Function = Callable[..., Any]
 
 FLOATS, _INTEGERS = "fd", "bhilBHIL"
@@ -64,7 +66,10 @@ def call(function: Function, operands: Sequence[Any], shape: tuple[int, ...], ex
         else x
         for x in operands
     ]
-    result, plain = function(*flat), getattr(function, "func", function)
+    plain = getattr(function, "func", function)
+    if type(plain) is np.ufunc and plain in elementary.FORMULAS:
+        return elementary.apply(plain, *flat, **getattr(function, "keywords", {})).reshape(shape)
+    result = function(*flat)
     kinds = _NANS_OF_EITHER_SIGN.get(plain) if type(plain) is np.ufunc else None
     if kinds and result.dtype.kind in kinds:
         for part in (result.real, result.imag) if result.dtype.kind == "c" else (result,):
