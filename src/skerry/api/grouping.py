@@ -55,8 +55,12 @@ def _statistic(
 
     if name == "count":
         return sk.broadcast_to(counts(), (*x.shape[:axis], count, *after)).copy()
+    if skipping and name in ("min", "max"):
+        # Whether a group has any number at all takes an eighth of the memory of a count.
+        has_number = reduce_by_group("any", x == x, codes, count, axis)
+        return sk.where(has_number, total(name, x, np.inf if name == "min" else -np.inf), np.nan)
     if name not in ("mean", "var", "std"):
-        neutral = {"prod": 1, "min": np.inf, "max": -np.inf}.get(name, 0)
+        neutral = int(name == "prod")
         widest = np.zeros(1, x.dtype).sum(dtype=dtype).dtype
         return total(name, x, neutral, widest if name in ("sum", "prod") else None)
     is_short = name == "mean" and x.dtype.kind in "fc" and largest_group(codes) <= _SHORT

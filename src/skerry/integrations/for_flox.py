@@ -189,7 +189,7 @@ def _sizes(codes: Any, count: int) -> Any:
 
 def _comes_naturally(func: str, result: Any) -> bool:
     """Whether `reduce_groups` already gives this result for a group of NaNs."""
-    natural = {"nansum": 0, "nanprod": 1, "count": 0, "nanmin": np.inf, "nanmax": -np.inf}
+    natural = {"nansum": 0, "nanprod": 1, "count": 0}
     return np.array_equal(result, natural.get(func, np.nan), equal_nan=True)
 
 

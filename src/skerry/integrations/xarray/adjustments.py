@@ -17,7 +17,7 @@ import xarray
 from xarray.core import indexing
 
 from skerry.api import times, trends
-from skerry.api.array import Array, caller
+from skerry.api.array import Array, by_rule, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
@@ -36,6 +36,7 @@ from skerry.integrations.wrapping import (
 from skerry.integrations.xarray import on_driver, opening, persisting, records
 from skerry.integrations.xarray.without_dask import HAS_DASK
 from skerry.integrations.xarray.writers import staging_writer
+from skerry.ops import scans
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
 _FEW_SHIFTS = 32  # steps, up to which a gap is filled where it lies
@@ -287,17 +288,23 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
         return original(x, n, axis, **kwargs)
     if n is not None and 0 < n < min(_FEW_SHIFTS, x.shape[axis]) and is_split(x, axis):
         return _filled_by_shifts(x, n, axis % x.ndim)
+    return set_labels(_filled_by_scan(x, n, axis % x.ndim), labels_of(x))
 
-    def fill(lines: np.ndarray) -> np.ndarray:
-        steps = np.arange(lines.shape[-1])
-        last = np.maximum.accumulate(np.where(lines == lines, steps, 0), axis=-1)
-        latest = np.take_along_axis(lines, last, -1)
-        return latest if n is None else np.where(steps - last <= n, latest, lines)
 
-    filled: Array = times.apply_gufunc(
-        fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype, workspace=max(0, 28 - 3 * x.itemsize)
-    )
-    return set_labels(filled, labels_of(x))
+def _filled_by_scan(x: Array, n: int | None, axis: int) -> Array:
+    if x.dtype.kind not in "fcmM":
+        return x.copy()
+    filled = _latest(x.view("i8") if times.time_dtype(x) else x, axis).view(x.dtype)
+    if n is None or n >= x.shape[axis]:
+        return filled
+    steps = sk.arange(x.shape[axis], dtype=np.min_scalar_type(-x.shape[axis]), device=x.mesh)
+    steps = steps.reshape(-1, *[1] * (x.ndim - 1 - axis))
+    return sk.where(steps - np.maximum.accumulate(sk.where(x == x, steps, 0), axis) <= n, filled, x)
+
+
+@operation
+def _latest(x: Array, axis: int) -> Array:
+    return by_rule(scans.scan, [x], scans.LATEST, axis, x.dtype)
 
 
 def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
