@@ -1,5 +1,6 @@
 """Fourier transforms: of whole lines, and the pieces of the four-step method for a long one."""
 
+import importlib
 import math
 import platform
 from collections.abc import Callable, Iterator
@@ -48,9 +49,10 @@ def transform(
     The same call transforms the `others` next. If they fit, all are made whole by one move.
     """
     (x,), options = operands, (("n", n), ("norm", norm))
+    is_single = x.dtype.char in "fF" and norm != "ortho" and kind.is_inverse == (norm == "forward")
     function = WithOptions(
-        kind.function,
-        options,
+        _in_singles if is_single else kind.function,
+        (("kind", kind), ("n", n)) if is_single else options,
         _workspace(n),
         may_raise=False,
         separable=_SAME_IN_LANES,
@@ -63,6 +65,25 @@ def transform(
         labels = (tuple(None if d in others else label for d, label in enumerate(lines.inputs[0])),)
         yield replace(lines, inputs=labels, outputs=labels)
     yield lines
+
+
+def _in_singles(x: np.ndarray, kind: Kind, n: int) -> np.ndarray:
+    """The unscaled transform. NumPy's functions work that one in doubles, though they round the
+    result to singles, and work the scaled ones in singles. Its loops are private, so they may go.
+    """
+    try:
+        loops: Any = importlib.import_module("numpy.fft._pocketfft_umath")
+        if kind.gives_half:
+            loop = loops.rfft_n_odd if n % 2 else loops.rfft_n_even
+        else:
+            loop = loops.irfft if kind.takes_half else loops.ifft if kind.is_inverse else loops.fft
+        lines = x if kind.gives_half else x.astype("F", copy=False)
+        lines = lines.conj() if kind.takes_half and not kind.is_inverse else lines
+        shape = *x.shape[:-1], n // 2 + 1 if kind.gives_half else n
+        out = loop(lines, np.float32(1), out=np.empty(shape, "f" if kind.takes_half else "F"))
+    except (ImportError, AttributeError, TypeError):
+        return kind.function(x, n=n, norm="forward" if kind.is_inverse else None)
+    return np.conj(out, out) if kind.gives_half and kind.is_inverse else out
 
 
 @rule
