@@ -13,7 +13,7 @@ import numpy as np
 import xarray.core.missing
 
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, has_chunks, place_by_place, sees_one_place
+from skerry.api.black_boxes import by_chunks, has_chunks, sees_one_place
 from skerry.api.calls import running
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
@@ -202,23 +202,19 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dty
     width, offset = known[above] - known[above - 1], wanted - known[above - 1]
     offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
 
+    # xarray has transposed the dimension to the end, and rows are best taken as they lie.
+    strides = x._mimic().strides
+    order = sorted(range(x.ndim), key=lambda d: -abs(strides[d]))
+    maps, axis, places = sk.permute_dims(x, order), order.index(x.ndim - 1), above
+    before, column = (slice(None),) * axis, (-1, *[1] * (x.ndim - 1 - axis))
     if is_split(x, -1):  # only the maps on either side of each new one are read, and few move
         needed = np.union1d(above - 1, above)
         # Without the `+`, each side would be read from the file for itself.
-        maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
-        low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
-        between = (high - low) / width.reshape(column) * offset.reshape(column) + low
-        return sk.moveaxis(between.astype(dtype), 0, -1)
-
-    def interp(lines: np.ndarray) -> np.ndarray:
-        low, high = lines.take(above - 1, -1), lines.take(above, -1)
-        return (high - low) / width * offset + low
-
-    stated: Any = {"output_dtypes": dtype, "output_sizes": {"m": len(wanted)}}
-    stated["workspace"] = 72 * len(wanted) // max(len(wanted), len(known))
-    return applying.apply_gufunc(
-        interp, "(n)->(m)", x, runner=place_by_place, is_ours=True, **stated
-    )
+        maps = +(maps if len(needed) == len(known) else maps[*before, needed])
+        places = needed.searchsorted(above)
+    low, high = maps[*before, places - 1], maps[*before, places]
+    between = (high - low) / width.reshape(column) * offset.reshape(column) + low
+    return sk.permute_dims(between.astype(dtype), np.argsort(order).tolist())
 
 
 def _as_dask_would(
