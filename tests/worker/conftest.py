@@ -23,7 +23,7 @@ def both_ways(monkeypatch):
 
     def find(is_wide, wanted):
         """Any x86-64 processor can run the code that is written for either width of vector."""
-        if (key := (is_wide, wanted)) not in _compiled:
+        if (key := (is_wide, type(wanted), wanted)) not in _compiled:
             with mock.patch("llvmlite.binding.get_host_cpu_features", lambda: {"avx512f": is_wide}):
                 register_bytes.cache_clear()
                 assembly = wanted.assembly()

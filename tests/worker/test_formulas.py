@@ -104,7 +104,7 @@ def test_interpolation(both_ways, ends):
 
 @pytest.mark.parametrize("dtype", DTYPES)
 def test_small_powers(mesh, dtype):
-    data = numbers(dtype)[::7] if dtype in ("float32", "float64") else np.arange(9).astype(dtype)
+    data = numbers(dtype)[::7] if dtype in ("f4", "f8") else np.arange(9).astype(dtype)
     data = np.concatenate([data, edge_values(dtype)])
     x = sk.asarray(data)
     for exponent in (3, 4.0, 5, 6, np.int8(3), np.float64(2)):

@@ -17,11 +17,12 @@ import numpy as np
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.defaults import spread_over
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.tiles import Box, extent, tiles
-from skerry.ops.routing import Batch, numbers
+from skerry.layout.tiles import Box, extent, inside, tiles, whole
+from skerry.ops.routing import BUFFERS, ITEM, Batch, numbers
 from skerry.ops.rows import (
     Pull,
     Push,
+    Route,
     Rows,
     Side,
     can_free,
@@ -31,15 +32,19 @@ from skerry.ops.rows import (
     route_for,
     unravel,
 )
+from skerry.ops.runs import Piece, Runs, Tile
 from skerry.ops.scans import scan
 from skerry.ops.views import slicing
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.lazy import read
+from skerry.worker.lazy import read, read_contiguous, writable
+from skerry.worker.loops import copies
 from skerry.worker.spill import pages_of
 
 _INT64 = np.dtype(np.int64)
+_SHORT_STRETCH = 8  # elements, which are not worth the start and the length of a run
+_MORE_BY_RUNS = 3  # a batch may have so many times the items, if none has an index
 _PIECES = 16  # of a shard, for each worker that shares its rows
 _GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples order pieces so that any first few are well spread
 
@@ -107,7 +112,7 @@ def masked_assignment(
         there = Side(there.layout.with_dim(place, given), there.dims)
     route = route_for(here, there, ByCount(), x.dtype, policy)
     slots = [plan.align(0, here.layout), plan.broadcast(4, there.layout), 1, 2, 3]
-    slot = plan.task(Pull(route, False), slots, Spec(here.layout, x.dtype), **route.costs(there))
+    slot = plan.task(Replace(route, False), slots, Spec(here.layout, x.dtype), **route.costs(there))
     return plan.returning(plan.align(slot, x.layout))
 
 
@@ -158,8 +163,8 @@ class ByCount:
     def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
         counts, totals, ends = shards
         shifts, spent = ends - np.cumsum(totals), list[range]()
-        for piece, rows, done in self._pieces(counts):
-            for here in (_hits if counts.dtype == bool else _repeats)(piece, limit):
+        for box, rows, done in self.pieces_of(counts):
+            for here in (_hits if counts.dtype == bool else _repeats)(inside(counts, box), limit):
                 here += rows.start
                 places = np.arange(done, done := done + len(here))
                 places += (
@@ -170,15 +175,30 @@ class ByCount:
                 spent = []
             spent.append(rows)
 
-    def _pieces(self, counts: np.ndarray) -> list[tuple[np.ndarray, range, int]]:
-        """Each one's counts, its rows here, and how many rows before those are selected."""
+    def pieces_of(self, counts: np.ndarray) -> list[Piece]:
         if self.pieces == 1:
-            return [(counts, range(counts.size), 0)]
-        parts = [counts[box] for box in tiles(counts.shape, max(1, counts.size // self.pieces))]
+            return [Piece(whole(counts.shape), range(counts.size), 0)]
+        boxes = list(tiles(counts.shape, max(1, counts.size // self.pieces)))
+        parts = [counts[box] for box in boxes]
         cuts = list(itertools.accumulate((part.size for part in parts), initial=0))
         done = list(itertools.accumulate((int(np.count_nonzero(x)) for x in parts), initial=0))
         order = sorted(range(len(parts)), key=lambda k: k * _GOLDEN % 1)
-        return [(parts[k], range(cuts[k], cuts[k + 1]), done[k]) for k in order]
+        return [Piece(boxes[k], range(cuts[k], cuts[k + 1]), done[k]) for k in order]
+
+
+def _by_runs(
+    worker: Worker, route: Route, operands: Sequence[Any], gain: int = _MORE_BY_RUNS
+) -> Runs | None:
+    """For a mask of single elements, unless its stretches are short. All ranks decide alike."""
+    layout, dims = route.here.layout, route.here.dims
+    if operands[0].dtype != bool or dims != tuple(range(len(layout.dims))):
+        return None
+    if not dims or layout.size <= _SHORT_STRETCH * _stretches(layout, dims).size:
+        return None
+    assert isinstance(route.pairing, ByCount)
+    limit = route.limit * min(gain, 1 + ITEM // (16 + BUFFERS * route.itemsize))
+    pieces = route.pairing.pieces_of(operands[0])
+    return Runs(worker, operands, pieces, route.there.layout.dims[0], limit)
 
 
 @dataclass(frozen=True)
@@ -194,7 +214,12 @@ class Select(Push):
             memory.use_small_pages(out)  # it is filled in many places at once
         count, counted = operands[0].size, 0
         for slab, into in route.slabs(source, out):
-            for batch in self.send(worker, Rows(slab, route.here.dims).get, operands, into):
+            batches: Iterator[Any]
+            if runs := _by_runs(worker, route, operands):
+                batches = runs.push(partial(_packed, slab), into)
+            else:
+                batches = self.send(worker, Rows(slab, route.here.dims).get, operands, into)
+            for batch in batches:
                 for rows in batch.spent if frees else ():
                     start, row = memory.address(source), source.nbytes // count
                     memory.give_back(source, start + rows.start * row, start + rows.stop * row)
@@ -202,6 +227,21 @@ class Select(Push):
                     counted += filled
         if frees:
             memory.usage.adjust(out, out.nbytes - counted)
+        return [out]
+
+
+def _packed(source: np.ndarray, tile: Tile, mask: np.ndarray, items: np.ndarray) -> None:
+    copies.pack(read_contiguous(source, tile.box), mask, items)
+
+
+@dataclass(frozen=True)
+class Replace(Pull):
+    """Replaces the counted rows by the second operand's."""
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        if not (runs := _by_runs(worker, self.route, shards[2:])):
+            return super().__call__(worker, shards)
+        runs.pull(shards[1], out := writable(shards[0]))
         return [out]
 
 
@@ -218,7 +258,8 @@ def _totals(lengths: Sequence[int], worker: Worker, shards: list[Any]) -> list[n
         if tile.dtype == bool and len(edges) <= 16:
             sums: Any = [np.count_nonzero(piece) for piece in np.split(tile, edges[1:])]
         else:
-            sums = np.add.reduceat(tile, edges, dtype=np.int64)
+            # A tile's count fits 16 bits, and narrow sums are several times as quick.
+            sums = np.add.reduceat(tile, edges, dtype="H" if tile.dtype == bool else np.int64)
         totals[first : last + 1] += sums
         start += size
     return [totals]
@@ -256,7 +297,13 @@ class PushPositions(Push):
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         out = memory.empty(self.route.there.layout.local_shape(worker.rank), _INT64)
-        for _ in self.send(worker, partial(self._positions, worker.rank), shards[1:], out):
+        get = partial(self._positions, worker.rank)
+
+        def fill(tile: Tile, mask: np.ndarray, items: np.ndarray) -> None:
+            items[...] = get(np.flatnonzero(mask) + tile.start, whole(out.shape[1:]))
+
+        runs = _by_runs(worker, self.route, shards[1:], gain=1)
+        for _ in runs.push(fill, out) if runs else self.send(worker, get, shards[1:], out):
             pass
         return [out]
 

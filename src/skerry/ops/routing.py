@@ -76,6 +76,13 @@ class Wave:
         answers = np.ascontiguousarray(answers, into.dtype)
         self._group.transfer(_cut(answers, self.coming), _cut(into, self.going))
 
+    def back_singly(self, answers: list[np.ndarray], into: list[np.ndarray]) -> None:
+        """The same, with a message for each item, so that large ones need not be put together."""
+        self._group.transfer(
+            [(member, x) for member, stretch in self.coming for x in answers[stretch]],
+            [(member, x) for member, stretch in self.going for x in into[stretch]],
+        )
+
 
 def rounds(
     group: Group, batches: Iterator[Batch], limit: int, dtype: np.dtype, merge: bool = False
@@ -92,12 +99,19 @@ def rounds(
         batch, ends = _by_owner(_merged(upcoming) if merge and swamped else upcoming, group)
         upcoming = next(batches, idle)
         incoming = group.transpose(np.diff(ends))
-        news = np.array([upcoming is not idle, incoming.sum(), incoming.max()])
-        more, busiest, longest = group.all_reduce(news, np.maximum).tolist()
-        width = group.size if busiest <= _SLACK * limit else max(1, _SLACK * limit // longest)
-        swamped |= width < group.size
-        distances = np.split(np.arange(group.size), range(width, group.size, width))
+        more, distances = wave_distances(group, incoming, upcoming is not idle, limit)
+        swamped |= len(distances) > 1
         yield batch, [Wave(group, some, ends, incoming) for some in distances]
+
+
+def wave_distances(
+    group: Group, incoming: np.ndarray, has_more: bool, limit: int
+) -> tuple[bool, list[np.ndarray]]:
+    """Whether any member has another batch, and how far apart the partners in each wave are."""
+    news = np.array([has_more, incoming.sum(), incoming.max()])
+    more, busiest, longest = group.all_reduce(news, np.maximum).tolist()
+    width = group.size if busiest <= _SLACK * limit else max(1, _SLACK * limit // longest)
+    return bool(more), np.split(np.arange(group.size), range(width, group.size, width))
 
 
 def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:

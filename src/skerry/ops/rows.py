@@ -18,6 +18,7 @@ from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
 from skerry.plan import Policy
+from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, writable
@@ -25,6 +26,7 @@ from skerry.worker.spill import pages_of, spill
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
 _SLABS = 4
+_OWN_MESSAGE = 64 * KiB  # a row of this size is worth a message of its own
 _LEAST_ROW = 16  # elements. Each slab routes the rows again, which would dwarf moving shorter ones
 
 
@@ -217,6 +219,9 @@ class Pull:
         for batch, waves in route.rounds(worker, operands, merge=True):
             sent: list[np.ndarray] = []
             for box in tiles(here.shape, route.width):
+                if math.prod(extent(box)) * out.itemsize >= _OWN_MESSAGE:
+                    sent = _fetch_singly(here, there, batch, waves, box)
+                    continue
                 fetched, sent = np.empty((len(batch.there), *extent(box)), out.dtype), []
                 for wave in waves:
                     wave.back(there.get(rows := wave.forward(batch.there), box), fetched)
@@ -250,6 +255,25 @@ class Pull:
             index = index - layout.dims[d].cuts[layout.part(d, worker.rank)]
         if out.size:
             source.take(index, d, out, mode="wrap")  # the default mode buffers `out`
+
+
+def _fetch_singly(
+    here: "Rows", there: "Rows", batch: Batch, waves: list[Wave], box: Box
+) -> list[np.ndarray]:
+    """Long rows go straight from one shard into the other. Gives those that were asked for here."""
+    places = here.views(numbers(batch.here), box)
+    entries = range(len(places)) if batch.copies is None else batch.copies.tolist()
+    rooms = dict(zip(entries, places)).values()
+    fetched = [x if x.flags.c_contiguous else np.empty(x.shape, x.dtype) for x in rooms]
+    asked = []
+    for wave in waves:
+        asked.append(wave.forward(batch.there))
+        answers = [np.ascontiguousarray(x, here.dtype) for x in there.views(asked[-1], box)]
+        wave.back_singly(answers, fetched)
+    for entry, place in zip(entries, places):
+        if fetched[entry] is not place:
+            place[...] = fetched[entry]
+    return asked
 
 
 @dataclass(frozen=True)
@@ -326,7 +350,7 @@ class Rows:
     def __init__(self, shard: np.ndarray, dims: Sequence[int]) -> None:
         array = np.moveaxis(shard, dims, range(len(dims)))
         self._lead, self.shape = array.shape[: len(dims)], array.shape[len(dims) :]
-        self.count = math.prod(self._lead)
+        self.count, self.dtype = math.prod(self._lead), shard.dtype
         try:
             self._array = array.reshape((self.count, *self.shape), copy=False)
             self._lead = (self.count,)
@@ -343,6 +367,9 @@ class Rows:
         if simple and self._array.flags.c_contiguous and not isinstance(rows, slice):
             return self._array.take(rows, 0)
         return self._array[self._key(rows, box)]
+
+    def views(self, rows: np.ndarray, box: Box) -> list[np.ndarray]:
+        return [self._array[(*place, *box)] for place in zip(*unravel(rows, self._lead))]
 
     def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
         for part, key in self._parts(rows, box):

@@ -25,7 +25,7 @@ from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.copying import assign
+from skerry.worker.copying import assign, copied
 from skerry.worker.lazy import read
 from skerry.worker.spill import failure_of, pages_of, spill
 
@@ -414,7 +414,7 @@ class Sort:
 
     def __call__(self, tile: np.ndarray) -> np.ndarray:
         way = slice(None, None, -1 if self.descending else 1)
-        lines = np.moveaxis(tile, self.axis, -1)[..., way].copy()
+        lines = copied(np.moveaxis(tile, self.axis, -1)[..., way])
         if not self.positions:
             sort_in_place(lines)
         elif self.descending:

@@ -24,10 +24,14 @@ def assign(into: np.ndarray, data: np.ndarray) -> None:
 
 def _assign(into: np.ndarray, data: np.ndarray) -> None:
     if data.size >= _SMALL:
+        from skerry.worker.loops import copies  # it needs `memory`, which needs this module
+
         row, across = data.shape[-1] * data.itemsize, _order(into)[-1]
         # NumPy pays for each row, so a short one goes as a single element.
         if data.strides[-1] == into.strides[-1] == data.itemsize and row <= _SHORT_ROW:
             into, data = into.view(f"V{row}"), data.view(f"V{row}")
+        elif (into.shape, into.dtype) == (data.shape, data.dtype) and copies.transpose(into, data):
+            return None
         elif (step := data.strides[across]) and not step % _CLASH and _order(data)[-1] != across:
             return _transpose(into, data)
     into[...] = data
@@ -35,8 +39,10 @@ def _assign(into: np.ndarray, data: np.ndarray) -> None:
 
 
 def contiguous(data: np.ndarray) -> np.ndarray:
-    if data.flags.c_contiguous:
-        return data
+    return data if data.flags.c_contiguous else copied(data)
+
+
+def copied(data: np.ndarray) -> np.ndarray:
     assign(out := np.empty(data.shape, data.dtype), data)
     return out
 

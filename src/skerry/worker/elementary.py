@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from skerry.worker.loops import formulas
+from skerry.worker.loops.formulas import tidied
 
 _HALF_PI = Fraction("3.141592653589793238462643383279502884197169399375105820974944592") / 2
 _LARGEST_ANGLE = 2.0**27
@@ -42,7 +43,7 @@ def _sinusoid(name: str, x: Any) -> tuple[Any, Any]:
     square, quadrant = rest * rest, rounded.view("L") + int(name == "cos")
     sine = np.where(square == 0, rest, rest + rest * _series(_SINE, square))  # which keeps -0.0
     value = np.where(quadrant & 1 == 0, sine, 1 + _series(_COSINE, square))
-    return _tidy(np.where(quadrant & 2 == 0, value, -value)), abs(x) > _LARGEST_ANGLE
+    return tidied(np.where(quadrant & 2 == 0, value, -value)), abs(x) > _LARGEST_ANGLE
 
 
 def _series(coefficients: Sequence[float], x: Any) -> Any:
@@ -55,7 +56,7 @@ def _series(coefficients: Sequence[float], x: Any) -> Any:
 
 def _hypotenuse(name: str, a: Any, b: Any) -> tuple[Any, ...]:
     wide_a, wide_b = a.astype("d"), b.astype("d")
-    value = _tidy(np.sqrt(wide_a * wide_a + wide_b * wide_b).astype(a.dtype))
+    value = tidied(np.sqrt(wide_a * wide_a + wide_b * wide_b).astype(a.dtype))
     if a.dtype == "f":  # whose squares always fit in doubles
         return (np.where(np.isinf(a) | np.isinf(b), np.inf, value),)
     is_tiny = (value < 2.0**-480) & ((a != 0) | (b != 0))
@@ -78,21 +79,17 @@ def _division(name: str, a: Any, b: Any) -> tuple[Any, Any]:
         value = np.where(b < 0, -value, value)
     else:
         value = np.where(differ, -np.where(left != 0, times + 1, times), times)
-    return _tidy(value), ~(is_known | np.isnan(a))
+    return tidied(value), ~(is_known | np.isnan(a))
 
 
 def _angle(name: str, x: Any) -> tuple[Any]:
     half_turn, degrees = x.dtype.type(math.pi), x.dtype.type(180)
     gives_radians = name in ("deg2rad", "radians")
-    return (_tidy(x * (half_turn / degrees if gives_radians else degrees / half_turn)),)
-
-
-def _tidy(x: Any) -> Any:
-    return np.where(np.isnan(x), np.nan, x)
+    return (tidied(x * (half_turn / degrees if gives_radians else degrees / half_turn)),)
 
 
 # Each one's formula, and the dtypes that it is for. NumPy has vectors for the sines of singles.
-FORMULAS: dict[Any, tuple[formulas.Formula, str]] = {
+FORMULAS: dict[Any, tuple[Any, str]] = {
     **dict.fromkeys((np.sin, np.cos), (_sinusoid, "d")),
     np.hypot: (_hypotenuse, "fd"),
     **dict.fromkeys((np.fmod, np.remainder, np.floor_divide), (_division, "fd")),
@@ -112,5 +109,5 @@ def apply(ufunc: np.ufunc, *operands: Any, out: np.ndarray | None = None) -> np.
     values, *marks = formulas.evaluate(formula, *given, options=(ufunc.__name__,), out=out)
     if marks and marks[0].any():
         beyond = np.flatnonzero(marks[0])
-        values[beyond] = _tidy(ufunc(*(x[beyond] if x.ndim else x for x in given)))
+        values[beyond] = tidied(ufunc(*(x[beyond] if x.ndim else x for x in given)))
     return values

@@ -41,7 +41,8 @@ class _Cache:
         self._code = mmap.mmap(memory, CACHE_BYTES, prot=mmap.PROT_READ | mmap.PROT_EXEC)
         self._start = address(np.frombuffer(self._code, np.uint8))
         self._requests, self._seen = requests, ALIGN
-        self._keys: dict[Request, bytes] = {}
+        # Requests of different types are equal if they are tuples of the same fields.
+        self._keys: dict[tuple[type, Request], bytes] = {}
         self._unsent: dict[bytes, bytes] = {}
         self._ready: dict[bytes, Loop | None] = {}  # None if it could not be compiled
         self._lock = threading.Lock()
@@ -52,17 +53,17 @@ class _Cache:
 
     def is_coming(self, wanted: Request) -> bool:
         self.find(wanted)
-        return self._keys[wanted] not in self._ready
+        return self._keys[type(wanted), wanted] not in self._ready
 
     def _find(self, wanted: Request) -> Loop | None:
         while self._seen < END.unpack_from(self._code)[0]:
             key, length = RECORD.unpack_from(self._code, self._seen)
             self._ready[key] = SIGNATURE(self._start + self._seen + RECORD.size) if length else None
             self._seen += RECORD.size + length
-        if (key := self._keys.get(wanted)) is None:
+        if (key := self._keys.get((type(wanted), wanted))) is None:
             # Pickles of equal objects can differ, so the key is made from the text.
             key = hashlib.blake2b(repr(wanted).encode(), digest_size=16).digest()
-            self._keys[wanted], self._unsent[key] = key, key + pickle.dumps(wanted)
+            self._keys[type(wanted), wanted], self._unsent[key] = key, key + pickle.dumps(wanted)
         if (message := self._unsent.pop(key, None)) and key not in self._ready:
             try:
                 self._requests.send(message, socket.MSG_DONTWAIT)

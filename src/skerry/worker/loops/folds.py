@@ -13,7 +13,7 @@ from skerry.layout import MONOIDS
 from skerry.worker.functions import COMPILED
 from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import Writer, register_bytes
-from skerry.worker.loops.formulas import NO_FRAME, Vector, block_starts
+from skerry.worker.loops.formulas import NO_FRAME, Vector, block_starts, tidied
 
 LATEST = "latest"  # in place of a monoid's name: the last term that is not missing
 _AHEAD = 4096  # bytes of terms that are being prefetched
@@ -105,7 +105,7 @@ class Fold(NamedTuple):
             kept[0][1] = total.name
         if self.is_scan:
             out = total.astype(self.dtypes[2])
-            store(2, np.where(out == out, out, np.nan) if out.dtype.kind == "f" else out)
+            store(2, tidied(out) if out.dtype.kind == "f" else out)
 
 
 def _combined(monoid: str, total: Any, term: Any) -> Any:

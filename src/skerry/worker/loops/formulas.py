@@ -58,6 +58,11 @@ def _name_of(x: Any, dtype: np.dtype) -> str:
     return f"splat ({element(dtype.char)} {text})"
 
 
+def tidied(x: Any) -> Any:
+    """With every NaN the usual one. Which NaN arithmetic gives is not fixed."""
+    return np.where(np.isnan(x), np.nan, x)
+
+
 class Table(NamedTuple):
     """An operand that a formula may `take` from. It must keep within bounds whatever it is given,
     since the lanes past the end of the other operands are worked too."""

@@ -9,13 +9,16 @@ logarithm of their number.
 import math
 from collections.abc import Iterator
 from functools import lru_cache
+from typing import Any
 
 import numpy as np
 
-from skerry.worker.loops import cache
+from skerry.worker.loops import cache, formulas
 from skerry.worker.loops.ir import alone
 from skerry.worker.loops.nest import Loops, plain_table
 from skerry.worker.loops.reductions import Reduction, groups
+
+_WORTH_A_LOOP = 2**13  # elements
 
 
 def reduce_axis(combine: np.ufunc, x: np.ndarray, axis: int, out: np.ndarray, zero: float) -> None:
@@ -120,8 +123,16 @@ def _ties(combine: np.ufunc, a: np.ndarray, b: np.ndarray) -> Iterator[tuple[flo
 
 def tidy(x: np.ndarray) -> None:
     """Make every NaN the usual one. Which of two NaNs survives is up to the loop that adds them."""
+    if x.size >= _WORTH_A_LOOP and x.dtype.char in "fdFD" and x.flags.c_contiguous:
+        flat = x.reshape(-1).view(x.dtype.char.lower())
+        if formulas.if_compiled(_tidied, flat, out=flat):
+            return
     for part in (x.real, x.imag) if x.dtype.kind == "c" else (x,) if x.dtype.kind == "f" else ():
         np.copyto(part, np.nan, where=np.isnan(part))
+
+
+def _tidied(x: Any) -> tuple[Any]:
+    return (formulas.tidied(x),)
 
 
 @lru_cache(maxsize=64)
