@@ -18,6 +18,7 @@ from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.defaults import spread_over
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, inside, tiles, whole
+from skerry.ops.group import Group
 from skerry.ops.routing import BUFFERS, ITEM, Batch, numbers
 from skerry.ops.rows import (
     Pull,
@@ -175,7 +176,8 @@ class ByCount:
                 spent = []
             spent.append(rows)
 
-    def pieces_of(self, counts: np.ndarray) -> list[Piece]:
+    def pieces_of(self, counts: np.ndarray, ahead: float = 0) -> list[Piece]:
+        """In the order in which to take them, which begins this share of the way `ahead`."""
         if self.pieces == 1:
             return [Piece(whole(counts.shape), range(counts.size), 0)]
         boxes = list(tiles(counts.shape, max(1, counts.size // self.pieces)))
@@ -183,11 +185,16 @@ class ByCount:
         cuts = list(itertools.accumulate((part.size for part in parts), initial=0))
         done = list(itertools.accumulate((int(np.count_nonzero(x)) for x in parts), initial=0))
         order = sorted(range(len(parts)), key=lambda k: k * _GOLDEN % 1)
+        order = [(k + int(ahead * len(parts))) % len(parts) for k in order]
         return [Piece(boxes[k], range(cuts[k], cuts[k + 1]), done[k]) for k in order]
 
 
 def _by_runs(
-    worker: Worker, route: Route, operands: Sequence[Any], gain: int = _MORE_BY_RUNS
+    worker: Worker,
+    route: Route,
+    operands: Sequence[Any],
+    gain: int = _MORE_BY_RUNS,
+    frees: bool = False,
 ) -> Runs | None:
     """For a mask of single elements, unless its stretches are short. All ranks decide alike."""
     layout, dims = route.here.layout, route.here.dims
@@ -197,7 +204,10 @@ def _by_runs(
         return None
     assert isinstance(route.pairing, ByCount)
     limit = route.limit * min(gain, 1 + ITEM // (16 + BUFFERS * route.itemsize))
-    pieces = route.pairing.pieces_of(operands[0])
+    # Workers that share rows would all send to one owner at a time. But only then is each page of
+    # the result filled at once, which matters if the source is being freed to make room.
+    sharing = Group(worker, Side(layout, dims[1:]).axes)
+    pieces = route.pairing.pieces_of(operands[0], 0 if frees else sharing.member / sharing.size)
     return Runs(worker, operands, pieces, route.there.layout.dims[0], limit)
 
 
@@ -215,7 +225,7 @@ class Select(Push):
         count, counted = operands[0].size, 0
         for slab, into in route.slabs(source, out):
             batches: Iterator[Any]
-            if runs := _by_runs(worker, route, operands):
+            if runs := _by_runs(worker, route, operands, frees=frees):
                 batches = runs.push(partial(_packed, slab), into)
             else:
                 batches = self.send(worker, Rows(slab, route.here.dims).get, operands, into)

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 
+from skerry.worker.loops import copies
 from skerry.worker.spill import spill
 
 _SMALL = 2**10  # elements
@@ -24,8 +25,6 @@ def assign(into: np.ndarray, data: np.ndarray) -> None:
 
 def _assign(into: np.ndarray, data: np.ndarray) -> None:
     if data.size >= _SMALL:
-        from skerry.worker.loops import copies  # it needs `memory`, which needs this module
-
         row, across = data.shape[-1] * data.itemsize, _order(into)[-1]
         # NumPy pays for each row, so a short one goes as a single element.
         if data.strides[-1] == into.strides[-1] == data.itemsize and row <= _SHORT_ROW:

@@ -95,6 +95,13 @@ FORMULAS: dict[Any, tuple[Any, str]] = {
     **dict.fromkeys((np.fmod, np.remainder, np.floor_divide), (_division, "fd")),
     **dict.fromkeys((np.deg2rad, np.radians, np.rad2deg, np.degrees), (_angle, "fd")),
 }
+# Those that mark nothing can be steps of a fused loop.
+FUSED = {"hypot": "f", **dict.fromkeys(("deg2rad", "radians", "rad2deg", "degrees"), "fd")}
+
+
+def step(name: str, *operands: Any) -> Any:
+    """One of the `FUSED`, on arrays or on vectors."""
+    return FORMULAS[getattr(np, name)][0](name, *operands)[0]
 
 
 def apply(ufunc: np.ufunc, *operands: Any, out: np.ndarray | None = None) -> np.ndarray:

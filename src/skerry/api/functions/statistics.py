@@ -10,7 +10,7 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api import chunks
 from skerry.api.arguments import Axis, DType
 from skerry.api.array import Array, as_array, by_rule
-from skerry.api.calls import operation_with, publish, value_of, variant
+from skerry.api.calls import operation, operation_with, publish, value_of, variant
 from skerry.api.functions import elementwise, reducing
 from skerry.api.functions.creation import full_like
 from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
@@ -377,4 +377,10 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: DType, include_initial:
     return totals
 
 
-publish(globals(), but=["scan"])
+@operation
+def latest(x: Array, axis: int) -> Array:
+    """Each NaN, or each NaT among ticks, gives way to the last number before it."""
+    return by_rule(scans.scan, [x], scans.LATEST, axis, x.dtype)
+
+
+publish(globals(), but=["latest", "scan"])

@@ -17,12 +17,13 @@ import xarray
 from xarray.core import indexing
 
 from skerry.api import times, trends
-from skerry.api.array import Array, by_rule, caller
+from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
+from skerry.api.functions.statistics import latest
 from skerry.api.linalg.solving import cut_off, nan_unless_finite
 from skerry.api.wrappers import is_dasks, is_sparse, is_wrapper, passing_on
 from skerry.integrations.wrapping import (
@@ -30,13 +31,13 @@ from skerry.integrations.wrapping import (
     array_in,
     count_import,
     mesh_of,
+    setting,
     sk,
     wraps,
 )
 from skerry.integrations.xarray import on_driver, opening, persisting, records
 from skerry.integrations.xarray.without_dask import HAS_DASK
 from skerry.integrations.xarray.writers import staging_writer
-from skerry.ops import scans
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
 _FEW_SHIFTS = 32  # steps, up to which a gap is filled where it lies
@@ -140,6 +141,10 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
         given = kwargs.get("dask_gufunc_kwargs") or {}
         kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
     return original(func, *args, **kwargs)
+
+
+# Unless Dask is installed, it would have NumPy's function applied as a user's, line by line.
+wraps("xarray.core.variable:Variable.quantile")(setting(dask_mode, "allowed"))
 
 
 def _from_dask(x: Any, mesh: Any) -> Any:
@@ -294,17 +299,12 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
 def _filled_by_scan(x: Array, n: int | None, axis: int) -> Array:
     if x.dtype.kind not in "fcmM":
         return x.copy()
-    filled = _latest(x.view("i8") if times.time_dtype(x) else x, axis).view(x.dtype)
+    filled = latest(x.view("i8") if times.time_dtype(x) else x, axis).view(x.dtype)
     if n is None or n >= x.shape[axis]:
         return filled
     steps = sk.arange(x.shape[axis], dtype=np.min_scalar_type(-x.shape[axis]), device=x.mesh)
     steps = steps.reshape(-1, *[1] * (x.ndim - 1 - axis))
     return sk.where(steps - np.maximum.accumulate(sk.where(x == x, steps, 0), axis) <= n, filled, x)
-
-
-@operation
-def _latest(x: Array, axis: int) -> Array:
-    return by_rule(scans.scan, [x], scans.LATEST, axis, x.dtype)
 
 
 def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:

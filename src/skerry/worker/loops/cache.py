@@ -18,7 +18,7 @@ from typing import Protocol
 import numpy as np
 
 from skerry.units import MiB
-from skerry.worker.memory import address
+from skerry.worker.addresses import address
 
 Loop = Callable[[bytes, int, int, int], None]  # takes a table of numbers, and three addresses
 

@@ -4,7 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skerry.worker import elementary
 from skerry.worker.loops.codegen import Writer, register_bytes
+from skerry.worker.loops.formulas import Vector
 from skerry.worker.loops.ir import Line
 from skerry.worker.loops.nest import Loops, Stream
 
@@ -168,7 +170,10 @@ def evaluate(
     """A vector of each line. The leaves that are not `known` are loaded."""
     values: list[str] = []
     for name, dtype, operands in lines:
-        if name != "leaf":
+        if name in elementary.FUSED:
+            vectors = (Vector(w, values[k], dtype) for k in operands)
+            values.append(elementary.step(name, *vectors).name)
+        elif name != "leaf":
             given = lines[operands[-1]].dtype
             values.append(w.step(name, given, dtype, *(values[k] for k in operands)))
         elif operands[0] in known:

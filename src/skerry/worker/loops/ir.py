@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.plan.kernel import Typed
+from skerry.worker import elementary
 from skerry.worker.functions import COMPILED, FLOATS, SIMPLE, Cast, Function
 
 # Which NaN these give depends on the order of operands, which compilers feel free to change.
@@ -61,11 +62,12 @@ def _typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Type
         return None if undefined else Typed("", (result.char,))
     if function is np.where:
         return Typed("where", ("?", result.char, result.char))
-    if function not in SIMPLE:
+    if function not in SIMPLE and function not in elementary.FORMULAS:
         return None
     assert isinstance(function, np.ufunc)
     loop = {x.char for x in function.resolve_dtypes((*given, None))[:-1]}
-    if len(loop) > 1 or not loop <= set(SIMPLE[function]):
+    dtypes = SIMPLE.get(function) or elementary.FUSED.get(function.__name__, "")
+    if len(loop) > 1 or not loop <= set(dtypes):
         return None
     common = "?" if function.__name__.startswith("logical") else loop.pop()
     return Typed(function.__name__, (common,) * len(given))
@@ -158,6 +160,8 @@ def interpret(
             values.append(
                 np.where(nans, np.dtype(dtype).type("nan"), given[0]) if nans.any() else given[0]
             )
+        elif name in elementary.FUSED:
+            values.append(elementary.step(name, *given))
         else:
             values.append(getattr(np, name)(*given))
         for k in operands:
