@@ -18,7 +18,7 @@ from skerry.layout import Dim, Layout
 from skerry.plan import rounds
 from skerry.plan.exchange import Exchange, _held_before
 from skerry.plan.policy import Policy
-from skerry.plan.stages import Stage
+from skerry.plan.stages import CombiningExchange, Stage
 from skerry.plan.steps import Task
 from skerry.units import KiB, MiB
 from skerry.worker import pieces
@@ -282,3 +282,18 @@ def test_a_transpose_round_its_middle_is_right(meshes, shape):
         x = sk.asarray(data, device=meshes((2, 2)), placements=placements)
         x = x - x.swapaxes(0, -1)
         assert np.array_equal(x.persist().to_numpy(), data - data.swapaxes(0, -1))
+
+
+@pytest.mark.parametrize("shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41)], ids=str)
+@pytest.mark.parametrize("ways", [(2, 3), (2,)], ids=str)
+def test_a_transpose_of_short_rows_is_combined_in_place(meshes, monkeypatch, shape, ways):
+    mesh = meshes(ways)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB, tile=256))
+    data = np.random.default_rng(5).random(shape)
+    x = sk.asarray(data, device=mesh, placements=[S0] * len(ways)).persist()
+    with watching(mesh) as seen:
+        y = (x - x.T).persist()
+        x = x / x.T
+        assert np.array_equal(x.to_numpy(), data / data.T)
+    assert np.array_equal(y.to_numpy(), data - data.T)
+    assert {step.swaps for found in seen for step in steps(found, CombiningExchange)} == {True}
