@@ -8,6 +8,7 @@ from skerry.ops import lookups
 from skerry.worker import elementary
 from skerry.worker.functions import call
 from tests.support.arrays import DTYPES, edge_values
+from tests.support.loops import compiled_loops
 
 REAL = [name for name in DTYPES if np.dtype(name).kind != "c"]
 
@@ -46,6 +47,14 @@ def test_an_elementary_function(both_ways, ufunc):
             check(a, other)
             check(other, a)
     check(np.arange(-50, 50), *[2.5] * (ufunc.nin - 1))
+
+
+@pytest.mark.parametrize("always", [False, True])
+def test_formulas_in_a_fused_loop(mesh, always):
+    data = numbers("f"), numbers("f", 1)
+    with compiled_loops(mesh, always), np.errstate(all="ignore"):
+        got, want = (np.degrees(np.hypot(a, b - 1)) for a, b in (map(sk.asarray, data), data))
+        assert_close(got.to_numpy(), want, 2)
 
 
 def tables(dtype):

@@ -8,12 +8,26 @@ from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.api.functions.reducing import largest_group, reduce_by_group, sum_and_count_by_group
+from skerry.layout import MONOIDS
 from skerry.ops.moments import SHORT_RUN, are_single, halves, scatter_from_sums
 
 sk: Any = namespace
 
 # Each may also begin with "nan", to skip NaNs.
-STATISTICS = ("count", "sum", "prod", "min", "max", "any", "all", "mean", "var", "std")
+STATISTICS = (
+    "count",
+    "sum",
+    "prod",
+    "min",
+    "max",
+    "any",
+    "all",
+    "mean",
+    "var",
+    "std",
+    "first",
+    "last",
+)
 _SHORT = 128  # terms, which NumPy too adds one after another in their own precision
 
 
@@ -36,6 +50,21 @@ def reduce_groups(
     return sk.permute_dims(result, np.argsort(order).tolist())
 
 
+def _ends(x: Array, codes: Any, count: int, axis: int, last: bool, skipping: bool) -> Array:
+    """One pass finds where each group's first or last term lies, and another picks that out."""
+    size, after = codes.size, [1] * (x.ndim - axis - codes.ndim)
+    ranks = sk.arange(size, dtype=np.min_scalar_type(-size - 1), device=x.mesh)
+    ranks = (ranks if last else size - 1 - ranks).reshape(*codes.shape, *after)
+    if skipping:
+        best = reduce_by_group("max", sk.where(x == x, ranks, -1), codes, count, axis)
+    else:
+        best = reduce_by_group("max", ranks, codes, count, 0)
+    is_end = ranks == sk.take(best, np.maximum(codes, 0), axis=axis * skipping)
+    lowest = x.dtype.type(MONOIDS["max"].identity(x.dtype))
+    ends = reduce_by_group("max", sk.where(is_end, x, lowest), codes, count, axis)
+    return sk.where(best < 0, np.nan, ends) if skipping else ends
+
+
 def _statistic(
     x: Array, codes: Any, count: int, axis: int, statistic: str, ddof: int, dtype: Any
 ) -> Array:
@@ -55,6 +84,8 @@ def _statistic(
 
     if name == "count":
         return sk.broadcast_to(counts(), (*x.shape[:axis], count, *after)).copy()
+    if name in ("first", "last"):
+        return _ends(x, codes, count, axis, name == "last", skipping)
     if skipping and name in ("min", "max"):
         # Whether a group has any number at all takes an eighth of the memory of a count.
         has_number = reduce_by_group("any", x == x, codes, count, axis)

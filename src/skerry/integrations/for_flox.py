@@ -20,7 +20,6 @@ from skerry.api.array import Array
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
-from skerry.ops.grouping import ends_of_groups
 from skerry.ops.quantiles import Quantiles
 
 _WORKSPACE = 32  # bytes for each element of a line, for sorting it into its groups
@@ -228,8 +227,7 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
         groups = pd.RangeIndex(1 if options.get("fill_value") is None else 2)
         trial = given | {"expected_groups": groups}
         dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=trial).dtype
-    own = _quantiles_of_groups(x, codes, count, func, options, dtype)
-    if not (own := own or _ends(x, reduced, count, func, options, dtype)):
+    if not (own := _quantiles_of_groups(x, codes, count, func, options, dtype)):
         count_import(x, "flox")
     call = own or call
     inputs = [f"n{d}" for d in range(codes.ndim)]
@@ -239,19 +237,6 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
     stated: Any = {"output_dtypes": dtype, "output_sizes": sizes, "workspace": _WORKSPACE}
     result = times.apply_gufunc(call, signature, x, codes, **stated)
     return sk.moveaxis(result, -1, 0) if quantiles else result
-
-
-def _ends(x: Array, reduced: int, count: int, func: Any, options: Any, dtype: np.dtype) -> Any:
-    """A function of lines for the first or the last of each group, which needs no flox."""
-    if func not in ("first", "last", "nanfirst", "nanlast") or x.dtype.kind not in "biuf":
-        return None
-    _, empty, all_nan = _special_results(x.dtype, func, options)
-    least = options["min_count"]
-    if not (least or all_nan is None or all_nan != all_nan):
-        return None
-    about = {"reduced": reduced, "count": count, "least": least, "fill": empty, "dtype": dtype}
-    way = {"last": func.endswith("last"), "skip_nan": func.startswith("nan")}
-    return functools.partial(ends_of_groups, **about, **way)
 
 
 def _quantiles_of_groups(

@@ -28,6 +28,15 @@ def is_present(x: Any) -> Any:
     return x != missing(x.dtype) if x.dtype.kind == "i" else x == x
 
 
+def winning_zero(monoid: str, dtype: np.dtype) -> float | None:
+    """For extremes of floats, 0.0 counts as more than -0.0. NumPy's loops may keep either."""
+    return {"max": 0.0, "min": -0.0}.get(monoid) if dtype.kind == "f" else None
+
+
+def is_exactly(x: np.ndarray, zero: float) -> np.ndarray:
+    return (x == 0) & (np.signbit(x) == np.signbit(zero))
+
+
 def into_groups(
     monoid: str, x: np.ndarray, axis: int, codes: np.ndarray, totals: np.ndarray, *counts: Any
 ) -> bool:
@@ -39,8 +48,6 @@ def into_groups(
 
 def scan(monoid: str, x: np.ndarray, axis: int, totals: np.ndarray, out: np.ndarray) -> bool:
     """Fold each row into the one row of `totals`, and store that in `out` each time."""
-    if monoid in ("max", "min") and out.dtype.kind == "f":
-        return False  # NumPy's loops do not agree on which of two zeros to keep
     return _run(monoid, axis, [x, totals, out])
 
 
