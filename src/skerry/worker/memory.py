@@ -11,6 +11,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.worker.addresses import address
 from skerry.worker.copying import assign
 from skerry.worker.spill import pages_of, spill
 
@@ -28,8 +29,6 @@ _KEPT_SCRATCH = 8 * _LARGE
 _POISON = bool(os.environ.get("SKERRY_POISON"))
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
-# An array's address is the first field after its header. NumPy's own ways to it are much slower.
-_word, _DATA = ctypes.c_size_t.from_address, object.__basicsize__
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
@@ -140,10 +139,6 @@ usage, pool = MemoryUsage(), BufferPool()
 
 def owner(array: np.ndarray) -> np.ndarray:
     return array.base if isinstance(array.base, np.ndarray) else array
-
-
-def address(array: np.ndarray) -> int:
-    return _word(id(array) + _DATA).value
 
 
 def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
