@@ -201,10 +201,12 @@ class OverWindows(Filling):
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim), TILE, self.cell):
-            block = self._of(np.asarray(read_contiguous(operands[0], wider), out.dtype))
+            given = np.asarray(read_contiguous(operands[0], wider), out.dtype)
+            block = np.asarray(self._of(given), out.dtype)
+            trees.tidy(block := block.copy() if np.may_share_memory(block, given) else block)
+            del given
             for part in spill.parts(into := out[box]):
                 into[part] = block[part]
-                trees.tidy(into[part])
             del block  # which the next one would otherwise join
 
 
