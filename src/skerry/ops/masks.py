@@ -200,9 +200,12 @@ def _by_runs(
     layout, dims = route.here.layout, route.here.dims
     if operands[0].dtype != bool or dims != tuple(range(len(layout.dims))):
         return None
-    if not dims or layout.size <= _SHORT_STRETCH * _stretches(layout, dims).size:
+    stretch = layout.size // max(1, _stretches(layout, dims).size) if dims else 0
+    if stretch <= _SHORT_STRETCH:
         return None
     assert isinstance(route.pairing, ByCount)
+    # A sparse mask has a run for each item, so its batches grow only if the runs are few anyway.
+    gain = gain if stretch * route.itemsize >= 8 * ITEM else 1
     limit = route.limit * min(gain, 1 + ITEM // (16 + BUFFERS * route.itemsize))
     # Workers that share rows would all send to one owner at a time. But only then is each page of
     # the result filled at once, which matters if the source is being freed to make room.
