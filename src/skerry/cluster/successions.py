@@ -247,8 +247,6 @@ class Successions:
             return False
         for case in [x for x in self._cases.values() if x.trial and not x.cause and x is not known]:
             self._call_off(case)  # Its spare may be needed.
-        if not self.pending:
-            self.on_fault()
         (known or self._begin(agent, in_place=report.suspect is None)).cause = report
         return True
 
@@ -371,6 +369,8 @@ class Successions:
         now, times = time.monotonic(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
+        if not self.pending:  # Not before, or a restart would count the same fault again.
+            self.on_fault()
         self.recoveries, self.cause = self.recoveries + (not self.pending), case.cause.reason
         _log.warning(
             "skerry: the mesh is back after %.1f s: its new workers were running after %.1f s, "
