@@ -22,9 +22,13 @@ ROWS = (sk.Shard(0),)
 
 
 @pytest.fixture(autouse=True)
-def only_restarts(monkeypatch):
-    """`test_successors` has the same blows for the mechanism that is tried first."""
-    monkeypatch.setattr(session, "HAS_SUCCESSORS", False)
+def successors(monkeypatch, request):
+    """They are tried first. `test_successors` has the blows that are not dealt `both_ways` here."""
+    monkeypatch.setattr(session, "HAS_SUCCESSORS", getattr(request, "param", False))
+    return session.HAS_SUCCESSORS
+
+
+both_ways = pytest.mark.parametrize("successors", [False, True], indirect=True)
 
 
 def start():
@@ -161,7 +165,8 @@ def test_a_mesh_still_recovers_after_a_cancellation():
     assert found == calm(3)
 
 
-def cut_link(heals):
+def cut_link(heals, successors):
+    session.HAS_SUCCESSORS = successors
     with recovering(deadline=2) as mesh:
         x, before = stir(start()), mesh.workers
         ends = [psutil.Process(worker.pid).net_connections() for worker in before[1:3]]
@@ -186,9 +191,10 @@ def cut_link(heals):
     assert found == calm(2)
 
 
+@both_ways
 @pytest.mark.parametrize("heals", [True, False])
-def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals):
-    network.run_isolated(cut_link, heals)
+def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals, successors):
+    network.run_isolated(cut_link, heals, successors)
 
 
 def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, monkeypatch, caplog):
@@ -236,6 +242,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
 
 
 @pytest.mark.long
+@both_ways
 @pytest.mark.parametrize("seed", range(20))
 def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
     """A machine that was paused past the deadline wakes again, beside the new workers."""
