@@ -2,11 +2,14 @@
 
 import os
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from skerry.system import log_file
+from skerry.units import MiB
+from skerry.worker.spill import Spill
 
 
 def test_what_was_appended_is_read_back_at_any_time(tmp_path, monkeypatch):
@@ -37,4 +40,20 @@ def test_a_short_log_takes_no_more_memory_than_it_began_with(tmp_path, monkeypat
     monkeypatch.setattr(log_file, "_new_block", lambda: pytest.fail("it took another block"))
     log.append(data)
     assert log.read(0, len(data)) == data
+    log.close()
+
+
+def test_a_log_gives_its_room_to_what_is_spilled(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_file, "_STALL", 120)
+    monkeypatch.setattr(log_file.shutil, "disk_usage", lambda _: SimpleNamespace(free=20 * MiB))
+    monkeypatch.setattr(Spill, "_page_out", lambda *_: None)
+    log, spill = log_file.LogFile(str(tmp_path)), Spill()
+    log.append(bytes(4 * MiB))
+    spill.open(str(tmp_path))
+    held = [spill.allocate(10 * MiB)]
+    assert log.read(0, 5) == bytes(5)
+    held.append(spill.allocate(8 * MiB))
+    with pytest.raises(OSError, match="spilling"):
+        log.append(b"more")
+    assert os.fstat(log._fd).st_blocks * 512 < 2 * MiB and not spill.error
     log.close()

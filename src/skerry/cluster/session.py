@@ -205,6 +205,13 @@ class Session:
             is_at_rest = not (self.busy or self.is_cancelled or self.failure)
             return is_at_rest and self.successions.begin_epoch(Work(self._sent, batch, packed))
 
+    def drop_logs(self) -> bool:
+        """The workers do so with the next batch. Returns whether they have any that can go."""
+        with self._lock:
+            if may_go := bool(self.successions.history and not self.successions.pending):
+                self.successions.forget()
+            return may_go
+
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
         self._wait_until(self._sent)

@@ -23,6 +23,16 @@ _BLOCK, _BLOCKS = MiB, 8  # so much may be on its way to the disk
 _FIRST_BLOCKS, _EARNS_A_BLOCK = 2, 16
 _CACHED = 128 * MiB  # What follows passes the page cache by, whose first touch costs the most.
 _STALL, _STALL_SHARE = 2.0, 0.02  # seconds of waiting for the disk, and a share of the log's age
+_newest: list[weakref.ref["LogFile"]] = []  # that has reached the disk. A worker has one at a time.
+
+
+def give_way(spilled: int) -> None:
+    """This process is about to have so many bytes on the disk, which the job cannot do without."""
+    if log := _newest and _newest[0]():
+        log._room = min(log._room, log._share - spilled)
+        if log.size > log._room:
+            log._error = OSError(errno.ENOSPC, "its room was needed for spilling")
+            os.ftruncate(log._fd, 0)
 
 
 class LogFile:
@@ -35,11 +45,14 @@ class LogFile:
         self._full, self._empty = queue.SimpleQueue[int | None](), queue.SimpleQueue[memoryview]()
         self._began, self._stalled = time.monotonic(), 0.0
         self._error: OSError | None = None
+        self._share = self._room = 0  # bytes of the disk: its process's, and of those its own
         for _ in range(_FIRST_BLOCKS):
             self._empty.put(_new_block())
 
     def append(self, data: bytes | bytearray | memoryview) -> None:
         """Raises `OSError` if the log is too long, or its disk is failing or slow."""
+        if self._error:
+            raise self._error
         rest = memoryview(data)
         while rest:
             number, start = divmod(self.size, _BLOCK)
@@ -92,16 +105,18 @@ class LogFile:
 
     def _write_behind(self) -> None:
         try:
-            room = min(LARGEST, shutil.disk_usage(self._folder).free // (_SHARE * self._sharers))
+            self._share = shutil.disk_usage(self._folder).free // self._sharers
+            self._room = min(LARGEST, self._share // _SHARE)
             with tempfile.TemporaryFile(dir=self._folder) as file:
                 self._fd = direct = os.dup(file.fileno())
             weakref.finalize(self, os.close, self._fd)
+            _newest[:] = [weakref.ref(self)]
             with contextlib.suppress(OSError):  # The file system may have no such thing.
                 direct = os.open(f"/proc/self/fd/{self._fd}", os.O_WRONLY | os.O_DIRECT)
                 weakref.finalize(self, os.close, direct)
             while (number := self._full.get()) is not None:
                 fd = direct if (offset := number * _BLOCK) >= _CACHED else self._fd
-                if offset >= room or os.pwrite(fd, self._unwritten[number], offset) < _BLOCK:
+                if offset >= self._room or os.pwrite(fd, self._unwritten[number], offset) < _BLOCK:
                     raise OSError(errno.ENOSPC, "it has had its share of the disk")
                 with self._lock:
                     self._empty.put(self._unwritten.pop(number))

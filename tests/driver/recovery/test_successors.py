@@ -15,6 +15,7 @@ import reanalysis
 import skerry as sk
 from skerry.cluster import history, local, pace, session
 from skerry.driver.recovery import baselines, checkpoints
+from skerry.io.store import saving
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
@@ -316,6 +317,31 @@ def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
         found = sk.apply_along_axis(die_twice, 1, sk.asarray(data, placements=ROWS)).to_numpy()
         np.testing.assert_array_equal(found, data + 1)
         assert paths(mesh) == (0, 1) and mesh.recoveries == 1
+        assert not mesh._supervisor.uptimes.are_known  # as they would be after two faults
+
+
+def test_logs_give_way_to_a_save(tmp_path, monkeypatch):
+    def has_log():
+        return any(" (deleted)" in x and "memfd" not in x for x in open_files() - before)
+
+    def open_files():
+        return {os.path.realpath(x) for x in Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir()}
+
+    def refuse(*_):
+        monkeypatch.setattr(saving, "_make_room", once_it_has_gone)
+        raise sk.StoreError("cannot save 'x': No space")
+
+    def once_it_has_gone(*given, real=saving._make_room):
+        until(lambda: not has_log())
+        return real(*given)
+
+    with recovering(store=tmp_path) as mesh:
+        before = open_files()
+        x = stir(start(), 8)
+        until(has_log)
+        monkeypatch.setattr(saving, "_make_room", refuse)
+        sk.save(x, "x")
+        assert bits(sk.load("x")) == calm(8)
 
 
 @pytest.mark.parametrize("lack", ["memory", "disk", "time"])

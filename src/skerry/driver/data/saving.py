@@ -3,6 +3,7 @@
 import contextlib
 import math
 import queue
+import time
 import warnings
 import weakref
 from collections import Counter, defaultdict
@@ -35,6 +36,7 @@ from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
 from skerry.system.threads import in_background
+from skerry.system.watchdog import TICK
 from skerry.units import MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
@@ -234,7 +236,24 @@ def _commit(
     specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store, check = store_of(program), _check(program)
-        return store.save(name, specs, _machines(program), write, check, stamps, place, copies)
+        how = _machines(program), write, check, [] if stamps is None else stamps, place, copies
+        try:
+            return store.save(name, specs, *how)
+        except StoreError as error:
+            if "No space" not in str(error) or not _drop_logs(program):
+                raise
+        return store.save(name, specs, *how)
+
+
+def _drop_logs(program: Program) -> bool:
+    """They may be on the store's disks. Returns whether there were any."""
+    if not isinstance(supervisor := program.session, Supervisor) or supervisor.is_replaying:
+        return False
+    if not supervisor.current.drop_logs():
+        return False
+    program.ask(CHECK)
+    time.sleep(TICK)  # Their files go in the background.
+    return True
 
 
 def _with_times(specs: Mapping[Label, Spec], times: Times) -> dict[Label, Spec]:
