@@ -409,6 +409,22 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
         np.testing.assert_allclose(partial.to_numpy(), want[1])
 
 
+def test_once_faults_are_frequent_every_save_begins_an_epoch(tmp_path, monkeypatch):
+    monkeypatch.setattr(baselines, "SHARE", 1e-9)
+    monkeypatch.setattr(baselines, "_MOST_BYTES", 2**16)
+    with recovering(store=tmp_path) as mesh:
+        x = start()
+        for _ in range(2):
+            mesh._supervisor.uptimes.note(1e6)
+        for _ in range(3):
+            sk.save(x := stir(x), "x")
+            mesh.wait()
+        x = stir(x)
+        assert mesh.recovery_counts["baselines"] == 3
+        lose(mesh, 1)
+        assert bits(stir(x, 4)) == calm(8) and paths(mesh) == (1, 0)
+
+
 def test_a_load_that_is_under_way_does_not_pass_for_computing(tmp_path):
     def hold_reads():
         from skerry.io.store.reading import Reader

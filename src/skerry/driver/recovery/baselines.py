@@ -50,19 +50,26 @@ class Baselines:
         if (session := self._supervisor.current) is not self._session:
             self._follow(session)
         is_due = session.worked >= self._asked + INTERVAL or session.securings > self._securings
-        may_try = session.keeps_logs and time.monotonic() >= self._not_before
+        may_try = session.keeps_logs and self._may_try()
         if is_due and may_try and self._errand not in (errands := self._program.before_next):
             errands.insert(0, self._errand)  # It then comes after any checkpoint.
 
+    def _may_try(self) -> bool:
+        return time.monotonic() >= self._not_before or self._is_urgent()
+
+    def _is_urgent(self) -> bool:
+        """Where faults are frequent, one that follows a checkpoint is worth whatever it costs."""
+        return self._supervisor.uptimes.are_known and self._session.securings > self._securings
+
     def _errand(self) -> None:
-        if time.monotonic() >= self._not_before:
+        if self._may_try():
             self._supervisor.restartable(self._attempt)
 
     def _attempt(self) -> None:
         program, session, began = self._program, self._supervisor.current, time.monotonic()
         program.graph.collect()
-        self._securings = session.securings
         budget = min(_MOST_BYTES, 4 * MiB + _RATE * SHARE * (session.worked - self._made))
+        budget, self._securings = _MOST_BYTES if self._is_urgent() else budget, session.securings
         if self._fits(budget):
             try:
                 with program.aside():
