@@ -26,6 +26,7 @@ if TYPE_CHECKING:
     from skerry.driver.program.deferred import Deferred
     from skerry.driver.program.program import Program
     from skerry.ops.origins import Origin
+    from skerry.plan.plans import Plan
 
 _NUMBERS = frozenset({bool, int, float, complex, np.float64})
 _COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike any other
@@ -92,7 +93,7 @@ class Value:
 
     __slots__ = (
         *("__weakref__", "_drop", "deferred", "is_transposed"),
-        *("node", "origin", "program", "spec"),
+        *("node", "origin", "other_way", "program", "spec"),
     )
 
     def __init__(self, program: "Program", node: Node) -> None:
@@ -102,6 +103,8 @@ class Value:
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
         self.origin: Origin | None = None  # where its elements lay, if a large move made it
+        # A source, a plan that makes these elements of it in another layout, and the price.
+        self.other_way: tuple[Value, Plan, int] | None = None
         # Whether the program made it by moving another's last dimension, stored since or not.
         self.is_transposed = node.step.transposes
 
@@ -132,7 +135,7 @@ class Value:
         if not (self.is_transposed or self.origin):
             return self
         twin = Value(self.program, self.node)
-        twin.deferred, twin.is_transposed = self.deferred, False
+        twin.deferred, twin.other_way, twin.is_transposed = self.deferred, self.other_way, False
         return twin
 
 
