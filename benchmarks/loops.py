@@ -86,6 +86,22 @@ def write_and_read(x: Any, turns: int) -> Any:
 
 
 @loop
+def through_views(x: Any, turns: int) -> Any:
+    inner = x[1:-1, 1:-1].T
+    for j in range(turns):
+        inner[j] = 0.5 * inner[j + 1]
+    return x
+
+
+@loop
+def through_ravel(x: Any, turns: int) -> Any:
+    flat = x.ravel()
+    for i in range(turns):
+        flat[37 * i] = i
+    return x
+
+
+@loop
 def rows_from_numpy(x: Any, turns: int) -> Any:
     for t in range(turns):
         x[t] = np.sin(np.arange(x.shape[1]) * t)

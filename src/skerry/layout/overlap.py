@@ -33,6 +33,13 @@ class DimMap(Interned):
     def __new__(cls, segments: Iterable[tuple[range, range]]) -> Self:
         return cls._intern(segments=tuple(_normal(s, t) for s, t in segments if s))
 
+    def shifted(self, by: int, targets: bool) -> "DimMap":
+        """A map of one segment, with its sources further along, or else its `targets`."""
+        (segment,) = self.segments
+        old = segment[targets]
+        new = range(old.start + by, old.stop + by, old.step)
+        return DimMap([(segment.source, new) if targets else (new, segment.target)])
+
     @cached_property
     def unit_steps(self) -> bool:
         return all(s.source.step == s.target.step == 1 for s in self.segments)

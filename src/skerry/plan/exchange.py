@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
@@ -33,6 +33,10 @@ def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -
 def buffer_for(shard: int) -> int:
     """The bytes that a round may take, beside a large shard."""
     return min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER)
+
+
+class Offset(tuple[int, ...]):
+    """As the arguments of an exchange, it has workers run that as if it had been `shifted`."""
 
 
 class Source(NamedTuple):
@@ -75,6 +79,9 @@ class Exchange(Step):
     lazy = False  # its result is several boxes of the sources, and perhaps a halo
     is_mostly_local = False  # so a stage can read it as a view
     patches: tuple[int, ...] = ()  # about how many boxes of each source that view has on one worker
+    # If it has been `shifted`: from which exchange, and how far.
+    template: "Exchange | None" = field(default=None, init=False)
+    offset: tuple[int, ...] = field(default=(), init=False)
 
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
@@ -87,7 +94,9 @@ class Exchange(Step):
         if self.in_place and self._is_boxes():
             self._see_as_view()
         largest = max(s.layout.size for s in self.sources)
-        if not self.onto and 4 * target.size <= largest and self.reads_boxes:
+        is_narrow = not self.onto and 4 * target.size <= largest
+        self.is_selection = is_narrow and len(self.sources) == 1 and not self.panel
+        if is_narrow and self.reads_boxes:
             self.reading = Reading.EDGES
         if self.lazy:
             self.holds = (self.most_received,)
@@ -140,6 +149,18 @@ class Exchange(Step):
         """Only dimensions that it does not map may have changed."""
         sources = (old._replace(layout=new.layout) for old, new in zip(self.sources, operands))
         return replace(self, sources=tuple(sources), results=(result,))
+
+    def shifted(self, offset: tuple[int, ...]) -> "Exchange":
+        """The same slice or assignment, with its window further along within the same shards."""
+        ((layout, maps),), twin = self.sources, object.__new__(Exchange)
+        moved = (m.shifted(k, self.onto) if m and k else m for m, k in zip(maps, offset))
+        sources = (Source(layout, tuple(moved)),)
+        vars(twin).update(vars(self), sources=sources, template=self, offset=offset)
+        return twin
+
+    def __getstate__(self) -> dict[str, object]:
+        """Neither a worker nor a key for resuming is told how it came to be planned."""
+        return {name: x for name, x in vars(self).items() if name not in ("template", "offset")}
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:

@@ -1,6 +1,5 @@
 """A plan: a short program of steps that turns an operation's operands into its results."""
 
-import copy
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from typing import NamedTuple, Self
@@ -61,8 +60,8 @@ class Plan:
 
     def fork(self) -> Self:
         """A copy, to be finished in another way."""
-        twin = copy.copy(self)
-        twin.specs, twin.calls = list(self.specs), list(self.calls)
+        twin = object.__new__(type(self))
+        vars(twin).update(vars(self), specs=list(self.specs), calls=list(self.calls))
         return twin
 
     def returning(self, *slots: int) -> Self:

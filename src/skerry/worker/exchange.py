@@ -10,7 +10,7 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, inside, tiles, whole
-from skerry.plan.exchange import Exchange
+from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import CombiningExchange, SlabExchange
 from skerry.worker import memory, pieces
@@ -44,8 +44,19 @@ class Exchanger:
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
 
-    def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
-        return [self.fill(shards)]
+    def run(self, shards: list[Any], arguments: tuple[Any, ...]) -> list[Local]:
+        return [(self._shifted(arguments) if type(arguments) is Offset else self).fill(shards)]
+
+    def _shifted(self, offset: Offset) -> "Exchanger":
+        """That of `step.shifted(offset)`, which has the same peers."""
+        twin = object.__new__(Exchanger)
+        vars(twin).update(vars(self))
+        if self._step.onto:
+            twin._incoming = [x._replace(target=x.target.shifted(offset)) for x in self._incoming]
+        else:
+            twin._incoming = [x._replace(source=x.source.shifted(offset)) for x in self._incoming]
+            twin._outgoing = [x._replace(window=x.window.shifted(offset)) for x in self._outgoing]
+        return twin
 
     def fill(self, shards: list[Any], given: np.ndarray | None = None) -> np.ndarray:
         """The result, which is made in the array that is `given`, if one is."""

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.layout.tiles import extent, inside, tiles
-from skerry.plan.exchange import Exchange
+from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.stages import Halo, Stage
 from skerry.plan.steps import Download, Step, Upload
 from skerry.units import MiB
@@ -42,7 +42,10 @@ def parts_read(
     if type(step) is Upload:  # it keeps the rest of their first and last runs
         return [inside(shard, box) for box, _ in worker.payloads]
     if (footprint := _footprint(step, worker.rank)) and place in footprint.places:
-        return [window.of(shard) for operand, window in footprint.windows if operand == place]
+        windows = [window for operand, window in footprint.windows if operand == place]
+        if type(step) is Exchange and type(arguments) is Offset and not step.onto:
+            windows = [window.shifted(arguments) for window in windows]
+        return [window.of(shard) for window in windows]
     return [shard]
 
 

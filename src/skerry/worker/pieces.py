@@ -48,6 +48,9 @@ class Window:
             box.append(slice(start, stop if stop >= 0 else None, None if step == 1 else step))
         return tuple(box)
 
+    def shifted(self, offset: Sequence[int]) -> "Window":
+        return Window([(a + k, steps, shape) for (a, steps, shape), k in zip(self.sides, offset)])
+
     def within(self, d: int, low: int, high: int) -> tuple["Window", slice]:
         """Its part in a slab of the shard, as a window of that slab, and which rows those are."""
         start, (step,), (n,) = self.sides[d]

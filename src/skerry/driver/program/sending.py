@@ -14,6 +14,7 @@ from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import sites
 from skerry.driver.program.graph import Node
+from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step, checksummed
@@ -124,8 +125,12 @@ def _encoded(
         arguments: Any
         if type(step) is Stage:
             arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
+        elif type(step) is not Placeholder:
+            arguments = node.arguments
+        elif type(node.step) is Exchange and node.step.template:
+            step, arguments = node.step.template, Offset(node.step.offset)
         else:
-            step, arguments = node.step if type(step) is Placeholder else step, node.arguments
+            step, arguments = node.step, node.arguments
         if (key := known.get(step)) is None:
             key = keys.setdefault(step, len(known) + len(keys))
         instructions.append(
