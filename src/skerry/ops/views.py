@@ -12,6 +12,9 @@ from skerry.plan.kernel import ShapeDtype, broadcast_labels
 from skerry.plan.remapping import Remapping, index_map, remapped
 from skerry.plan.steps import Compute
 
+# A range of each dimension, and which dimensions are kept, in what order. None is a new one.
+Arrangement = tuple[tuple[range, ...], tuple[int | None, ...]]
+
 _MOST_CARRIES = 3  # between the factors that a roll shifts. Each doubles its boxes
 
 
@@ -75,6 +78,16 @@ def arrangement(
     if kept != tuple(dims):
         slot = plan.apply(rearrange, [slot], kept)
     return plan.returning(slot)
+
+
+def composed(first: Arrangement, second: Arrangement) -> Arrangement:
+    """The two as one. The second must not be empty."""
+    ranges, (key, kept) = list(first[0]), second
+    for d, chosen in zip(first[1], key, strict=True):
+        if d is not None:
+            start, step = ranges[d][chosen[0]], ranges[d].step * chosen.step
+            ranges[d] = range(start, start + step * len(chosen), step)
+    return tuple(ranges), tuple(None if d is None else first[1][d] for d in kept)
 
 
 @index_map

@@ -16,6 +16,7 @@ from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
 from skerry.ops.moments import are_single, scatter_from_sums
 from skerry.ops.views import arrangement, sliced
+from skerry.ops.views import composed
 from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
@@ -58,13 +59,7 @@ class Windowed(NamedTuple):
         """After one more slice and arrangement, unless that is empty."""
         if not all(key):
             return None
-        ranges = list(self.ranges)
-        for d, chosen in zip(self.kept, key, strict=True):
-            if d is not None:
-                first, step = ranges[d][chosen[0]], ranges[d].step * chosen.step
-                ranges[d] = range(first, first + step * len(chosen), step)
-        arranged = tuple(None if d is None else self.kept[d] for d in kept)
-        return Windowed(self.windows, tuple(ranges), arranged)
+        return Windowed(self.windows, *composed((self.ranges, self.kept), (key, kept)))
 
     def rolled(self, axes: tuple[int, ...]) -> "Rolled | None":
         """How to reduce `axes` by a rolling kernel, if they include every window's."""
