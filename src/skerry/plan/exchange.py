@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -152,15 +152,26 @@ class Exchange(Step):
 
     def shifted(self, offset: tuple[int, ...]) -> "Exchange":
         """The same slice or assignment, with its window further along within the same shards."""
-        ((layout, maps),), twin = self.sources, object.__new__(Exchange)
-        moved = (m.shifted(k, self.onto) if m and k else m for m, k in zip(maps, offset))
-        sources = (Source(layout, tuple(moved)),)
-        vars(twin).update(vars(self), sources=sources, template=self, offset=offset)
+        twin = object.__new__(Exchange)
+        vars(twin).update(vars(self), template=self, offset=offset)
+        del twin.sources  # They are seldom needed, so they are worked out on demand.
         return twin
+
+    def _on_demand(self, name: str) -> tuple[Source, ...]:
+        if name != "sources" or not self.template:
+            raise AttributeError(name)
+        ((layout, maps),) = self.template.sources
+        moved = (m.shifted(k, self.onto) if m and k else m for m, k in zip(maps, self.offset))
+        self.sources = (Source(layout, tuple(moved)),)
+        return self.sources
+
+    if not TYPE_CHECKING:  # or it would pass every misspelt attribute
+        __getattr__ = _on_demand
 
     def __getstate__(self) -> dict[str, object]:
         """Neither a worker nor a key for resuming is told how it came to be planned."""
-        return {name: x for name, x in vars(self).items() if name not in ("template", "offset")}
+        state = {"sources": self.sources} | vars(self)
+        return {name: x for name, x in state.items() if name not in ("template", "offset")}
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:

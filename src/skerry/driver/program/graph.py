@@ -304,7 +304,7 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
             from_files.add(node)  # a placeholder has no map, so it would stop a selection here
         elif type(step) is Exchange:
             is_at_hand = are_stored or (step.is_selection and node.operands[0] in in_memory)
-            step = Placeholder.for_window(step, is_at_hand, tile) or step
+            step = Placeholder.for_window(step.template or step, is_at_hand, tile) or step
         if type(step) is Placeholder:
             in_memory[node] = True
         elif step.view and node.operands and (x := node.operands[0]) in in_memory:
