@@ -72,6 +72,11 @@ class Step:
     replies = False  # the driver waits for its answer
 
     @cached_property
+    def stored_bytes(self) -> int:
+        """What its first result takes on one worker, once it is stored."""
+        return 0 if self.borrows else self.results[0].shard_bytes
+
+    @cached_property
     def holds(self) -> tuple[int, ...]:
         """The new memory that each result must keep on one worker."""
         return tuple(0 if self.view else x.shard_bytes for x in self.results)

@@ -72,7 +72,7 @@ class Node:
     @property
     def nbytes(self) -> int:
         """What it takes on one worker."""
-        return 0 if self.step.borrows else self.spec.shard_bytes
+        return self.step.stored_bytes
 
     @property
     def rereadable(self) -> bool:
@@ -261,8 +261,10 @@ def ancestors(roots: Iterable[Node], is_given: Callable[[Node], bool]) -> list[N
     left = list(found)
     while left:
         if not is_given(node := left.pop()):
-            left += (new := set(node.operands) - found)
-            found |= new
+            for operand in node.operands:
+                if operand not in found:
+                    found.add(operand)
+                    left.append(operand)
     return sorted(found, key=by_serial)
 
 
@@ -335,18 +337,16 @@ def _bits(node: Node) -> object:
 def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
     """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides, and
     how many those are."""
-    places = {node: k for k, node in enumerate(nodes)}
     last, uses = dict[Node, int](), dict[Node, int]()
     for k, node in enumerate(nodes):
         for operand in node.operands:
             last[operand], uses[operand] = k, uses.get(operand, 0) + 1
     changes = [0] * (len(nodes) + 2)
-    for node, k in places.items():
+    for k, node in enumerate(nodes):
         if len(node.step.results) == 1:
-            changes[k + 1] += node.nbytes
-            changes[(len(nodes) if node.holds > uses.get(node, 0) else last.get(node, k)) + 1] -= (
-                node.nbytes
-            )
+            end = len(nodes) if node.holds > uses.get(node, 0) else last.get(node, k)
+            changes[k + 1] += (nbytes := node.step.stored_bytes)
+            changes[end + 1] -= nbytes
     crossing = list(itertools.accumulate(changes))
     last_cut = len(nodes) * 3 // 4
     first_cut = max(len(nodes) // 4, min(1, last_cut))

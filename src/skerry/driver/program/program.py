@@ -484,8 +484,7 @@ class Program:
         self._collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
-        largest = max((x.nbytes for x in graph.fresh if len(x.step.results) == 1), default=0)
-        self._haste = _HASTE if largest <= _SMALL_WORK else 1
+        self._haste = _HASTE if _largest(graph.fresh) <= _SMALL_WORK else 1
         count, began = len(graph.fresh), time.monotonic()
         is_long = count * self._haste >= BATCH_LENGTH // 2
         if is_long or 2 * count >= self.most_fresh:
@@ -502,9 +501,8 @@ class Program:
 
         A short run may have no quiet place, and a job that only just fits must still fit.
         """
-        largest = max((x.nbytes for x in waiting if len(x.step.results) == 1), default=0)
         limit = self.ledger.limit or math.inf
-        if self.graph.nbytes + crossing + _ELBOW_ROOM * largest <= limit:
+        if self.graph.nbytes + crossing + _ELBOW_ROOM * _largest(waiting) <= limit:
             return True
         uses = Counter(x for node in waiting[:cut] for x in node.operands if x.name is not None)
         if crossing <= sum(x.nbytes for x, count in uses.items() if count == x.holds):
@@ -627,6 +625,10 @@ class Program:
     def _run_callbacks(self) -> None:
         while self.callbacks:
             self.callbacks.popleft()()
+
+
+def _largest(nodes: Sequence[Node]) -> int:
+    return max([x.step.stored_bytes for x in nodes if len(x.step.results) == 1], default=0)
 
 
 def _is_stored(node: Node) -> bool:
