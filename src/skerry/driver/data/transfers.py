@@ -18,6 +18,7 @@ import numpy as np
 from skerry.cluster.local import machine_memory
 from skerry.cluster.session import Payload
 from skerry.driver import hooks, operations
+from skerry.driver.data import scalars
 from skerry.driver.display import progress
 from skerry.driver.program import sites
 from skerry.driver.program.deferred import Formula
@@ -231,6 +232,8 @@ def download(value: Value) -> np.ndarray:
 
 
 def _from_workers(value: Value) -> np.ndarray:
+    if (known := scalars.recall(value)) is not None:
+        return known
     if value.spec.nbytes > _INLINE and value.spec.nbytes > (room := _driver_room()):
         raise PlanError(
             f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "

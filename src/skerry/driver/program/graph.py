@@ -56,6 +56,7 @@ class Node:
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
     key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
     is_passed = False  # an earlier run got past it, so it is computed only when it is needed
+    element: bytes | None = None  # of a scalar that the driver knows; see `data.scalars`
     pin: Any = None  # keeps what it reads in the store
     renew: "Callable[[Program], Step] | None" = None  # makes its step again, for new workers
 
@@ -142,7 +143,8 @@ class Graph:
         self.fresh: list[Node] = []  # added since the last batch
         self.pending: dict[Node, None] = {}  # all that are held and not stored
         self.stored: dict[Node, None] = {}
-        self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
+        self.unread_scalars: dict[Node, None] = {}  # those of them that `data.scalars` may fetch
+        self.nbytes = self.disk_bytes = 0  # of all of them, on one worker: in memory, and spilled
         self.pinned: dict[Node, None] = {}  # held for lack of a copy; see `recovery.only_copies`
         self.gaps: list[Node] = []  # pending ones that are fetched, or else cannot be computed
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
@@ -215,6 +217,8 @@ class Graph:
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
+        if not ((layout := node.spec.layout).dims or layout.partial) and node.is_array:
+            self.unread_scalars[node] = None
         self.pending.pop(node, None)
         if not node.step.borrows:
             self.released += node.operands
@@ -242,12 +246,14 @@ class Graph:
         self.place(twin, False)
         twin.name, twin.operands, self.nbytes = None, (), self.nbytes - twin.nbytes
         del self.stored[twin]
+        self.unread_scalars.pop(twin, None)
 
     def _forget(self, node: Node) -> None:
         name, nbytes = node.name, node.nbytes
         assert name is not None
         if node.on_disk:
             self.place(node, False)
+        self.unread_scalars.pop(node, None)
         node.name, node.last_name, self.nbytes = None, name, self.nbytes - nbytes
         del self.stored[node]
         self.drops.append(name)  # last, so that a Ctrl-C cannot leave a name that workers lack

@@ -323,6 +323,17 @@ class Program:
     def ask_and_keep(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
+        replies, results = self.ask_with_faults(step, operands, arguments)
+        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
+        if faults:
+            first = replies[min(faults)[1]]
+            raise sites.located(first.error, first.site)
+        return replies, results
+
+    def ask_with_faults(
+        self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
+    ) -> tuple[Replies, list[Value]]:
+        """A fault is among the replies, and is not raised."""
         if self.session is None:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
@@ -340,12 +351,7 @@ class Program:
                 results.clear()
 
         self.approach(self._nodes(operands))
-        replies, results = self.retrying(attempt)
-        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
-        if faults:
-            first = replies[min(faults)[1]]
-            raise sites.located(first.error, first.site)
-        return replies, results
+        return self.retrying(attempt)
 
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
