@@ -31,7 +31,8 @@ def _fetch_with_others(value: Value) -> None:
     """Every rank is asked, since an error is known only to the one that met it."""
     program, unread = value.program, value.program.graph.unread_scalars
     program.graph.collect()
-    nodes = dict.fromkeys([value.node, *itertools.islice(unread, _MOST_AT_ONCE)])
+    others = itertools.islice((x for x in unread if x.is_array), _MOST_AT_ONCE)
+    nodes = dict.fromkeys([value.node, *others])
     values = [Value(program, node) for node in nodes]
     for node in nodes:
         del unread[node]

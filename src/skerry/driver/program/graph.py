@@ -217,7 +217,7 @@ class Graph:
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
-        if not ((layout := node.spec.layout).dims or layout.partial) and node.is_array:
+        if not ((layout := node.spec.layout).dims or layout.partial):
             self.unread_scalars[node] = None
         self.pending.pop(node, None)
         if not node.step.borrows:
