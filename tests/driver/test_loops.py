@@ -74,6 +74,19 @@ def test_a_write_through_views_touches_only_its_window(mesh, view):
     assert_array_equal(ours.to_numpy(), theirs)
 
 
+@pytest.mark.parametrize("shape", [-1, (12, 1, 30), (3, 4, 5, 6), (60, 6, 1), (8, 45)], ids=str)
+def test_a_write_through_a_reshape_finds_its_place(mesh, shape):
+    rng, expected = np.random.default_rng(3), np.zeros((12, 5, 1, 6))
+    x = sk.asarray(expected)
+    ours, theirs = x.reshape(shape).T, expected.reshape(shape).T
+    for turn in range(40):
+        key = (..., *random_key(rng, theirs.shape[turn % theirs.ndim :]))
+        ours[key] = theirs[key] = rng.random(theirs[key].shape[turn % 3 :])
+    ours[(-1,) * theirs.ndim] = expected[-1, -1, -1, -1] = 7
+    assert [x.spec.layout.size for x in x._get().node.operands] == [1, x.size]
+    assert_array_equal(x.to_numpy(), expected)
+
+
 def recur(x, t):
     x[t] = x[t - 1] + 1
     return float(x[t].max())

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from skerry.layout.defaults import spread_dims
 from skerry.layout.dims import Dim, Factor
 from skerry.layout.layout import Layout
-from skerry.layout.overlap import can_overlap
+from skerry.layout.overlap import can_overlap, flat_boxes
 
 
 class Reshaping(NamedTuple):
@@ -30,6 +30,25 @@ def reshaping(layout: Layout, shape: tuple[int, ...]) -> Reshaping:
         ready.append(merge(pieces))
         result += pieces
     return Reshaping(*map(layout.with_dims, (merged, ready, result)))
+
+
+def box_before(
+    old: tuple[int, ...], new: tuple[int, ...], key: tuple[range, ...]
+) -> tuple[range, ...] | None:
+    """The box of the `old` shape that has the elements of a box of the `new`, in the same order, if
+    there is one. The array has two or more elements, and the box has some."""
+    box, sides = list[range](), iter(key)
+    for dims, sizes in _groups(list(map(Dim.whole, old)), new):
+        first, last, count = 0, 0, 1
+        for size, side in zip(sizes, sides):
+            if side[-1] - side[0] != len(side) - 1:
+                return None
+            first, last, count = first * size + side[0], last * size + side[-1], count * len(side)
+        strides = [math.prod(x.size for x in dims[d + 1 :]) for d in range(len(dims))]
+        if last - first >= count or len(boxes := flat_boxes(first, last + 1, strides)) > 1:
+            return None
+        box += (range(*ends) for ends in boxes[0])
+    return tuple(box)
 
 
 def merge(dims: Sequence[Dim]) -> Dim:

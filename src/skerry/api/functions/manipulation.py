@@ -37,6 +37,7 @@ def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = N
         lambda whole: operations.reshape(whole, new),
         lambda _, part: operations.reshape(part, old),
         lambda array: array.reshape(new, copy=False),
+        reshapes=(old, new),
     )
     only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
     if copy is None and x._read_only and x._family is None and not only_ones:
