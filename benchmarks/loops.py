@@ -1,6 +1,6 @@
 """Loops as they are written for NumPy and xarray: a slice, an assignment or a read at each turn.
 
-    python benchmarks/loops.py [--mesh 2x4] [--turns 300] [--side 1000] [LOOP ...]
+    python benchmarks/loops.py [--mesh 2x4] [--turns 300] [--shape 1000x1000] [LOOP ...]
 
 Each gives the microseconds of a turn, in its first run and in a second one on new data, beside
 NumPy's. Every answer is checked against NumPy's. Older versions can run it too.
@@ -163,19 +163,23 @@ def timed(function: Loop, x: Any, turns: int) -> tuple[float, Any]:
     return elapsed / turns * 1e6, result.to_numpy() if is_ours else result
 
 
+def sizes(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split("x")))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--mesh", default="2x4")
     parser.add_argument("--turns", type=int, default=300)
-    parser.add_argument("--side", type=int, default=1000)
+    parser.add_argument("--shape", default="1000x1000")
     parser.add_argument("loops", nargs="*", default=list(LOOPS))
     options, rng = parser.parse_args(), np.random.default_rng()
     print(f"{'':16}{'first':>8}{'second':>8}{'NumPy':>8}")
-    with sk.Mesh(tuple(map(int, options.mesh.split("x")))) as mesh:
+    with sk.Mesh(sizes(options.mesh)) as mesh:
         for name in options.loops:
             figures = []
             for _ in range(2):
-                x = sk.asarray(data := rng.random((options.side, options.side)))
+                x = sk.asarray(data := rng.random(sizes(options.shape)))
                 mesh.wait()
                 ours, result = timed(LOOPS[name], x, options.turns)
                 theirs, expected = timed(LOOPS[name], data, options.turns)

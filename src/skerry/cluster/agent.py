@@ -53,6 +53,7 @@ from skerry.system.linux import (
     allow_many_files,
     can_read_memory,
     is_stopped,
+    poll_briefly,
 )
 from skerry.system.watchdog import (
     TICK,
@@ -164,9 +165,12 @@ class Agent:
         relay, ticker = self._relay, Ticker()
         relay.poller.register(starter.sock, select.EPOLLIN)
         relay.poller.register(self._acceptor, select.EPOLLIN)
+        ready: list[tuple[int, int]] = []
         while True:
+            if ready and self._settings.cores:  # One message is often soon followed by another.
+                poll_briefly(partial(relay.poller.poll, 0))
             timeout = min(ticker.remaining(), self._memory.remaining(), self._nudge())
-            for fd, _ in relay.poller.poll(timeout):
+            for fd, _ in (ready := relay.poller.poll(timeout)):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():

@@ -44,7 +44,7 @@ from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
-from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
+from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable, poll_briefly
 from skerry.system.log_file import LogFile
 from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
@@ -128,6 +128,8 @@ def _serve(
     done: Done | None
     while True:
         enter(board, State.IDLE)
+        if settings.cores:
+            poll_briefly(partial(is_readable, channel.sock, 0))
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
             pool.clear()
         messages = channel.receive(FROM_ABOVE)

@@ -29,6 +29,7 @@ from skerry.net.transport import (
     Tag,
     rank_in,
 )
+from skerry.system.linux import POLLING
 from skerry.system.threads import in_background
 from skerry.system.watchdog import (
     TICK,
@@ -39,8 +40,6 @@ from skerry.system.watchdog import (
     keep_alive,
     retry_in_time,
 )
-
-_POLLING = 0.002  # seconds
 
 # It is told two ranks at every tick of a wait: one that has been silent for the whole deadline,
 # and one that has been so for a moment.
@@ -123,7 +122,7 @@ class SocketTransport:
         left, by_fd = dict.fromkeys(links), dict[int, Link]()
         # Any other thread would take the core from the main one's arithmetic.
         polls = self.polls and threading.current_thread() is threading.main_thread()
-        probes, sleep_at = Probes(self._peers), time.monotonic() + _POLLING * polls
+        probes, sleep_at = Probes(self._peers), time.monotonic() + POLLING * polls
 
         def watch(link: Link) -> None:
             if not link.events:

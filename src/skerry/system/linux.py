@@ -13,8 +13,13 @@ import select
 import signal
 import socket
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, TypeVar
+
+_T = TypeVar("_T")
+
+POLLING = 0.002  # seconds
 
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
 _process_vm_readv = ctypes.CDLL(None, use_errno=True).process_vm_readv
@@ -293,6 +298,15 @@ def allow_many_files() -> None:
     with contextlib.suppress(ValueError, OSError):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def poll_briefly(look: Callable[[], _T]) -> _T:
+    """Until it finds something, or for a moment. This is for a process with a core of its own, as
+    to be woken takes longer than a short message does."""
+    until = time.monotonic() + POLLING
+    while not (found := look()) and time.monotonic() < until:
+        os.sched_yield()
+    return found
 
 
 def is_readable(sock: socket.socket | IO[Any], within: float) -> bool:
