@@ -11,6 +11,9 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 UNLIMITED = 2**62
+# Where an array has room for so many windows, a loop over them is long. To copy one of a few tiles
+# then takes less time than to plan a stage that would read it where it lies.
+_MANY, _TILES_COPIED = 256, 4
 
 
 class Call(NamedTuple):
@@ -81,9 +84,12 @@ class Placeholder(Step):
 
     @classmethod
     def for_window(cls, step: Exchange, are_stored: bool, tile: int) -> "Placeholder | None":
-        window = step.sources[0].layout if step.onto else step.results[0].layout
+        ends = step.sources[0].layout, step.results[0].layout
+        window, whole = ends if step.onto else ends[::-1]
+        is_one_of_many = len(step.sources) == 1 and _MANY * window.size <= whole.size
+        most = tile * _TILES_COPIED if is_one_of_many and not step.panel else tile
         is_assignment = step.onto and step.in_place  # and not a step of some operation's own
-        if (are_stored or is_assignment) and window.largest <= tile and any(step.sources[0].maps):
+        if (are_stored or is_assignment) and window.largest <= most and any(step.sources[0].maps):
             return cls.of(step.results, 1 << step.scratch.bit_length(), step.onto)
         return None
 
