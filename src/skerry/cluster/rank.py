@@ -44,7 +44,13 @@ from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.snapshots import Snapshot
-from skerry.system.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable, poll_briefly
+from skerry.system.linux import (
+    Semaphore,
+    allow_descendants_of,
+    end_with_parent,
+    is_readable,
+    poll_briefly,
+)
 from skerry.system.log_file import LogFile
 from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter

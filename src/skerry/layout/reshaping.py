@@ -33,7 +33,7 @@ def reshaping(layout: Layout, shape: tuple[int, ...]) -> Reshaping:
 
 
 def box_before(
-    old: tuple[int, ...], new: tuple[int, ...], key: tuple[range, ...]
+    key: tuple[range, ...], old: tuple[int, ...], new: tuple[int, ...]
 ) -> tuple[range, ...] | None:
     """The box of the `old` shape that has the elements of a box of the `new`, in the same order, if
     there is one. The array has two or more elements, and the box has some."""

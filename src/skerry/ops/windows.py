@@ -15,8 +15,7 @@ from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
 from skerry.ops.moments import are_single, scatter_from_sums
-from skerry.ops.views import arrangement, sliced
-from skerry.ops.views import composed
+from skerry.ops.views import arrangement, composed, sliced
 from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided

@@ -6,14 +6,10 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Spec
-from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
 UNLIMITED = 2**62
-# Where an array has room for so many windows, a loop over them is long. To copy one of a few tiles
-# then takes less time than to plan a stage that would read it where it lies.
-_MANY, _TILES_COPIED = 256, 4
 
 
 class Call(NamedTuple):
@@ -62,7 +58,7 @@ class Pick(Step):
 
 @dataclass(eq=False)
 class Placeholder(Step):
-    """All that the passes need to know of a read or a write of a small window of a stored array.
+    """All that the passes need to know of a read or a write of a window of a stored array.
     A loop over the rows of an array is then the same batch on every turn."""
 
     results: tuple[Spec, ...]
@@ -81,17 +77,6 @@ class Placeholder(Step):
         view: bool = False,
     ) -> "Placeholder":
         return Placeholder(results, scratch, onto, transposes, view)
-
-    @classmethod
-    def for_window(cls, step: Exchange, are_stored: bool, tile: int) -> "Placeholder | None":
-        ends = step.sources[0].layout, step.results[0].layout
-        window, whole = ends if step.onto else ends[::-1]
-        is_one_of_many = len(step.sources) == 1 and _MANY * window.size <= whole.size
-        most = tile * _TILES_COPIED if is_one_of_many and not step.panel else tile
-        is_assignment = step.onto and step.in_place  # and not a step of some operation's own
-        if (are_stored or is_assignment) and window.largest <= most and any(step.sources[0].maps):
-            return cls.of(step.results, 1 << step.scratch.bit_length(), step.onto)
-        return None
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         return donated.get(len(operands) - 1, 0) * (self.onto and operands[-1] == self.results[0])

@@ -17,11 +17,10 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from skerry.driver.passes.batch import Call, Pick, Placeholder
+from skerry.driver.program.windows import Windows
 from skerry.errors import MeshError
 from skerry.layout import Layout, Spec
-from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Step
-from skerry.plan.views import Reshape
 
 if TYPE_CHECKING:
     from skerry.driver.program.deferred import Deferred
@@ -299,26 +298,19 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
     calls: list[Any] = []
     classes: dict[object, int] = {}
     from_files: set[Node] = set()
-    in_memory: dict[Node, bool] = {}  # whatever the passes decide, and whether each is dense
+    windows = Windows(tile)
     for node in sorted([x for x in uses if x.name is None], key=by_serial):
         step, are_stored = node.step, True
         for x in node.operands:
             are_stored = are_stored and x.name is not None
             if x not in places:
-                places[x], in_memory[x] = len(calls), True
+                places[x] = len(calls)
                 live = x.holds > uses[x] or x.step.borrows  # which is not its own to give up
                 calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False, False)))
         if step.is_file or not from_files.isdisjoint(node.operands):
             from_files.add(node)  # a placeholder has no map, so it would stop a selection here
-        elif type(step) is Exchange:
-            is_at_hand = are_stored or (step.is_selection and node.operands[0] in in_memory)
-            step = Placeholder.for_window(step.template or step, is_at_hand, tile) or step
-        if type(step) is Placeholder:
-            in_memory[node] = True
-        elif step.view and node.operands and (x := node.operands[0]) in in_memory:
-            # To reshape an array that has gaps may take a copy.
-            if in_memory[x] or type(getattr(step, "kernel", None)) is not Reshape:
-                in_memory[node] = False
+        else:
+            step = windows.step_of(node, are_stored)
         kind = classes.setdefault(_bits(node), len(classes) + 1) if node.arguments else 0
         operands = tuple([places[x] for x in node.operands])
         places[node] = len(calls)

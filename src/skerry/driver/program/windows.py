@@ -1,0 +1,69 @@
+"""Which slices and assignments run by themselves, and reach the passes as placeholders.
+
+The passes then see the same batch at every turn of a loop, wherever its windows lie. The price is a
+copy of each window, which a stage would have read or written in place.
+"""
+
+from typing import TYPE_CHECKING
+
+from skerry.driver.passes.batch import Placeholder
+from skerry.plan.exchange import Exchange
+from skerry.plan.steps import Compute, Step
+from skerry.plan.views import Reshape
+
+if TYPE_CHECKING:
+    from skerry.driver.program.graph import Node
+
+# Where an array has room for so many windows, a loop over them is long. To copy one of a few tiles
+# then takes less time than to plan a stage for it.
+_MANY, _TILES_COPIED = 256, 4
+_SEVERAL = 16  # likewise, for a loop that is long enough for its assignments to pile up
+
+
+class Windows:
+    """It is shown the pending nodes of one batch in their order, but for those from files."""
+
+    def __init__(self, tile: int) -> None:
+        self._tile = tile
+        # Those that will be in memory whatever the passes decide, and whether each is dense.
+        self._at_hand: dict[Node, bool] = {}
+        self._last_break = -1  # the serial of the latest reduction or collective
+
+    def step_of(self, node: "Node", are_stored: bool) -> Step:
+        """Its own, or a placeholder. `are_stored` is said of its operands."""
+        step, at_hand = node.step, self._at_hand
+        if type(step) is Exchange:
+            is_alone = self._runs_alone(node, step.template or step, are_stored)
+            if step.moved and not step.is_mostly_local:
+                self._last_break = node.serial
+            if is_alone:
+                at_hand[node] = True
+                return Placeholder.of(step.results, 1 << step.scratch.bit_length(), step.onto)
+        elif step.moved or (type(step) is Compute and step.kernel.reduces):
+            self._last_break = node.serial
+        if step.view and node.operands:
+            base = node.operands[0]
+            may_copy = type(step) is Compute and type(step.kernel) is Reshape  # if there are gaps
+            if self._is_dense(base) or (base in at_hand and not may_copy):
+                at_hand[node] = False
+        return step
+
+    def _runs_alone(self, node: "Node", step: Exchange, are_stored: bool) -> bool:
+        if not any(step.sources[0].maps):
+            return False
+        ends = step.sources[0].layout, step.results[0].layout
+        window, whole = ends if step.onto else ends[::-1]
+        if step.onto and step.in_place:  # an assignment, and not a step of some operation's own
+            # It could share no stage with the last, so each later stage would have to repeat it.
+            target = node.operands[-1]
+            is_apart = self._is_dense(target) and target.serial < self._last_break
+            if is_apart and _SEVERAL * window.size <= whole.size:
+                return True
+        elif not (are_stored or (step.is_selection and node.operands[0] in self._at_hand)):
+            return False
+        is_one_of_many = len(step.sources) == 1 and _MANY * window.size <= whole.size
+        tiles = _TILES_COPIED if is_one_of_many and not step.panel else 1
+        return window.largest <= tiles * self._tile
+
+    def _is_dense(self, node: "Node") -> bool:
+        return node.name is not None or self._at_hand.get(node, False)
