@@ -1,6 +1,7 @@
 """Factorisations."""
 
-from collections.abc import Callable, Sequence
+import contextlib
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Literal, NamedTuple, overload
 
 import numpy as np
@@ -12,6 +13,7 @@ from skerry.api.functions.manipulation import stack
 from skerry.api.linalg import large
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides, waited_for
 from skerry.driver import operations
+from skerry.errors import PlanError
 from skerry.ops import tall
 from skerry.ops.blockwise import WithOptions, lines
 
@@ -72,12 +74,17 @@ def slogdet(x: Array, /) -> SlogdetResult:
 @operation
 def eigh(x: Array, /, UPLO: str = "L") -> EighResult:
     n = side(x)
+    if large.is_shared(x):
+        return EighResult(*large.eigh(as_array(x), UPLO, with_vectors=True))
     return EighResult(*each(np.linalg.eigh, [x], [(n,), (n, n)], UPLO=UPLO))
 
 
 @operation
 def eigvalsh(x: Array, /, UPLO: str = "L") -> Array:
-    return each(np.linalg.eigvalsh, [x], [(side(x),)], UPLO=UPLO)[0]
+    n = side(x)
+    if large.is_shared(x):
+        return large.eigh(as_array(x), UPLO, with_vectors=False)[0]
+    return each(np.linalg.eigvalsh, [x], [(n,)], UPLO=UPLO)[0]
 
 
 @operation
@@ -106,6 +113,9 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
     k = m if mode == "complete" else min(m, n)
     if is_long(x) and k <= n:
         factors = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
+    elif large.is_shared(x, is_full=k > n):
+        with _or_thinner("mode='reduced'", k > n):
+            factors = large.qr(x, k, with_q=mode != "r")
     else:
         factors = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
     return factors[-1] if mode == "r" else QRResult(*factors)
@@ -122,6 +132,9 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
     x, (m, n) = as_array(x), sides(x)
     if is_long(x) and not full_matrices:
         return SVDResult(*_one_by_one(_long_svd, inexact(x)))
+    if large.is_shared(x, full_matrices):
+        with _or_thinner("full_matrices=False", full_matrices and m != n):
+            return SVDResult(*large.svd(x, full_matrices))
     k = min(m, n)
     shapes = [(m, m), (k,), (n, n)] if full_matrices else [(m, k), (k,), (k, n)]
     return SVDResult(*each(np.linalg.svd, [x], shapes, full_matrices=full_matrices))
@@ -131,10 +144,12 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
 def svdvals(x: Array, /) -> Array:
     x, (m, n) = as_array(x), sides(x)
     if not is_long(x):
+        if large.is_shared(x):
+            return large.svdvals(x)
         return each(np.linalg.svdvals, [x], [(min(m, n),)])[0]
     x = inexact(x if m > n else x.mT)
     (short,) = _one_by_one(lambda matrix: [TallQR(matrix, with_q=False).r], x)
-    return each(np.linalg.svdvals, [short], [(min(m, n),)], np.finfo(x.dtype).dtype)[0]
+    return svdvals(short).astype(np.finfo(x.dtype).dtype, copy=False)
 
 
 def is_long(x: Array) -> bool:
@@ -153,6 +168,19 @@ class TallQR:
         """Q @ x for a square `x`. The result takes the place of the reflections."""
         operands, self._reflections = [x._get(), *self._reflections], []
         return Array(operations.apply(tall.q_times, operands)[0])
+
+
+@contextlib.contextmanager
+def _or_thinner(option: str, would_help: bool) -> Iterator[None]:
+    try:
+        yield
+    except PlanError as error:
+        if not would_help:
+            raise
+        raise PlanError(
+            f"one factor would be a square of the longer side. For a thin one, pass "
+            f"{option}. {error}"
+        ) from None
 
 
 def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Sequence[Array]:
@@ -185,8 +213,8 @@ def _long_svd(x: Array) -> list[Array]:
     if x.shape[0] < x.shape[1]:
         u, s, vh = _long_svd(x.T)
         return [vh.T, s, u.T]
-    tree, n = TallQR(x, with_q=True), x.shape[1]
-    u, s, vh = each(np.linalg.svd, [tree.r], [(n, n), (n,), (n, n)])
+    tree = TallQR(x, with_q=True)
+    u, s, vh = svd(tree.r)
     s, vh = s.astype(np.finfo(x.dtype).dtype, copy=False), vh.astype(x.dtype, copy=False)
     return [tree.q_times(u), s, vh]
 
