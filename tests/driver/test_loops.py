@@ -108,6 +108,25 @@ def test_later_turns_need_no_new_step_or_schedule(meshes, monkeypatch, turn):
     assert planned.count("liveness") < 20
 
 
+def schedule_of(loop, shape):
+    with sk.Mesh((1, 2), dry_run=True):
+        x = sk.random.default_rng(0).random(shape).persist()
+        return sk.explain(loop, x, show=False).schedule
+
+
+def test_assignments_of_wide_rows_do_not_pile_up():
+    def scale(x):
+        for i in range(30):
+            x[i] = x[i] / x[i].sum()
+        return x
+
+    assert len(schedule_of(lambda x: scale(x.copy().persist()), (32, 400_000)).splitlines()) < 400
+
+
+def test_each_of_hundreds_of_wide_rows_is_read_alike():
+    assert "placeholder" in schedule_of(lambda x: x[100].max(), (300, 100_000))
+
+
 def test_a_list_of_scalars_is_read_in_one_round_trip():
     with sk.Mesh((1, 2)) as mesh:
         x = sk.asarray(DATA)

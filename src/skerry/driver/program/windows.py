@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 # then takes less time than to plan a stage for it.
 _MANY, _TILES_COPIED = 256, 4
 _SEVERAL = 16  # likewise, for a loop that is long enough for its assignments to pile up
+_EDGE = 8  # indices
 
 
 class Windows:
@@ -61,9 +62,18 @@ class Windows:
                 return True
         elif not (are_stored or (step.is_selection and node.operands[0] in self._at_hand)):
             return False
-        is_one_of_many = len(step.sources) == 1 and _MANY * window.size <= whole.size
-        tiles = _TILES_COPIED if is_one_of_many and not step.panel else 1
-        return window.largest <= tiles * self._tile
+        if window.largest <= self._tile:
+            return True
+        is_one_of_many = _MANY * window.size <= whole.size and _is_inland(node.step, whole.shape)
+        return is_one_of_many and window.largest <= _TILES_COPIED * self._tile
 
     def _is_dense(self, node: "Node") -> bool:
         return node.name is not None or self._at_hand.get(node, False)
+
+
+def _is_inland(step: Step, shape: tuple[int, ...]) -> bool:
+    """A window near an edge is more often a stencil's boundary than one turn of a loop."""
+    if type(step) is not Exchange or not step.template:
+        return False
+    sides = zip(step.template.sources[0].maps, step.offset, shape, strict=True)
+    return any(_EDGE <= m.segments[0][step.onto][0] + k < n - _EDGE for m, k, n in sides if m and k)
