@@ -36,6 +36,32 @@ def sum_and_read(count: int) -> None:
         assert float(a.sum()) == a.size
 
 
+def add_and_read(count: int) -> None:
+    total = a.sum().redistribute([sk.Replicate()] * len(shape))
+    for k in range(count):
+        assert float(total + float(k)) == a.size + k
+
+
+def read_each(count: int) -> float:
+    """Microseconds for each of many scalars that the workers have computed already."""
+    scalars = [a[k % 32, 0] + k for k in range(count)]
+    mesh.wait()
+    start = time.perf_counter()
+    assert [float(x) for x in scalars] == list(range(1, count + 1))
+    return round((time.perf_counter() - start) / count * 1e6, 1)
+
+
+def drivers_share(call: Callable[[int], object]) -> float:
+    """The driver's processor time for each call, sending included, at its best of three."""
+    rounds = []
+    for first in range(0, 6000, 2000):
+        start = time.process_time()
+        results = [call(k) for k in range(first, first + 2000)]
+        mesh.wait()
+        rounds.append((time.process_time() - start) / len(results) * 1e6)
+    return round(min(rounds), 1)
+
+
 def new_shapes(sides: range) -> int:
     """With one side, the wait for every worker is most of the figure. DTensor's has no wait."""
     arrays = [sk.asarray(np.ones((side, side)), placements=PLACEMENTS) for side in sides]
@@ -50,10 +76,24 @@ def new_shapes(sides: range) -> int:
 
 with sk.Mesh(shape) as mesh:
     a = sk.asarray(np.ones((32, 32)), placements=PLACEMENTS)
+    rows, row = sk.zeros((60_000, 32)).persist(), sk.arange(32.0)
     figures = {
         "add_us": microseconds(5000, chain),
         "new_shape_add_us": [new_shapes(range(side, side + 20)) for side in (40, 65, 97)],
         "new_shape_add_and_wait_us": [new_shapes(range(n, n + 1)) for n in (64, 96, 128)],
         "sum_and_read_us": microseconds(50, sum_and_read),
+        "add_and_read_us": microseconds(200, add_and_read),
+        "read_each_us": [read_each(200) for _ in range(3)],
+        "wait_us": microseconds(200, lambda count: [mesh.wait() for _ in range(count)]),
+        "driver_us": {
+            "add": drivers_share(lambda k: a + a),
+            "add_new_number": drivers_share(lambda k: a + k),
+            "sum": drivers_share(lambda k: a.sum()),
+            "mean": drivers_share(lambda k: np.mean(a, 0)),
+            "same_row": drivers_share(lambda k: rows[7]),
+            "new_row": drivers_share(lambda k: rows[k]),
+            "assign_new_row": drivers_share(lambda k: rows.__setitem__(k, row)),
+        },
     }
+    assert float(rows.sum()) == 6000 * float(row.sum())
 print(json.dumps(figures))
