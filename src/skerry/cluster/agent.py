@@ -158,7 +158,10 @@ class Agent:
         relay.poller.register(self._acceptor, select.EPOLLIN)
         while True:
             timeout = min(ticker.remaining(), self._memory.remaining(), self._nudge())
-            for fd, _ in relay.poller.poll(timeout):
+            until = time.monotonic() + 0.002 * ("a" in os.environ.get("POLLS", ""))
+            while not (ready := relay.poller.poll(0)) and time.monotonic() < until:
+                os.sched_yield()
+            for fd, _ in ready or relay.poller.poll(timeout):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():

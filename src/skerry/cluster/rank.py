@@ -9,6 +9,7 @@ import re
 import signal
 import socket
 import sys
+import time
 import traceback
 from collections.abc import Sequence
 from functools import partial
@@ -128,6 +129,9 @@ def _serve(
     done: Done | None
     while True:
         enter(board, State.IDLE)
+        until = time.monotonic() + 0.002 * ("w" in os.environ.get("POLLS", ""))
+        while time.monotonic() < until and not is_readable(channel.sock, 0):
+            os.sched_yield()
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
             pool.clear()
         messages = channel.receive(FROM_ABOVE)
