@@ -1,6 +1,7 @@
 """A loop's turns share their plans, schedules and round trips, and still give NumPy's answers."""
 
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,8 +14,10 @@ from skerry.driver.recovery.resuming.keys import digest
 from skerry.layout import Layout, Spec
 from skerry.ops import views
 from skerry.plan.engine import plan_for
+from skerry.plan.exchange import Offset
 from skerry.plan.policy import Policy
 from skerry.plan.shifting import plan_for_window
+from skerry.worker.footprints import parts_read
 
 PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], repeat=2))
 DATA = np.arange(61.0 * 47).reshape(61, 47)
@@ -125,6 +128,13 @@ def test_assignments_of_wide_rows_do_not_pile_up():
 
 def test_each_of_hundreds_of_wide_rows_is_read_alike():
     assert "placeholder" in schedule_of(lambda x: x[100].max(), (300, 100_000))
+
+
+def test_spill_checks_the_part_that_a_shifted_window_reads():
+    whole = Spec(Layout.replicated((1,), DATA.shape), DATA.dtype)
+    ((step, _),) = plan_for_window(views.slicing, (whole,), Policy(), (range(9, 11),) * 2).calls
+    (part,) = parts_read(SimpleNamespace(rank=0), step.template, Offset(step.offset), 0, DATA)
+    assert_array_equal(part, DATA[9:11, 9:11])
 
 
 def test_a_list_of_scalars_is_read_in_one_round_trip():
