@@ -17,9 +17,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from skerry.driver.passes.batch import Call, Pick, Placeholder
+from skerry.driver.program.windows import Windows
 from skerry.errors import MeshError
 from skerry.layout import Layout, Spec
-from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Step
 
 if TYPE_CHECKING:
@@ -56,6 +56,7 @@ class Node:
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
     key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
     is_passed = False  # an earlier run got past it, so it is computed only when it is needed
+    element: bytes | None = None  # of a scalar that the driver knows; see `data.scalars`
     pin: Any = None  # keeps what it reads in the store
     renew: "Callable[[Program], Step] | None" = None  # makes its step again, for new workers
 
@@ -72,7 +73,7 @@ class Node:
     @property
     def nbytes(self) -> int:
         """What it takes on one worker."""
-        return 0 if self.step.borrows else self.spec.shard_bytes
+        return self.step.stored_bytes
 
     @property
     def rereadable(self) -> bool:
@@ -144,7 +145,8 @@ class Graph:
         self.fresh: list[Node] = []  # added since the last batch
         self.pending: dict[Node, None] = {}  # all that are held and not stored
         self.stored: dict[Node, None] = {}
-        self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
+        self.unread_scalars: dict[Node, None] = {}  # those of them that `data.scalars` may fetch
+        self.nbytes = self.disk_bytes = 0  # of all of them, on one worker: in memory, and spilled
         self.pinned: dict[Node, None] = {}  # held for lack of a copy; see `recovery.only_copies`
         self.gaps: list[Node] = []  # pending ones that are fetched, or else cannot be computed
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
@@ -217,6 +219,8 @@ class Graph:
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
+        if not ((layout := node.spec.layout).dims or layout.partial):
+            self.unread_scalars[node] = None
         self.pending.pop(node, None)
         if not node.step.borrows:
             self.released += node.operands
@@ -244,12 +248,14 @@ class Graph:
         self.place(twin, False)
         twin.name, twin.operands, self.nbytes = None, (), self.nbytes - twin.nbytes
         del self.stored[twin]
+        self.unread_scalars.pop(twin, None)
 
     def _forget(self, node: Node) -> None:
         name, nbytes = node.name, node.nbytes
         assert name is not None
         if node.on_disk:
             self.place(node, False)
+        self.unread_scalars.pop(node, None)
         node.name, node.last_name, self.nbytes = None, name, self.nbytes - nbytes
         del self.stored[node]
         self.drops.append(name)  # last, so that a Ctrl-C cannot leave a name that workers lack
@@ -263,8 +269,10 @@ def ancestors(roots: Iterable[Node], is_given: Callable[[Node], bool]) -> list[N
     left = list(found)
     while left:
         if not is_given(node := left.pop()):
-            left += (new := set(node.operands) - found)
-            found |= new
+            for operand in node.operands:
+                if operand not in found:
+                    found.add(operand)
+                    left.append(operand)
     return sorted(found, key=by_serial)
 
 
@@ -293,6 +301,7 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
     calls: list[Any] = []
     classes: dict[object, int] = {}
     from_files: set[Node] = set()
+    windows = Windows(tile)
     for node in sorted([x for x in uses if x.name is None], key=by_serial):
         step, are_stored = node.step, True
         for x in node.operands:
@@ -303,8 +312,8 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
                 calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False, False)))
         if step.is_file or not from_files.isdisjoint(node.operands):
             from_files.add(node)  # a placeholder has no map, so it would stop a selection here
-        elif type(step) is Exchange:
-            step = Placeholder.for_window(step, are_stored, tile) or step
+        else:
+            step = windows.step_of(node, are_stored)
         kind = classes.setdefault(_bits(node), len(classes) + 1) if node.arguments else 0
         operands = tuple([places[x] for x in node.operands])
         places[node] = len(calls)
@@ -329,18 +338,16 @@ def _bits(node: Node) -> object:
 def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
     """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides, and
     how many those are."""
-    places = {node: k for k, node in enumerate(nodes)}
     last, uses = dict[Node, int](), dict[Node, int]()
     for k, node in enumerate(nodes):
         for operand in node.operands:
             last[operand], uses[operand] = k, uses.get(operand, 0) + 1
     changes = [0] * (len(nodes) + 2)
-    for node, k in places.items():
+    for k, node in enumerate(nodes):
         if len(node.step.results) == 1:
-            changes[k + 1] += node.nbytes
-            changes[(len(nodes) if node.holds > uses.get(node, 0) else last.get(node, k)) + 1] -= (
-                node.nbytes
-            )
+            end = len(nodes) if node.holds > uses.get(node, 0) else last.get(node, k)
+            changes[k + 1] += (nbytes := node.step.stored_bytes)
+            changes[end + 1] -= nbytes
     crossing = list(itertools.accumulate(changes))
     last_cut = len(nodes) * 3 // 4
     first_cut = max(len(nodes) // 4, min(1, last_cut))
