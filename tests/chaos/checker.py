@@ -24,6 +24,7 @@ _CANCELLING = 10.0  # seconds within which cancelled work stops, from docs/failu
 _CUT_SHORT = "KeyboardInterrupt", "CancelledError"
 _UNKNOWN = {"hit": (), "doomed": (), "troubled": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
+_UNKNOWN |= dict.fromkeys(("spared", "strays"), ())
 _WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limit, from the same
 # Under these every disk answers, so a mesh that closes can remove all that it has put there.
 _SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
@@ -34,8 +35,9 @@ _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
 JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "step", "main_job"
 JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
-JOBS += "cancel", "diffuse", "hide_halos", "statistic"
+JOBS += "cancel", "diffuse", "hide_halos", "statistic", "gather"
 SPILL_JOBS = "churn", "within_limit"  # and these, if it has a lane for them
+_PATHS = {"suspect_falsely": "false alarms", "wake_beside_successor": "successors"}
 
 
 class Violation(NamedTuple):
@@ -129,7 +131,7 @@ class History:
                 yield fault, driver, self.mesh_at(driver, fault["time"])[1] - fault["time"]
 
     def _failed_by(self, fault: Event) -> Iterator[str]:
-        """Meshes fail with the head, though they have no worker there and so were not doomed."""
+        """A mesh may fail though it was not doomed, as one may that was just starting."""
         if fault["confined"] or fault["harmless"]:
             return
         later = (other["time"] for other in self.faults if other["time"] > fault["time"])
@@ -277,7 +279,7 @@ def never_hangs(history: History) -> Iterator[str]:
         if seconds > PROMISE:
             yield f"an error after {seconds:.1f} s: {call}"
     for fault in history.faults:
-        has_left = fault.get("left") or fault.get("lingering")
+        has_left = fault.get("left") or fault.get("lingering") or fault["strays"]
         if has_left or fault.get("ended", 0) > fault["time"] + PROMISE:
             yield f"workers outlived their mesh: {fault}"
     for event in history.events:
@@ -351,6 +353,23 @@ def keeps_its_workers(history: History) -> Iterator[str]:
             yield f"a job was given up with most of its time left: {event}"
 
 
+def outlives_its_head(history: History) -> Iterator[str]:
+    for driver, failure in _spared(history):
+        if failure:
+            yield f"{driver} had no worker on the lost head, and failed: {failure}"
+
+
+def _spared(history: History) -> Iterator[tuple[str, Event | None]]:
+    """Each mesh that had to go on, and its failure, if that came before a close or a fault."""
+    for fault in history.faults:
+        for driver in fault["spared"]:
+            others = (x["time"] for x in history.faults if driver in x["doomed"])
+            end = min([fault["until"], *(time for time in others if time > fault["time"])])
+            own = (e for e in history.events if e.get("driver") == driver and _is_news(e))
+            news = next((e for e in own if fault["time"] < e["time"] < end), None)
+            yield driver, news if news and _is_failure(news) else None
+
+
 def cancels(history: History) -> Iterator[str]:
     for call, seconds in _cancellings(history):
         if seconds > _CANCELLING:
@@ -420,6 +439,7 @@ def _by(call: Call) -> str:
 
 
 _CHECKS = [right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded]
+_CHECKS += [outlives_its_head]
 _CHECKS += [written, keeps_its_workers, cancels, private, leaves_nothing, complete]
 
 
@@ -440,6 +460,16 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
+    logged = [history for name, history in lanes.items() if "mpi" not in name]
+    paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
+    paths |= {"resumed" for name in lanes if "resume" in name}
+    for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():
+        yield Violation("unreached", f"no mesh took this path: {path}")
+
+
+def _paths(histories: Sequence[History]) -> Counter[str]:
+    found = Counter(e["name"] for x in histories for e in x.events if e["kind"] == "path")
+    return found + Counter("outlived its head" for x in histories for y in _spared(x) if not y[1])
 
 
 def summary(histories: Sequence[History]) -> str:
@@ -477,6 +507,7 @@ def summary(histories: Sequence[History]) -> str:
     )
     excuses += ("a new mesh queued for its machines while one was lost" for _ in queued)
     lines.append(f"excused: {dict(Counter(filter(None, excuses)))}")
+    lines.append(f"paths of recovery: {dict(_paths(histories))}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
     return "\n".join([*lines, *_summary_of_writes(histories), *_summary_of_events(histories)])
 

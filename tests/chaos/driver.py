@@ -21,6 +21,7 @@ import socket
 import time
 import traceback
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterator
 from operator import itemgetter
 from pathlib import Path
@@ -54,6 +55,7 @@ class Driver:
         self.inside = self.stopping = False
         self.turns = itertools.count()
         self.workers: list[Any] = []
+        self.paths = Counter[str]()  # of recovery, that this mesh has been recorded to take
         # Names that are never saved over. A driver takes over those of the one that it replaces.
         saves = History(Reader(options.folder).events()).of("save")
         self.lasting = [x.begin["name"] for x in saves if x.succeeded and self.is_lasting(x.begin)]
@@ -76,6 +78,8 @@ class Driver:
         if left := re.search(r"had (\d+) s left.* carry on in another", text):
             minutes = int(os.environ.get("SBATCH_TIMELIMIT", _LONGEST_JOB))
             self.write("moved", left=int(left[1]), limit=60 * minutes)
+        if re.search("has a checkpoint after [1-9]", text):
+            self.write("path", name="resumed")
         if "is back" in text:
             self.note_workers()
         return False
@@ -84,6 +88,10 @@ class Driver:
         if (workers := self.mesh.workers if self.mesh else []) != self.workers:
             self.write("workers", workers=[[w.pid, w.machine] for w in workers])
             self.workers = workers
+        paths = getattr(self.mesh, "recovery_counts", self.paths)  # An earlier release has none.
+        for name in (paths - self.paths).elements():
+            self.write("path", name=name)
+        self.paths = paths
 
     def interrupt(self, *_: Any) -> None:
         """Ctrl-C is meant for the library, so one that would land in this file waits a moment."""
@@ -152,6 +160,7 @@ class Driver:
             shutil.rmtree(self.changed.pop(0), ignore_errors=True)
 
     def open(self, mesh: None, found: jobs.Found) -> None:
+        self.paths = Counter()
         self.opened, self.mesh = time.time(), sk.Mesh(**self.settings)
 
     def close(self, mesh: sk.Mesh, found: jobs.Found) -> None:
@@ -244,8 +253,9 @@ class Driver:
         room = None if damage or change else rng.choice([None, int(2 ** rng.uniform(10, 24))])
         written |= {"damage": damage, "change": change, "room": room}
         written |= {"is_wide": not is_roomy and rng.random() < 0.4}
+        again = options.seed + seed % 40 if "resume" in self.settings else seed
         choices = [
-            (10, jobs.random_program, {"seed": seed}),
+            (10, jobs.random_program, {"seed": again}),
             (1.5, jobs.random_program, {"seed": seed, "big": True}),
             (1, jobs.save, {"name": jobs.FIELD, "token": seed}),
             (2 if has_field else 10, self.model.hold, {"name": jobs.FIELD, "seed": seed}),
@@ -260,6 +270,7 @@ class Driver:
             (3, jobs.select, {"name": rng.choice([shared, jobs.FIELD]), "seed": seed}),
             (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
+            (2 * is_roomy, jobs.gather, {"seed": again}),
             (1, analyses.diffuse, {}),
             (2 * is_roomy, analyses.hide_halos, {}),
             (bool(self.archive) * (3 - 2.5 * is_roomy), analyses.statistic, opened),
@@ -276,6 +287,8 @@ class Driver:
         faulthandler.enable()
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         logging.getLogger("skerry").addFilter(self.overhear)
+        if "resume" in self.settings:
+            logging.getLogger("skerry").setLevel(logging.INFO)
         signal.signal(signal.SIGINT, self.interrupt)
         signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGINT))
         signal.signal(signal.SIGUSR1, self.handle)

@@ -21,6 +21,7 @@ from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event
 from tests.chaos.worlds import Bucket, Cluster, Disk, Slurm, Spilling, World, runs, until
 from tests.support.faults import paused, signal_all
+from tests.support.processes import is_alive
 
 
 class Effect(NamedTuple):
@@ -35,10 +36,13 @@ class Effect(NamedTuple):
     seconds: float = 0.0  # the least that it lasts
     troubled: Sequence[str] = ()  # drivers that may wait for its link, or lose what they spill
     afresh: bool = False  # and they then read all that they hold, and open another mesh
+    spared: Sequence[str] = ()  # drivers whose open meshes must keep their workers
+    strays: Sequence[int] = ()  # processes that it caused to start, which no mesh uses or has ended
     since: float | None = None  # when it struck, if that was long after it was set going
 
     def for_the_record(self) -> Event:
         told = {key: getattr(self, key) for key in ("doomed", "confined", "harmless", "readable")}
+        told |= {"spared": self.spared, "strays": self.strays}
         told |= {"troubled": self.troubled} | ({"since": self.since} if self.since else {})
         return told | {"hit": [x.pid if hasattr(x, "pid") else str(x) for x in self.hit[:8]]}
 
@@ -103,6 +107,47 @@ def slow_machine(at: Target) -> Iterator[Effect]:
             time.sleep(at.rng.uniform(0.05, min(1.5, at.deadline / 4)))
         time.sleep(0.05)
     yield Effect(victims, harmless=True)
+
+
+def suspect_falsely(at: Target) -> Iterator[Effect]:
+    """A pause that starts successors, and is well short of the deadline. They must then end."""
+
+    def agents() -> set[psutil.Process]:
+        return {p for p in psutil.process_iter() if runs(p, "cluster.agent")}
+
+    def strays() -> list[int]:
+        listed = {p for k in range(at.world.machines) for p in World.processes(at.world, k)}
+        return [p.pid for p in started - listed if p.is_running() and is_alive(p.pid)]
+
+    before = agents()
+    with paused(victims := at.world.processes(at.machine) * (at.deadline > 10)):
+        time.sleep(bool(victims) * at.rng.uniform(5, 7))
+        started = agents() - before
+    until(lambda: not strays(), PROMISE)
+    yield Effect(victims, harmless=True, strays=strays())
+
+
+def wake_beside_successor(at: Target) -> Iterator[Effect]:
+    """One mesh's part of a machine sleeps until that mesh has given it up."""
+    world, began = at.world, time.time()
+
+    def is_told() -> bool:
+        return History(world.reader.events()).mesh_at("recover", began)[1] < time.time()
+
+    victims = set(world.workers("recover", at.machine))
+    with contextlib.suppress(psutil.NoSuchProcess):
+        victims |= {x for p in victims if runs(x := p.parent(), "cluster.agent")}
+    with paused(list(victims)):
+        until(lambda: not victims or is_told(), PROMISE + 1, pause=0.2)
+        time.sleep(at.rng.choice([0, 0.3, 1.5]))
+    yield at._replace(driver="recover").one_mesh(list(victims))
+
+
+def lose_head(at: Target) -> Iterator[Effect]:
+    """Meshes that have no worker on its machine must go on."""
+    spared = [x for x in at.world.drivers if at.world.workers(x) and x not in at.users()]
+    for effect in kill_machine(at):
+        yield effect._replace(spared=spared)
 
 
 def pause_driver(at: Target) -> Iterator[Effect]:
@@ -471,6 +516,7 @@ ANYWHERE: list[Harm] = [
     *(kill_worker, kill_worker, kill_worker_and_its_successor, pause_worker, kill_driver),
     *(kill_machine, pause_machine, slow_machine, pause_driver, cut_off, cut_one_way),
     *(interrupt, interrupt, signal_driver, signal_workers),
+    *(suspect_falsely, wake_beside_successor),
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),

@@ -77,6 +77,18 @@ def partials(mesh: sk.Mesh, found: Found, seed: int) -> None:
     found["got"] = digest({"": ours.T @ ours + sk.asarray(eye)})
 
 
+def gather(mesh: sk.Mesh, found: Found, seed: int) -> None:
+    """A machine's ranks may share each replica. Every rank's own is then written to, and read."""
+    x, want = (pattern(xp, seed, (1100, 900)) for xp in (sk, np))
+    for _ in range(4):
+        x = x.redistribute((sk.Shard(0),) * mesh.ndim).persist()
+        x = x.redistribute((sk.Replicate(),) * mesh.ndim).persist()
+        x[::3] += 1
+        want[::3] += 1
+    found["got"] = digest({"": x.redistribute((sk.Shard(1),) * mesh.ndim)})
+    found["want"] = digest({"": want})
+
+
 @functools.cache
 def _reference(seed: int) -> dict[str, np.ndarray]:
     return reanalysis.run(np, **reanalysis.inputs(np, _ENSEMBLE, seed))

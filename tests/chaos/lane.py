@@ -32,6 +32,7 @@ KINDS = {
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
+    "resume": (World, "tcp"),  # meshes have names, and a new driver meets the old one's programs
     "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
 _QUEUEING = 60.0  # seconds, by when the other meshes have recovered and so stay where they are
@@ -77,6 +78,7 @@ class Lane:
         for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
+            mesh |= {"resume": name} if plan.kind == "resume" else {}
             words = ["--writes=100"] * (plan.kind == "files")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
         going, end = self.await_loads(0), time.monotonic() + 60 * plan.minutes
@@ -138,6 +140,8 @@ class Lane:
         usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if world.disks else harms.ON_A_BUCKET)
         usual += harms.ON_A_CLUSTER * world.is_cluster + [harms.slow_disk] * can_freeze
         usual += [harms.cut_link_for_a_while] * (KINDS[self.plan.kind][1] == "tcp")
+        usual += [harms.lose_head] * 2 * (type(world) is Cluster)
+        usual += [harms.kill_driver] * 8 * (self.plan.kind == "resume")
         if isinstance(world, Slurm) and world.has_users:
             usual += harms.ON_SLURM
         if isinstance(world, Spilling):
@@ -191,6 +195,8 @@ class Lane:
     def blow(self, harm: harms.Harm, undo: contextlib.ExitStack, beyond: bool = False) -> Blow:
         world, rng, number = self.world, self.rng, next(self.numbers)
         machine, driver = rng.randrange(world.machines), rng.choice(list(world.drivers))
+        if harm is harms.lose_head and isinstance(world, Cluster):
+            machine = world.head()
         time.sleep(rng.uniform(0, 0.3))
         until(lambda: world.last(driver)["kind"] == "begin", 2)  # so that it lands in a job
         if self.plan.kind == "files":
@@ -208,12 +214,13 @@ class Lane:
 
     def await_ending(self, blow: Blow, asleep: set[psutil.Process], kind: str) -> None:
         def kept() -> set[int]:
-            """Those that a mesh which recovers by itself now lists beside successors."""
+            """Those that a mesh which recovers by itself now lists beside successors, if unhurt."""
             events = [x for x in self.world.reader.events() if x["kind"] == "workers"]
             newest = {x["driver"]: x["workers"] for x in events if x["time"] > blow.began}
             lists = [x for name, x in newest.items() if _DRIVERS[name]["on_failure"] == "recover"]
             old, meshes = {p.pid for p in blow.workers}, [{pid for pid, _ in x} for x in lists]
-            return {pid for pids in meshes if pids - old for pid in pids}
+            struck = {p.pid for p in blow.workers if p in blow.effect.hit}
+            return {pid for pids in meshes if pids - old for pid in pids} - struck
 
         def left() -> list[int]:
             alive = {p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)}

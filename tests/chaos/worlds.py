@@ -291,6 +291,10 @@ class Cluster(World):
         free = (_CORES - sum(len(self.workers(x, k)) for x in self.drivers) for k in left)
         return waits and not call.noticed and sum(n >= 2 for n in free) < self.mesh["machines"]
 
+    def head(self) -> int:
+        host = wait_for(self._heads, lambda status: status.machines).head.partition(":")[0]
+        return [address for address, _ in self._hosts].index(host)
+
     def cut_pair(self, a: int, b: int) -> None:
         network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
 

@@ -150,14 +150,16 @@ class Analyst(Client):
             pile += self.rng.sample(choices, len(choices))
         return pile.pop()
 
-    def request(self):
-        names = [
+    def episodes(self):
+        return [
             name
             for name, (times, recovers) in EPISODES.items()
             if recovers in (None, self.recovers) and name in (self.settings["episodes"] or EPISODES)
             for _ in range(times or name in self.settings["episodes"])
         ]
-        name = self.draw(*names or ["compute"])
+
+    def request(self):
+        name = self.draw(*self.episodes() or ["compute"])
         with contextlib.suppress(FileNotFoundError):
             (self.folder / "pause-wanted").unlink()
             name = "write_on_a_machine_that_sleeps"

@@ -21,7 +21,8 @@ SETTLED = 45  # seconds after a fault's start or end, for which it explains a re
 TOLERANCE = 1e-12
 OWN_ERRORS = {"MeshError", "StoreError"}
 # A stopped agent cannot end its workers.
-PAUSES = "pause", "freeze", "pause_process", "pause_writer"
+PAUSES = "pause", "freeze", "pause_process", "pause_writer", "oversleep"
+SLOW = "keeping the others waiting"  # A machine that is starved of cores may be, at any time.
 RULES = []
 
 
@@ -79,6 +80,37 @@ class History:
         """Of the analysts' files, by the analysts and by other programs."""
         guests = [x | {"t": x["began"], "event": x["outcome"]} for x in self.of["guest"]]
         return self.where("write") + guests
+
+    def went_on(self, who, worker, fault):
+        """Whether a mesh that recovers was next seen with this worker, beside successors. The
+        struck ones must have been replaced."""
+        if not self.recovers.get(who) or fault["event"] != "fault":
+            return False
+        later = (x for x in self.of["workers"] if x["who"] == who and x["t"] > fault["t"])
+        is_struck = worker == fault.get("worker") or worker[0] == fault.get("machine")
+        return not is_struck and worker in next(later, {"workers": []})["workers"]
+
+    def spared(self):
+        """For each mesh that a fault must spare, and that no other struck: the signs of failure."""
+        for fault in self.faults:
+            for who in fault.get("spares", ()):
+                own = [x for x in self.calls if x["who"] == who and x["end"] > fault["t"]]
+                ends = [x["t"] for x in own if x["op"] in ("close", "release", "open", "recover")]
+                for x in self.faults_near({"t": fault["t"], "end": fault["end"] + 5}, before=10):
+                    is_aimed = x.get("who") == who and x["kind"] not in ("doze", "dawdle")
+                    if x is not fault and (is_aimed or x.get("may_fail")):
+                        ends += [x["t"]] * (who not in x.get("spares", ()))
+                end = min([fault["end"] + 5, *ends])
+                logs = [x for x in self.of["log"] if x["who"] == who and fault["t"] < x["t"] < end]
+                signs = [x for x in logs if "after:" in x["text"] and SLOW not in x["text"]]
+                signs += [x for x in own if "MeshError" in x["kinds"] and x["end"] < end]
+                if signs or end > min(fault["end"], fault["t"] + 25):
+                    yield fault, signs
+
+    def paths(self):
+        """How often each path of recovery was reached."""
+        spared = (f"outlived a {fault['path']}" for fault, signs in self.spared() if not signs)
+        return Counter([*(x["name"] for x in self.of["path"]), *spared])
 
     def waits(self):
         """For each mesh that a fault doomed: the seconds that calls went on before it was told."""
@@ -235,21 +267,40 @@ def told_in_time(history):
 
 @rule
 def workers_stop(history):
-    """Those of a doomed mesh, and of one that has closed or whose driver has gone."""
+    """Those of a doomed mesh, unless they go on beside successors; those that a mesh has given up;
+    and those of one that has closed or whose driver has gone."""
     gone = defaultdict(list)  # A later worker of the same driver may have the same number.
     for x in history.of["gone"]:
         gone[x["who"], *x["worker"]].append(x["t"])
     ends = [(x, who, x["t"]) for x in history.faults for who in x.get("dooms", ())]
     ends += [(x, x["who"], x["t"]) for x in history.where("close", "ok") + history.of["exit"]]
+    ends += [(x, x["who"], x["t"]) for x in history.of["workers"] if x["workers"]]
     for cause, who, start in ends:
         seen = [x for x in history.of["seen"] if x["who"] == who and x["t"] < start]
         seen = [x for x in seen if x["workers"]]
         for worker in seen[-1]["workers"] if seen else ():
+            if worker in cause.get("workers", ()) or history.went_on(who, worker, cause):
+                continue
             end = min((t for t in gone[who, *worker] if t >= seen[-1]["t"]), default=history.last)
             near = history.faults_near({"t": start, "end": end}, before=0)
             paused = {x["machine"] for x in near if x["kind"] in PAUSES}
             if history.awake(who, start, end) > TOLD and worker[0] not in paused:
                 yield "P6", cause, f"worker {worker} of {who} lived for {end - start:.1f} s more"
+
+
+@rule
+def spared_meshes_go_on(history):
+    """A mesh that recovers by itself would hide a needless failure from the other rules."""
+    for fault, signs in history.spared():
+        for sign in signs[:1]:
+            yield fault["promise"], sign, f"a {fault['path']} cost a mesh its workers"
+
+
+@rule
+def loans_are_recalled(history):
+    for event in history.of["recalled"]:
+        if event["waited"] is None or event["waited"] > TOLD:
+            yield "P140", event, "a borrower kept an older mesh waiting"
 
 
 @rule
@@ -409,6 +460,15 @@ def guests_end_well(history):
 
 
 @rule
+def reached(history):
+    """Restarting everyone, or computing all again, would keep the other rules."""
+    struck = {x["kind"] for x in history.faults if x.get("struck", True)}
+    for event in history.of["wanted"]:
+        for path in sorted({*event["paths"]} - {*history.paths(), *struck}):
+            yield "unreached", event, path
+
+
+@rule
 def finished(history):
     for event in history.of["broken"]:
         yield "recorder", event, "it failed"
@@ -429,6 +489,7 @@ def counts(history):
     yield f"calls: {calls.total()} {dict(calls)}; StoreError in {dict(refusals)}"
     yield f"requests: {dict(Counter(x['op'] for x in history.calls).most_common())}"
     yield f"episodes: {dict(Counter(x['name'] for x in history.of['episode']).most_common())}"
+    yield f"paths of recovery: {dict(sorted(history.paths().items()))}"
     saves, loads = (len(history.where(op, "ok")) for op in ("save", "load"))
     yield f"saves acknowledged: {saves}; loads checked: {loads}"
     waits = [seconds for *_, seconds in history.waits()]

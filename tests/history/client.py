@@ -18,6 +18,7 @@ import sys
 import threading
 import time
 import traceback
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -60,7 +61,9 @@ class Client:
         logging.getLogger("skerry").addHandler(handler)
         signal.signal(signal.SIGINT, self.on_ctrl_c)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
-        threading.Thread(target=self.show_stacks, daemon=True).start()
+        self.noting, self.counted = threading.Lock(), (None, Counter())
+        for watch in self.show_stacks, self.watch_for_successors:
+            threading.Thread(target=watch, daemon=True).start()
 
     def show_stacks(self):
         """Of a slow call, in the log. `dump_traceback_later` lacks the GIL, and so can crash."""
@@ -99,13 +102,28 @@ class Client:
             self.record.add("ok", **common, **result)
         self.began = math.inf
         self.note_workers()
+        self.note_paths()
         return result
 
-    def note_workers(self):
-        workers = [[x.machine, x.pid] for x in self.mesh.workers] if self.mesh else []
-        if workers != self.workers:
-            self.workers = workers
-            self.record.add("workers", who=self.who, workers=workers)
+    def note_workers(self, only_if_some_stay=False):
+        with self.noting:
+            workers = [[x.machine, x.pid] for x in mesh.workers] if (mesh := self.mesh) else []
+            some_stay = any(x in (self.workers or ()) for x in workers)
+            if workers != self.workers and (some_stay or not only_if_some_stay):
+                self.workers = workers
+                self.record.add("workers", who=self.who, workers=workers)
+
+    def watch_for_successors(self):
+        """They take over in the middle of a call."""
+        while self.settings["mesh"].get("on_failure") == "recover" and not time.sleep(0.05):
+            self.note_workers(only_if_some_stay=True)
+
+    def note_paths(self):
+        counts = getattr(self.mesh, "recovery_counts", Counter())  # An earlier release has none.
+        before = self.counted[1] if self.counted[0] is self.mesh else Counter()
+        self.counted = self.mesh, counts
+        for name in (counts - before).elements():
+            self.record.add("path", who=self.who, name=name)
 
     def placed(self):
         return jobs.Placed(sk, self.rng.random())
@@ -230,9 +248,10 @@ class Client:
     def save(self, name=None):
         name, number, on = name or self.pick_name(is_new=True), next(self.numbers), self.placed()
         arrays = jobs.version(number)
+        options = {"copies": 3} if name.startswith(tuple(self.settings["thrice"])) else {}
 
         def work():
-            sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name)
+            sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name, **options)
 
         self.call("save", work, name=name, number=number, digest=jobs.digest(*arrays.values()))
 

@@ -18,9 +18,10 @@ import traceback
 
 import psutil
 
-from tests.history.world import DRIVERS, family, send, until
+from tests.history import check, losses, record
+from tests.history.world import DRIVERS, LONG, PROGRAMS, family, is_alive, send, until
 
-LONG = 36  # seconds: long enough to see whether the error comes within 30
+OVERTIME = 240  # seconds for which faults go on, at most, while some path has not been reached
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
 # Each of these has a method of its own.
 LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
@@ -29,9 +30,9 @@ MANIFESTS = "manifests/*/*"
 
 
 class Nemesis:
-    def __init__(self, world, minutes, roles, kinds):
+    def __init__(self, world, minutes, roles, kinds, paths):
         """If there are any `kinds`, machines meet only those faults, and each in its turn."""
-        self.roles, self.kinds = roles, itertools.cycle(kinds)
+        self.roles, self.kinds, self.paths = roles, itertools.cycle(kinds), paths
         self.world, self.record, self._numbers = world, world.record, itertools.count()
         self.open_calls, self.workers, self.names = {}, {}, set()
         self.minutes, self.ended = minutes, threading.Event()
@@ -45,7 +46,11 @@ class Nemesis:
         until(lambda: len(self.names) > 2, 120 if "raise" in self.roles else 10)
         streams = [self.in_thread(self.stream, x) for x in (self.harm_machine, self.harm_driver)]
         streams.append(self.in_thread(self.stream, self.harm_analyst, 60))
+        self.record.add("wanted", paths=self.paths)
         self.ended.wait(60 * self.minutes)
+        for _ in range(OVERTIME // 10):
+            if self.paths and any(check.reached(check.History(record.read(self.world.folder)))):
+                self.ended.wait(10)
         self.ended.set()
         for stream in streams:
             stream.join()
@@ -94,13 +99,15 @@ class Nemesis:
                 self.names |= {event["name"]} if event["op"] == "save" else set()
             elif event["event"] in ("ok", "error"):
                 self.open_calls.pop(event["who"], None)
+            elif event["event"] == "wish" and event["kind"] in losses.WISHES:
+                self.in_thread(self.aim, event["who"], event["kind"], event["seed"])
             elif event["event"] == "wish":
                 self.grant(event["who"], event["kind"])
             elif event["event"] == "workers":
                 found = [(event["who"], x, world.worker(*x)) for x in event["workers"]]
                 self.workers[event["who"]] = found = [x for x in found if x[2]]
                 self.record.add("seen", who=event["who"], workers=[x[1] for x in found])
-                alive += found
+                alive += [x for x in found if x not in alive]
 
     def live_workers(self, who):
         workers = [x for x in self.workers.get(who, ()) if is_alive(x[2])]
@@ -111,6 +118,11 @@ class Nemesis:
         for _, pair, worker in self.live_workers(who)[:1]:
             with self.fault(kind, who=who, worker=pair, dooms=[who], is_wished=True):
                 send([worker], signal.SIGKILL if kind == "kill_worker" else signal.SIGTERM)
+
+    def aim(self, who, kind, seed):
+        if workers := self.live_workers(who):
+            _, pair, victim = workers[seed % len(workers)]
+            losses.WISHES[kind](self, victim, who=who, worker=pair, seed=seed)
 
     @contextlib.contextmanager
     def fault(self, kind, **fields):
@@ -158,9 +170,12 @@ class Nemesis:
             kinds += ["cut_pair", "cut_from_drivers", "split", "reboot_all", "replace_voter"]
         if world.hosts_workers:
             kinds += ["kill_process", "pause_process", "pause_writer"] * 2 + ["blank_first"]
-        kind = next(self.kinds, None) or rng.choice(kinds)
-        if kind not in (*kinds, *world.faults):
+        if (kind := next(self.kinds, "any")) == "any":
+            kind = rng.choice(kinds)
+        if kind == "rest" or kind not in (*kinds, *world.faults):
             return
+        if kind in losses.OF_MACHINES:
+            return losses.OF_MACHINES[kind](self, k, rng)
         has_snapshot = (world.folder / f"snapshot-{k}").exists()
         if kind == "snapshot" or (kind == "old_disk" and not has_snapshot):
             return [world.snapshot(x) for x in range(world.machines)]
@@ -441,7 +456,8 @@ class Nemesis:
         clients = [
             x
             for role, x in list(self.world.clients.items())
-            if ("analyst" in role) == is_analyst and role not in self.spared
+            if (PROGRAMS.get(role) in ("analyst", "modeller")) == is_analyst
+            if role not in (*self.spared, "borrower")
         ]
         if not clients:
             return
@@ -485,7 +501,7 @@ class Nemesis:
             self.in_thread(pause).join(9)
 
     def audit(self):
-        """With the drivers gone, loads every name, and again without each machine in turn."""
+        """With the drivers gone, loads every name, and again without each machine or rack."""
         world, self.is_stopping = self.world, True
         until(lambda: len(self.workers) >= len(world.clients), 5)
         time.sleep(5)
@@ -494,30 +510,26 @@ class Nemesis:
         until(lambda: not world.clients, HUNG + 30)
         world.prepare_for_audit()
         self.wait_until_whole()
-        self.record.add("audit", machines=world.machines)
+        units = world.racks or [[k] for k in range(world.machines)]
+        self.record.add("audit", machines=len(units))
         world.tool("verify", is_final=True)
-        for k in None, *range(world.machines):
+        for k, unit in (None, []), *enumerate(units):
             fields = {
                 "touches_store": True,
                 "may_fail": world.hosts_workers,
                 "machine": world.name(k),
             }
             with contextlib.nullcontext() if k is None else self.fault("audit_loss", **fields):
-                if k is not None:
-                    world.power_off(k) if world.has_network else world.swap(k, "empty")
+                for x in unit:
+                    world.power_off(x) if world.has_network else world.swap(x, "empty")
                 world.start_client("audit", audit={"names": sorted(self.names), "without": k})
                 until(lambda: not world.clients, 2 * HUNG)
-                if k is not None:
-                    world.power_on(k) if world.has_network else self.repair()
+                for x in unit:
+                    world.power_on(x) if world.has_network else self.repair()
+                if unit:
                     self.wait_until_whole()
 
 
 def contents(path):
     with contextlib.suppress(OSError):
         return path.read_bytes()
-
-
-def is_alive(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False

@@ -60,6 +60,15 @@ class Forger:
         self.add("alone", began=began)
         self.add("healed", number=-began)
 
+    def succession(self, stays, ends):
+        """The machine "n0" is struck, and its mesh goes on with one of its two workers."""
+        self.add("client", who="heir", recovers=True)
+        self.add("seen", who="heir", workers=[stays, ends])
+        self.fault("cut", machine="n0", dooms=["heir"])
+        self.add("workers", who="heir", workers=[stays, ["n2", 3]])
+        self.add("gone", who="heir", worker=ends)
+        self.add("gone", 60, who="heir", worker=stays)
+
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
         return {"number": save["number"], "got": save["digest"]}
@@ -432,6 +441,40 @@ def cancelled_steps_that_never_stop(f):
 @plants("P93")
 def damage_that_verify_passes(f):
     f.add("verified", is_whole=True, damaged=20, left=20)
+
+
+@plants("P6")
+def a_struck_worker_that_passes_for_a_survivor(f):
+    f.succession(stays=["n0", 1], ends=["n1", 2])
+
+
+@plants("P6")
+def a_slow_worker_that_stays_beside_its_successor(f):
+    f.add("seen", workers=[["n0", 1], ["n1", 2]])
+    f.add("workers", workers=[["n0", 3], ["n1", 2]])
+    f.add("gone", 31, worker=["n0", 1])
+
+
+@plants("P131")
+def a_false_suspicion_that_replaces_a_machine(f):
+    f.fault("doze", path="short pause", spares=["forged"], promise="P131")
+    f.add("log", text="skerry: recovering the mesh, after: it was silent")
+
+
+@plants("P139")
+def a_mesh_that_fails_with_its_head(f):
+    f.fault("kill", path="lost head", spares=["forged"], promise="P139", may_fail=True)
+    f.call("chain", "error", kinds=["MeshError"])
+
+
+@plants("P140")
+def a_loan_that_is_not_given_back(f):
+    f.add("recalled", waited=31)
+
+
+@plants("unreached")
+def a_run_in_which_every_fault_costs_a_restart(f):
+    f.add("wanted", paths=["a path that nothing takes"])
 
 
 @plants("recorder")

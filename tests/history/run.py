@@ -45,7 +45,8 @@ def run_world(name, options):
         world.spawn(["sh", "-c", "while :; do :; done"], "burners")
     world.episodes = options.episodes or world.episodes
     roles = [role for role in options.drivers if role in world.roles]
-    Nemesis(world, options.minutes, roles, world.faults or options.faults).run()
+    paths = world.paths if len(roles) == len(world.roles) else ()
+    Nemesis(world, options.minutes, roles, world.faults or options.faults, paths).run()
 
 
 def main():

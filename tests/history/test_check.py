@@ -84,6 +84,11 @@ def test_blank_machines_may_refuse_if_the_save_loads_afterwards(sound):
     assert not check.violations(sound.events)
 
 
+def test_a_survivor_may_go_on_beside_a_successor(sound):
+    sound.succession(stays=["n1", 2], ends=["n0", 1])
+    assert not check.violations(sound.events)
+
+
 def test_a_failed_replacement_may_leave_a_whole_draft(sound):
     sound.write("create", 1)
     sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])

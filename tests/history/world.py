@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 
 import psutil
@@ -19,13 +20,22 @@ from tests.history.record import Record, read
 
 SKERRY = sys.executable, "-m", "skerry"
 DRIVERS = "10.7.0.100"
+LONG = 36  # seconds: long enough to see whether the error comes within 30
 ROLES = {
     "raise": {"on_failure": "raise"},
     "recover": {"on_failure": "recover"},
     "tight": {"on_failure": "raise", "memory_limit": "5 MiB"},
     "analyst": {"on_failure": "raise", "memory_limit": "8 MiB"},
     "recovering_analyst": {"on_failure": "recover"},
+    "modeller": {"on_failure": "recover"},
+    "sharer": {"on_failure": "raise"},
+    "borrower": {"on_failure": "raise", "machines": 1},
+    "resumer": {"on_failure": "raise"},
+    "recovering_resumer": {"on_failure": "recover"},
 }
+PROGRAMS = dict.fromkeys(("analyst", "recovering_analyst"), "analyst")  # The rest are clients.
+PROGRAMS |= dict.fromkeys(("modeller", "sharer", "borrower"), "modeller")
+PROGRAMS |= dict.fromkeys(("resumer", "recovering_resumer"), "resumer")
 SLURM = """\
 ClusterName=history
 SlurmctldHost={host}(10.7.0.1)
@@ -76,6 +86,12 @@ def family(pid):
     return []
 
 
+def is_alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
 def until(condition, seconds):
     give_up = time.monotonic() + seconds
     while not (met := condition()) and time.monotonic() < give_up:
@@ -88,7 +104,9 @@ class Folder:
 
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
     faults = ()  # If there are any, its machines meet only these.
-    shapes, roles = [[2, 2], [1, 3], [3, 1], [2, 3]], tuple(ROLES)  # of its meshes and its drivers
+    shapes, roles = [[2, 2], [1, 3], [3, 1], [2, 3]], tuple(ROLES)[:5]  # of meshes, and drivers
+    racks = thrice = ()  # each rack's machines; and how the names begin that have three copies
+    paths = ()  # of recovery, which a run must reach
     bucket = None  # If there is one, the analysts' Zarr stores are in it.
 
     def __init__(self, folder, seed):
@@ -110,17 +128,19 @@ class Folder:
             streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
             return subprocess.Popen(words, start_new_session=True, **streams)
 
-    def start_client(self, role, **more):
+    def start_client(self, role, options=(), **more):
         life = next(self._lives)
         who, mesh = f"{role}-{life}", self.mesh | ROLES.get(role, {}) | {"shard_above": 4096}
+        mesh.update(options)
         if role == "probe":
             mesh |= {"machines": 1, "queue_timeout": 30}
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": self.shapes, "store": self.store, **more}
         settings |= {"bucket": self.bucket, "episodes": self.episodes, "inherited": self.inherited}
+        settings = {"thrice": self.thrice, "world_seed": self.seed} | settings
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
-        module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
+        module = f"tests.history.{PROGRAMS.get(role, 'client')}"
         words = sys.executable, "-m", module, json.dumps(settings)
         self.clients[role] = who, self.spawn(words, who)
 
@@ -155,7 +175,7 @@ class Folder:
         """The release that is running begins the store with its first save."""
         names = [f"inherited/{k}" for k in range(8)]
         until(self.is_whole, 180)
-        self.start_client("earlier_release", probe=[], saves=[*names, "hot", "warm-0"])
+        self.start_client("earlier_release", probe=[], saves=[*names, "hot", "warm-0"], thrice=[])
         who, process = self.clients.pop("earlier_release")
         self.record.add("exit", who=who, status=process.wait(300))
         if errors := [x for x in read(self.folder) if x["event"] == "error"]:
@@ -309,7 +329,10 @@ class Servers(StandIns):
         init = "sh", "-c", f'hostname {self.name(k)}; "$@"; exit $?', "init"
         own = f"--name={self.name(k)}", f"--data={self.disk(k)}", "--repair-after=20"
         words = *self._inside[self.addresses[k]], *apart, *init, *SKERRY, *self.command, *own
-        self._daemons[k] = self.spawn(words, f"n{k}")
+        self._daemons[k] = self.spawn([*words, *self.options_of(k)], f"n{k}")
+
+    def options_of(self, k):
+        return ()
 
     def power_off(self, k):
         processes = self.processes(k)
@@ -344,6 +367,43 @@ class Pair(Servers):
     """Only two such machines. No save is promised while one is away, so it meets just one fault."""
 
     machines, faults = 2, ("replace_voter",)
+
+
+class Racks(Servers):
+    """Three racks of two. They are named at a restart, as in a store that had none before."""
+
+    machines, racks, has_named_racks = 6, [[0, 1], [2, 3], [4, 5]], False
+    roles, thrice = ("raise", "recover"), ("thrice/", "warm-1", "warm-2", "cold/recover")
+    faults = "lose_rack", "lose_two", "lose_rack", "any", "any"
+    paths = "lose_rack", "lose_two"
+
+    def options_of(self, k):
+        return [f"--rack=r{x[0]}" for x in self.racks if k in x and self.has_named_racks]
+
+    def begin_store(self):
+        super().begin_store()
+        self.restart()
+
+    def restart(self):
+        self.has_named_racks = True
+        super().restart()
+        until(self.is_whole, 180)
+        is_whole = until(lambda: self.tool("repair") and self.tool("verify"), 180)
+        self.record.add("repaired", is_whole=is_whole)
+
+    def holders(self):
+        found = defaultdict(list)
+        for k in range(self.machines):
+            with contextlib.suppress(OSError):
+                for path in self.disk(k).glob("versions/*/*/c*"):
+                    found[path.relative_to(self.disk(k))].append(k)
+        return found
+
+
+class Hall(Racks):
+    """Four racks of five, which make two groups. Most of the disks have no vote."""
+
+    machines, racks = 20, [list(range(k, k + 5)) for k in range(0, 20, 5)]
 
 
 class Cluster(Servers):
@@ -387,6 +447,54 @@ class Rivals(Cluster):
         self.restart()
 
 
+class Heads(Cluster):
+    """The two that may be the head have one core each, so most meshes have no worker there."""
+
+    machines, newcomers, head_count, shapes = 6, 0, 2, [[2, 3], [3, 2]]
+    roles, faults = ("raise", "recover", "modeller"), ("lose_head", "rest", "rest", "rest")
+    paths = "outlived a lost head", "successors"
+
+    def options_of(self, k):
+        return ["--cores=1", "--memory=1GiB"] * (k < self.head_count)
+
+    def start_client(self, role, **more):
+        """One's successors go to a spare, and the other's beside its other workers."""
+        spare = {"spares": 1} if role == "modeller" else {}
+        super().start_client(role, spare, **more)
+
+    def head(self):
+        words = *SKERRY, "status", self.heads
+        said = until(lambda: subprocess.run(words, capture_output=True, text=True).stdout, 60)
+        return self.addresses.index(said.split()[1].partition(":")[0])
+
+
+class Queue(Cluster):
+    """So few cores that meshes wait for them. Nothing here fails."""
+
+    machines, newcomers, shapes, roles = 3, 0, [[1, 2], [2, 2]], ("borrower",)
+    faults, paths = ("rest",), ("loan",)
+
+    def options_of(self, k):
+        return ["--cores=2"]
+
+    def start_client(self, role, **more):
+        super().start_client(role, {"machines": 1}, cores=2 * self.machines, **more)
+
+
+class Models(StandIns):
+    """Its drivers ask for most of their faults."""
+
+    roles, shapes = ("modeller", "sharer"), [[2, 2], [2, 3], [3, 2]]
+    paths = "successors", "baselines", "false alarms", "failed successors", "slow machines"
+    paths += "restarts", "kill_again", "woke beside its successor", "kill_sharer"
+
+
+class Reruns(Servers):
+    """Its drivers are scripts that are run again and again."""
+
+    roles, paths = ("resumer", "recovering_resumer"), ("resumed", "kill_script")
+
+
 class Slurm(Folder):
     """Each mesh is a job of one minute on a real Slurm, which has one node."""
 
@@ -414,3 +522,5 @@ class Slurm(Folder):
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
 WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket, "rivals": Rivals, "crowd": Crowd}
+WORLDS |= {"models": Models, "reruns": Reruns, "racks": Racks, "hall": Hall}
+WORLDS |= {"heads": Heads, "queue": Queue}

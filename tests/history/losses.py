@@ -1,0 +1,164 @@
+"""Faults that are aimed at one path of recovery each. Each is given the nemesis first.
+
+A fault's `spares` lists the drivers whose meshes must keep their workers, by its `promise`.
+"""
+
+import contextlib
+import random
+import re
+import signal
+import time
+from pathlib import Path
+
+import psutil
+
+from tests.history.world import DRIVERS, LONG, family, is_alive, send, until
+
+
+def lose_rack(nemesis, k, rng):
+    """That counts as one loss, so nothing may be refused. Its disks may come back empty."""
+    world, way = nemesis.world, rng.choice(["off", "off", "emptied", "emptied", "paused", "cut"])
+    rack = next(x for x in world.racks if k in x)
+    own = [world.addresses[x] for x in rack]
+    rest = [x for x in (*world.addresses, DRIVERS) if x not in own]
+    with nemesis.fault("lose_rack", touches_store=True, way=way, machines=rack):
+        with contextlib.ExitStack() as back:
+            if way == "paused":
+                processes = [p for x in rack for p in world.processes(x)[2:]]
+                back.enter_context(stopped(nemesis, processes))
+            else:
+                world.drop(own, rest)
+                world.drop(rest, own)
+                for x in rack if way != "cut" else ():
+                    world.power_off(x)
+                    back.callback(world.power_on, x)
+                    if way == "emptied":
+                        world.swap(x, "empty")
+                back.callback(world.heal)
+            audit = {"names": sorted(nemesis.names), "without": "a rack"}
+            nemesis.probe(audit=audit, is_spared=True)
+            time.sleep(rng.choice([0, 10]))
+        nemesis.wait_until_whole()
+        if way == "emptied":
+            nemesis.repair(by_itself=rng.random() < 0.5)
+
+
+def lose_two(nemesis, _, rng):
+    """They share a file of a save that has three copies. Every such save must load meanwhile."""
+    world, name = nemesis.world, f"thrice/{rng.randrange(10**6)}"
+    nemesis.probe(probe=[], saves=[name], is_spared=True)
+    holders = sorted(world.holders().items())
+    pair = rng.sample(rng.choice([x for _, x in holders if len(x) > 2] or [[0, 1]]), 2)
+    with nemesis.fault("lose_two", touches_store=True, is_many=True, machines=pair):
+        for k in pair:
+            world.power_off(k)
+        names = [x for x in sorted(nemesis.names) if x.startswith(world.thrice)]
+        nemesis.probe(audit={"names": names, "without": "two machines"}, is_spared=True)
+        for k in pair:
+            world.power_on(k)
+        nemesis.wait_until_whole()
+
+
+def lose_head(nemesis, _, rng):
+    world, way = nemesis.world, rng.choice(["kill", "power_cut", "pause", "cut"])
+    dooms = nemesis.meshes_on(k := world.head())
+    spares = [x for x in list(nemesis.workers) if x not in dooms and nemesis.live_workers(x)]
+    fields = {"machine": world.name(k), "dooms": dooms, "spares": spares, "promise": "P139"}
+    with nemesis.fault(way, path="lost head", touches_store=True, may_fail=True, **fields):
+        nemesis.strike(way, k, LONG, way in ("kill", "power_cut"), rng)
+        nemesis.wait_until_whole()
+
+
+@contextlib.contextmanager
+def stopped(nemesis, processes):
+    nemesis.paused.update(processes)
+    send(processes, signal.SIGSTOP)
+    yield
+    nemesis.paused.difference_update(processes)
+    send(processes, signal.SIGCONT)
+
+
+def host_of(worker):
+    """Its agent, and all that agent's workers."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if "cluster.agent" in " ".join((agent := worker.parent()).cmdline()):
+            return family(agent.pid)
+    return [worker]
+
+
+def shares_a_replica(worker):
+    with contextlib.suppress(OSError):
+        mapped = Path(f"/proc/{worker.pid}/maps").read_text()
+        return re.search(r" rw-p .*/memfd:skerry-\w{32}", mapped)
+
+
+def kill_sharer(nemesis, victim, **fields):
+    is_sharing = until(lambda: shares_a_replica(victim), 2)
+    with nemesis.fault("kill_sharer", struck=bool(is_sharing), dooms=[fields["who"]], **fields):
+        send([victim], signal.SIGKILL)
+
+
+def kill_host(nemesis, victim, **fields):
+    with nemesis.fault("kill_host", dooms=[fields["who"]], **fields):
+        send(host_of(victim), signal.SIGKILL)
+
+
+def kill_twice(nemesis, victim, who, **fields):
+    """The second is a survivor, before or after the successor has taken over, or that successor."""
+
+    def newcomers():
+        return [x for x in nemesis.live_workers(who) if x not in before]
+
+    before, rng = nemesis.live_workers(who), random.Random(fields["seed"])
+    kill_host(nemesis, victim, who=who, **fields)
+    if (way := rng.choice(["early", "survivor", "successor", "successor"])) == "early":
+        time.sleep(rng.uniform(0.05, 0.5))
+    else:
+        until(newcomers, 20)
+    found = newcomers() if way == "successor" else nemesis.live_workers(who)
+    for _, pair, second in rng.sample(found, min(1, len(found))):
+        with nemesis.fault("kill_again", who=who, worker=pair, dooms=[who], way=way):
+            send([second], signal.SIGKILL)
+
+
+def doze(nemesis, victim, **fields):
+    """For long enough to be suspected, and well short of the deadline."""
+    rng, spares = random.Random(fields["seed"]), [fields["who"]]
+    with (
+        nemesis.fault("doze", path="short pause", spares=spares, promise="P131", **fields),
+        stopped(nemesis, rng.choice([[victim], host_of(victim)])),
+    ):
+        time.sleep(rng.uniform(5, 10))
+
+
+def oversleep(nemesis, victim, who, **fields):
+    """Its host wakes once a successor has its ranks. What would end it wakes a little later."""
+
+    def is_replaced():
+        return (listed := nemesis.workers[who]) and victim not in [x[2] for x in listed]
+
+    host, rng, above = host_of(victim), random.Random(fields["seed"]), []
+    with contextlib.suppress(psutil.NoSuchProcess):
+        above = [host[0].parent()] * (nemesis.world.hosts_workers and host != [victim])
+    fields |= {"who": who, "dooms": [who], "machine": fields["worker"][0]}
+    with nemesis.fault("oversleep", **fields), stopped(nemesis, above):
+        with stopped(nemesis, host):
+            until(is_replaced, LONG)
+            time.sleep(rng.choice([0, 0.3, 1.5, 8 * bool(above)]))
+            if is_replaced() and is_alive(victim):
+                nemesis.record.add("path", name="woke beside its successor")
+        time.sleep(2)
+
+
+def dawdle(nemesis, victim, **fields):
+    """It gets a tenth of the time, until it is replaced."""
+    give_up = time.monotonic() + 25
+    with nemesis.fault("dawdle", **fields):
+        while is_alive(victim) and time.monotonic() < give_up:
+            with stopped(nemesis, [victim]):
+                time.sleep(0.09)
+            time.sleep(0.01)
+
+
+OF_MACHINES = {x.__name__: x for x in (lose_rack, lose_two, lose_head)}
+WISHES = {x.__name__: x for x in (kill_sharer, kill_host, kill_twice, doze, oversleep, dawdle)}
