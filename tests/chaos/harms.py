@@ -117,6 +117,9 @@ def suspect_falsely(at: Target) -> Iterator[Effect]:
 
     def strays() -> list[int]:
         listed = {p for k in range(at.world.machines) for p in World.processes(at.world, k)}
+        for process in list(listed):  # An agent's compiler has the same command line.
+            with contextlib.suppress(psutil.NoSuchProcess):
+                listed.update(process.children(recursive=True))
         return [p.pid for p in started - listed if p.is_running() and is_alive(p.pid)]
 
     before = agents()

@@ -289,6 +289,15 @@ def workers_stop(history):
 
 
 @rule
+def sleepers_end_once_awake(history):
+    for fault in (x for x in history.faults if x["kind"] == "oversleep"):
+        own = (x for x in history.of["gone"] if x["t"] > fault["t"] and x["who"] == fault["who"])
+        end = next((x["t"] for x in own if x["worker"] == fault["worker"]), history.last)
+        if history.awake(fault["who"], fault["end"], end) > TOLD:
+            yield "P132", fault, "a worker stayed beside its successor"
+
+
+@rule
 def spared_meshes_go_on(history):
     """A mesh that recovers by itself would hide a needless failure from the other rules."""
     for fault, signs in history.spared():

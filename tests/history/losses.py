@@ -137,6 +137,7 @@ def oversleep(nemesis, victim, who, **fields):
     def is_replaced():
         return (listed := nemesis.workers[who]) and victim not in [x[2] for x in listed]
 
+    others = [x for x in nemesis.live_workers(who) if x[2] != victim]
     host, rng, above = host_of(victim), random.Random(fields["seed"]), []
     with contextlib.suppress(psutil.NoSuchProcess):
         above = [host[0].parent()] * (nemesis.world.hosts_workers and host != [victim])
@@ -144,8 +145,9 @@ def oversleep(nemesis, victim, who, **fields):
     with nemesis.fault("oversleep", **fields), stopped(nemesis, above):
         with stopped(nemesis, host):
             until(is_replaced, LONG)
-            time.sleep(rng.choice([0, 0.3, 1.5, 8 * bool(above)]))
-            if is_replaced() and is_alive(victim):
+            time.sleep(rng.choice([0, 0.3, 2.5, 8 if above else 1]))
+            has_survivors = any(x in others for x in nemesis.live_workers(who))
+            if is_replaced() and has_survivors and is_alive(victim):
                 nemesis.record.add("path", name="woke beside its successor")
         time.sleep(2)
 

@@ -461,6 +461,12 @@ def a_false_suspicion_that_replaces_a_machine(f):
     f.add("log", text="skerry: recovering the mesh, after: it was silent")
 
 
+@plants("P132")
+def a_worker_that_wakes_and_stays(f):
+    f.fault("oversleep", worker=["n0", 9], machine="n0")
+    f.add("gone", 31, worker=["n0", 9])
+
+
 @plants("P139")
 def a_mesh_that_fails_with_its_head(f):
     f.fault("kill", path="lost head", spares=["forged"], promise="P139", may_fail=True)
