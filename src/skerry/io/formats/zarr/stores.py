@@ -79,7 +79,7 @@ class Stamps:
         if self._root:
             return versions.of_path(os.path.join(self._root, key), revalidated)
         if self.kind == "ObjectStore":
-            return _object_stamp(store.store.head(key))
+            return object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
             path = posixpath.join(store.path.rstrip("/"), key)
             fresh = {} if self.is_on_the_web else {"refresh": True}  # That client has no cache.
@@ -127,7 +127,7 @@ class Stamps:
                 yield from ((path[len(top) :], versions.of_path(path, done)) for path in paths)
         elif self.kind == "ObjectStore":
             for page in store.store.list(prefix or None, chunk_size=1000):
-                yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
+                yield from ((entry["path"][skip:], object_stamp(entry)) for entry in page)
         elif self.kind == "FsspecStore":
             top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
             top = top.rstrip("/")
@@ -411,9 +411,11 @@ def portable_store(store: Any) -> Any:
     if type(store) is LocalStore:
         return LocalStore(store.root.absolute(), read_only=store.read_only)
     if (cache := fsspecs_cache(store)) is not None:  # Each worker's would keep old chunks for ever.
+        from skerry.io.formats.zarr.caches import decompressing_as
+
         beneath = cache.fs.get_mapper(store.path)
         direct = type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
-        return portable_store(direct)
+        return decompressing_as(cache, portable_store(direct))
     if is_cached_by_fsspec(store) and "_store" in vars(store):
         (outer := copy.copy(store))._store = portable_store(store._store)
         return outer
@@ -425,12 +427,12 @@ def is_cached_by_fsspec(store: Any) -> bool:
 
 
 def fsspecs_cache(store: Any) -> Any:
-    """The file system of a `simplecache::` or `filecache::` URL, unless it also decompresses."""
+    """The file system of a `simplecache::`, `filecache::` or `blockcache::` URL."""
     if type(store).__name__ != "FsspecStore":
         return None
     fs = vars(store.fs).get("sync_fs", store.fs)
-    is_cache = type(fs).__name__ in ("SimpleCacheFileSystem", "WholeFileCacheFileSystem")
-    return fs if is_cache and not fs.compression else None
+    kinds = "SimpleCacheFileSystem", "WholeFileCacheFileSystem", "CachingFileSystem"
+    return fs if type(fs).__name__ in kinds else None
 
 
 def placed_at(array: Any, place: Any) -> Any:
@@ -606,7 +608,7 @@ def _kind(store: Any) -> str:
     return next((c.__name__ for c in classes if c.__module__.startswith("zarr.storage")), "")
 
 
-def _object_stamp(entry: Mapping[str, Any]) -> int:
+def object_stamp(entry: Mapping[str, Any]) -> int:
     """obstore gives the start of 1970 for a date that the server did not send."""
     date = entry["last_modified"]
     dated = {"name": entry["path"], "last_modified": date if date.timestamp() else None}
