@@ -389,6 +389,13 @@ def short_steps_stop(history):
 
 
 @rule
+def memory_comes_back(history):
+    for call in history.where("let_go", "ok"):
+        if call["held"] > 2**20:
+            yield "P102", call, f"a worker held {call['held']} bytes, with no array alive"
+
+
+@rule
 def drivers_survive(history):
     excused = {x["who"] for x in history.faults if x.get("kills")}
     excused |= {x["who"] for x in history.of["done"]}

@@ -35,6 +35,7 @@ DECK = {
     "update": 12,
     "keep_state": 4,
     "release": 0.5,
+    "let_go": 1.5,
     "save": 24,
     "load": 24,
     "save_wide": 3,
@@ -233,6 +234,12 @@ class Client:
 
     def release(self):
         self.call("release", lambda: {"released": self.mesh.release()})
+
+    def let_go(self):
+        """Of every array. Whatever faults have cut short must not keep one on a worker."""
+        self.state = self.held = None
+        gc.collect()
+        self.call("let_go", lambda: {"held": self.mesh.stats().held_bytes})
 
     def pick_name(self, is_new):
         draw = self.rng.random()

@@ -44,11 +44,12 @@ def lose_rack(nemesis, k, rng):
 
 
 def lose_two(nemesis, _, rng):
-    """They share a file of a save that has three copies. Every such save must load meanwhile."""
+    """They share a file of a new save that has three copies. Every such save must load meanwhile."""
     world, name = nemesis.world, f"thrice/{rng.randrange(10**6)}"
+    earlier = {key for key, _ in world.holders()}
     nemesis.probe(probe=[], saves=[name], is_spared=True)
-    holders = sorted(world.holders().items())
-    pair = rng.sample(rng.choice([x for _, x in holders if len(x) > 2] or [[0, 1]]), 2)
+    new = [x for (key, _), x in sorted(world.holders().items()) if key not in earlier and x[1:]]
+    pair = rng.sample(rng.choice(new or [range(world.machines)]), 2)
     with nemesis.fault("lose_two", touches_store=True, is_many=True, machines=pair):
         for k in pair:
             world.power_off(k)

@@ -34,6 +34,11 @@ class Modeller(Analyst):
             return ["struck_model"] * len(BLOWS) + ["struck_write"] * 2 + ["slow_machine"]
         return [{"sharer": "shared_replicas", "borrower": "loan"}[self.settings["role"]]]
 
+    def request(self):
+        super().request()
+        if self.mesh:
+            self.let_go()
+
     def strike(self, kind):
         self.record.add("wish", who=self.who, kind=kind, seed=self.rng.getrandbits(32))
 

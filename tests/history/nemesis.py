@@ -366,6 +366,8 @@ class Nemesis:
         world = self.world
         with self.fault(kind, machine=world.name(k), touches_store=True, files=pattern):
             damaged = spoil(k, pattern)
+            drafts = {x.name for x in world.disk(k).parent.glob("*/leases/*")}  # not yet saves
+            damaged = {path: x for path, x in damaged.items() if drafts.isdisjoint(path.parts)}
             time.sleep(rng.choice([0, 5]))
             is_whole = world.tool("verify")
             self.record.add("verified", is_whole=is_whole, damaged=len(damaged), left=left())

@@ -455,6 +455,11 @@ def a_slow_worker_that_stays_beside_its_successor(f):
     f.add("gone", 31, worker=["n0", 1])
 
 
+@plants("P102")
+def a_shard_that_a_fault_leaves_behind(f):
+    f.call("let_go", held=2**21)
+
+
 @plants("P131")
 def a_false_suspicion_that_replaces_a_machine(f):
     f.fault("doze", path="short pause", spares=["forged"], promise="P131")

@@ -392,11 +392,13 @@ class Racks(Servers):
         self.record.add("repaired", is_whole=is_whole)
 
     def holders(self):
+        """Of each file, by its name's key and the rest of its path."""
         found = defaultdict(list)
         for k in range(self.machines):
             with contextlib.suppress(OSError):
                 for path in self.disk(k).glob("versions/*/*/c*"):
-                    found[path.relative_to(self.disk(k))].append(k)
+                    key, _, rest = str(path.relative_to(path.parents[2])).partition("-")
+                    found[key, rest].append(k)
         return found
 
 
