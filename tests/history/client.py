@@ -58,7 +58,8 @@ class Client:
         self.is_in_call = self.is_stopping = False
         self.began = math.inf
         self.own_names, self.twins, self.kept = [], [], []
-        (handler := logging.Handler(logging.WARNING)).emit = self.note_warning
+        (handler := logging.Handler()).emit = self.note_warning
+        logging.getLogger("skerry").setLevel(logging.INFO)
         logging.getLogger("skerry").addHandler(handler)
         signal.signal(signal.SIGINT, self.on_ctrl_c)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
@@ -74,7 +75,9 @@ class Client:
                 faulthandler.dump_traceback()
 
     def note_warning(self, entry):
-        self.record.add("log", who=self.who, text=entry.getMessage()[:600])
+        """No rule reads the lesser entries, which say why a successor was given up."""
+        event = "log" if entry.levelno >= logging.WARNING else "remark"
+        self.record.add(event, who=self.who, text=entry.getMessage()[:600])
 
     def on_ctrl_c(self, *_):
         """As Python's own handler, but never in the recorder's code."""

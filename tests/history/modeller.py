@@ -12,7 +12,7 @@ import skerry as sk
 from tests.history import functions, jobs
 from tests.history.analyst import ROWS, Analyst, by_rows, got
 
-BLOWS = "kill_worker", "kill_host", "kill_twice", "kill_twice", "doze", "oversleep"
+BLOWS = "kill_worker", "kill_host", "kill_twice", "kill_twice", *["doze", "oversleep"] * 2
 
 
 def turn(xp, x, way):

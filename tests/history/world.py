@@ -489,6 +489,7 @@ class Models(StandIns):
     roles, shapes = ("modeller", "sharer"), [[2, 2], [2, 3], [3, 2]]
     paths = "successors", "baselines", "false alarms", "failed successors", "slow machines"
     paths += "restarts", "kill_again", "woke beside its successor", "kill_sharer"
+    paths += ("outlived a short pause",)
 
 
 class Reruns(Servers):
