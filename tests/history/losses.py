@@ -44,7 +44,7 @@ def lose_rack(nemesis, k, rng):
 
 
 def lose_two(nemesis, _, rng):
-    """They share a file of a new save that has three copies. Every such save must load meanwhile."""
+    """They share a file of a new save with three copies. Every such save must load meanwhile."""
     world, name = nemesis.world, f"thrice/{rng.randrange(10**6)}"
     earlier = {key for key, _ in world.holders()}
     nemesis.probe(probe=[], saves=[name], is_spared=True)
