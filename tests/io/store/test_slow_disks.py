@@ -224,17 +224,19 @@ def save_after_an_abandoned_draft():
     ("ranks", "machines", "disks"),
     [(32, 8, 8), (512, 512, 512), (512, 512, 560), (30, 3, 3), (16, 16, 19)],
 )
-def test_copies_are_spread_evenly(ranks, machines, disks):
+@pytest.mark.parametrize("files", [1, 2])
+def test_copies_are_spread_evenly(ranks, machines, disks, files):
     names = [f"disk-{k}" for k in range(disks)]
     own = {rank: names[rank * machines // ranks] for rank in range(ranks)}
-    spec = Spec(Layout.of((ranks,), (ranks, 2**19), [sk.Shard(0)]), np.dtype(float))
+    spec = Spec(Layout.of((ranks,), (ranks, files * 2**19), [sk.Shard(0)]), np.dtype(float))
     for turn in range(3):
         homes = Homes(dict.fromkeys(names, math.inf), own, 2, turn).place("x", spec).homes
-        assert all(first == own[rank] != second for rank, (first, second) in enumerate(homes))
+        assert len(homes) == files * ranks
+        assert all(first == own[k // files] != second for k, (first, second) in enumerate(homes))
         counts = Counter(disk for pair in homes for disk in pair)
-        assert max(Counter(second for _, second in homes).values()) <= math.ceil(ranks / disks)
-        mean = 2 * ranks / disks
-        assert all(mean - 1 <= counts[disk] <= mean + 1 for disk in names)
+        assert max(Counter(second for _, second in homes).values()) <= math.ceil(len(homes) / disks)
+        mean = 2 * len(homes) / disks
+        assert all(abs(counts[disk] - mean) <= files for disk in names)  # which is one shard
 
 
 @pytest.mark.parametrize("shape", [(1000,), (40, 50), (16, 32, 3)])
