@@ -2,9 +2,9 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -33,6 +33,10 @@ def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -
 def buffer_for(shard: int) -> int:
     """The bytes that a round may take, beside a large shard."""
     return min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER)
+
+
+class Offset(tuple[int, ...]):
+    """As the arguments of an exchange, it has workers run that as if it had been `shifted`."""
 
 
 class Source(NamedTuple):
@@ -75,6 +79,9 @@ class Exchange(Step):
     lazy = False  # its result is several boxes of the sources, and perhaps a halo
     is_mostly_local = False  # so a stage can read it as a view
     patches: tuple[int, ...] = ()  # about how many boxes of each source that view has on one worker
+    # If it has been `shifted`: from which exchange, and how far.
+    template: "Exchange | None" = field(default=None, init=False)
+    offset: tuple[int, ...] = field(default=(), init=False)
 
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
@@ -87,7 +94,9 @@ class Exchange(Step):
         if self.in_place and self._is_boxes():
             self._see_as_view()
         largest = max(s.layout.size for s in self.sources)
-        if not self.onto and 4 * target.size <= largest and self.reads_boxes:
+        is_narrow = not self.onto and 4 * target.size <= largest
+        self.is_selection = is_narrow and len(self.sources) == 1 and not self.panel
+        if is_narrow and self.reads_boxes:
             self.reading = Reading.EDGES
         if self.lazy:
             self.holds = (self.most_received,)
@@ -140,6 +149,29 @@ class Exchange(Step):
         """Only dimensions that it does not map may have changed."""
         sources = (old._replace(layout=new.layout) for old, new in zip(self.sources, operands))
         return replace(self, sources=tuple(sources), results=(result,))
+
+    def shifted(self, offset: tuple[int, ...]) -> "Exchange":
+        """The same slice or assignment, with its window further along within the same shards."""
+        twin = object.__new__(Exchange)
+        vars(twin).update(vars(self), template=self, offset=offset)
+        del twin.sources  # They are seldom needed, so they are worked out on demand.
+        return twin
+
+    def _on_demand(self, name: str) -> tuple[Source, ...]:
+        if name != "sources" or not self.template:
+            raise AttributeError(name)
+        ((layout, maps),) = self.template.sources
+        moved = (m.shifted(k, self.onto) if m and k else m for m, k in zip(maps, self.offset))
+        self.sources = (Source(layout, tuple(moved)),)
+        return self.sources
+
+    if not TYPE_CHECKING:  # or it would pass every misspelt attribute
+        __getattr__ = _on_demand
+
+    def __getstate__(self) -> dict[str, object]:
+        """Neither a worker nor a key for resuming is told how it came to be planned."""
+        state = {"sources": self.sources} | vars(self)
+        return {name: x for name, x in state.items() if name not in ("template", "offset")}
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:
