@@ -1,6 +1,6 @@
 # A file that another program reads, or that C code reads only once
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a tester, in [the reading of opened files](../readings/files-mounts-and-pilots.md).
 
@@ -38,8 +38,9 @@ The price: a function that runs another program, or writes to a database, can no
 Computing the whole result unasked at the second read would refuse nothing, but could turn a look at one row into hours.
 In the copy, a log leads nowhere and a change of name is skipped, so that those do not end the trace.
 
-One of the two failing cases kept the file's bytes in `sys`. That is still expected to fail, and is now counted with [the insides of a listed package](insides-of-a-listed-package.md):
-it does not need an unstored result, since two applications of the function would differ in the same way. Forking before the first block would show it, but would compile and import everything twice.
+One of the two failing cases kept the file's bytes in `sys`. That one, `file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version`, is still expected to fail.
+I first counted it with [the insides of a listed package](insides-of-a-listed-package.md), since two applications of the function would differ in the same way. A second model disagreed, rightly: there the script makes a change that workers lack,
+and here two workers mix a file's versions. It has been seen only with `audit=0`. The default audit refused it in one run, but takes only a sample. Forking before the first block would show it, but would compile and import everything twice.
 
 ## Tests
 

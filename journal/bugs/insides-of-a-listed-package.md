@@ -18,4 +18,3 @@ the C library, or a listed package's, through `ctypes`. `Mesh(setup=...)` makes 
 Expected to fail, in `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed`.
 So is `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`. There the change has gone before any block is audited, so `audit="all"` misses it too.
 `persist()` before the change is undone refuses it.
-So is `file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version`, where [the function makes the change itself](files-out-of-sight.md), on one worker.
