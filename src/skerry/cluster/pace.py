@@ -10,7 +10,7 @@ from skerry.cluster.messages import AgentInfo, AgentKey, Reading
 _SLOW = 1.5
 _NOTICEABLE = 3.0  # seconds
 _MOST_NAMED = 5
-_WORTH_A_TRIAL = 2.0  # seconds that a machine has cost the others, at least
+_WORTH_A_TRIAL = 5.0  # seconds that a machine has cost the others, at least
 _FASTER = 1.3  # times, by which a machine must lag, and its successor beat it
 _FETCHING = 4  # A load takes so many times longer from other machines' disks.
 _WARIER = 3  # times, after each trial, since a large shard looks just like a slow machine
@@ -67,8 +67,11 @@ class Laggards:
         allowed, self._before = _FASTER * max(0.0, median_low(spent.values())), now
         self._excess = {k: max(0.0, self._excess.get(k, 0) + x - allowed) for k, x in spent.items()}
         slowest = max(agents, key=lambda agent: self._excess[agent.key])
-        cost = max(_WORTH_A_TRIAL, _FETCHING * median_low(reading.read for reading in readings))
-        if self._excess[slowest.key] < self._wariness * cost:
+        *_, second, most = sorted([0.0, *self._excess.values()])
+        # Its successor has a whole load to make up. So it is tried early if no other is as slow.
+        loads = 1 if most > 2 * second else _FETCHING
+        cost = max(_WORTH_A_TRIAL, loads * median_low(reading.read for reading in readings))
+        if most < self._wariness * cost:
             return None
         self._wariness *= _WARIER
         return slowest
