@@ -68,7 +68,7 @@ from skerry.worker.context import Slot, State
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
-_ORPHANED = 10.0  # seconds for the driver to call, once the agent above has been lost
+_ORPHANED = 8.0  # seconds for the driver to call, once the agent above has been lost
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 # Nearly every program needs these, so they are imported once, and not by each worker as it runs.
 _COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "products", "scans", "views")

@@ -211,6 +211,8 @@ class Successions:
         assert self.history
         if isinstance(case.started, Exception):
             raise MeshError(str(case.started))
+        if case.cause and case.orphans is None:  # They would not wait for a slow start.
+            self._call_orphans(case)
         if not case.started:
             return
         if not case.successors:
@@ -220,7 +222,7 @@ class Successions:
             if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
                 self.counts["slow machines"] += 1
-        if case.cause and case.repeats is None and self._has_called_orphans(case):
+        if case.cause and case.repeats is None and case.calls is not None:
             self._promote(case, case.cause)
         if case.handover and not case.awaited:
             case.handover, handover = None, frame(case.handover)
@@ -293,15 +295,16 @@ class Successions:
             self._relay.send(child.channel, frame(start._replace(disk=disk)))
         case.times["started"] = time.monotonic()
 
-    def _has_called_orphans(self, case: _Case) -> bool:
+    def _call_orphans(self, case: _Case) -> None:
         def call() -> None:
             case.calls = in_parallel(self._relay.dial, orphans)
 
-        if case.orphans is None:
-            below = () if case.old.generation else agents_below(case.old.machine, self._start)
-            case.orphans = orphans = [x for x in below if x.key not in self._retired]
-            in_background(call) if orphans else call()
-        return case.calls is not None
+        below = () if case.old.generation else agents_below(case.old.machine, self._start)
+        case.orphans = orphans = [x for x in below if x.key not in self._retired]
+        if orphans:
+            in_background(call)
+        else:
+            case.calls = []
 
     def _adopt_orphans(self, case: _Case, history: History) -> None:
         """Each is sent all that it may have missed, and gives its latest answers again."""

@@ -103,6 +103,15 @@ def test_below_another_machine_and_above_others(monkeypatch, fan_out, machines):
         assert bits(x) == calm(8)
 
 
+def test_a_machine_is_lost_together_with_one_below_it(monkeypatch):
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering() as mesh:
+        x, victims = stir(start(), 2), machine_of(mesh, 0) + machine_of(mesh, 3)
+        signal_all(victims, signal.SIGSTOP)
+        signal_all(victims, signal.SIGKILL)
+        assert bits(stir(x)) == calm(3) and mesh.recoveries == 1
+
+
 def test_answers_that_a_silent_machine_never_passed_up_are_given_again(monkeypatch):
     def stop_the_top(comm, shard):
         comm.all_reduce(1)
