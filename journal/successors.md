@@ -28,7 +28,9 @@ One spare read for 27 s and repeated for about as long. Both are bound by its tw
 
 ## What the logs cost
 
-LOGS
+The clock cannot see it on a busy computer. On four stand-ins with a fifth of the real depth, five times each way in turn, `run` took 13.6 to 16.5 s with logs and 14.5 to 17.0 without.
+Timed directly, with a tenth of the depth, copying, checksums and writing took 0.22 to 0.28 s of a worker's 11 processor seconds, or 2.0 to 2.6%. Those ranks had three halos each, and most on a large mesh have four.
+On 16 real machines one calm run with logs took 194 s, against 150 without on another day. That was the hosts' noise: two more took 130.
 
 A dry run of the real job sends 1.95 GB a rank on 16x32, and 1.71 on 4x4. After the 88 s that loading and running took on 16 machines, a worker may have logged 4.2 GB. The job would have to take under 38 s to lose its logs.
 
