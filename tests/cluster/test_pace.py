@@ -1,9 +1,16 @@
-"""When a slow machine is worth a successor's trial."""
+"""Slow machines: when one is worth a trial, and that it is not taken for a stopped one."""
+
+import mmap
+import signal
+import subprocess
 
 import pytest
 
 from skerry.cluster.messages import AgentInfo, Reading
+from skerry.cluster.monitor import WorkerMonitor
 from skerry.cluster.pace import Laggards
+from skerry.system.linux import ProcessTree, stat_of
+from skerry.system.watchdog import comes_true
 
 
 @pytest.mark.parametrize(
@@ -22,3 +29,23 @@ def test_a_trial_begins_sooner_if_it_alone_would_mend_the_pace(shares, expected)
     shares, laggards = [*shares, *[0.3] * 6], Laggards()
     agents = [AgentInfo(k, 0, "", {k: None}, "", {}) for k in range(len(shares))]
     assert next(((x.machine, k) for k in range(200) if (x := look(k))), None) == expected
+
+
+def test_a_worker_that_runs_between_short_stops_does_not_count_as_stopped():
+    def set_stopped(is_to_stop):
+        worker.send_signal(signal.SIGSTOP if is_to_stop else signal.SIGCONT)
+        assert comes_true(lambda: stat_of(worker.pid)[0] == "ST"[is_to_stop], within=120)
+
+    def seems_stopped():
+        return monitor.look(ProcessTree()).readings[0].stopped
+
+    monitor = WorkerMonitor(0, "", 600, memoryview(mmap.mmap(-1, mmap.PAGESIZE)))
+    with subprocess.Popen(["sleep", "600"]) as worker:
+        try:
+            monitor.pid = worker.pid
+            set_stopped(True)
+            assert seems_stopped()
+            set_stopped(False), set_stopped(True)
+            assert not seems_stopped() and comes_true(seems_stopped, within=120)
+        finally:
+            worker.kill()

@@ -36,6 +36,7 @@ class WorkerMonitor:
         self.bell = Semaphore(0, page[len(page) // 2 :])
         self.passed_on = 0  # the last batch that it has been sent
         self._seen = (0, 0, 0)
+        self._switches: list[str] | None = None  # at the last look, if it was stopped then
         self._delegated: int | None = None  # the work of its subprocesses, while it does none
         self._traffic: dict[int, int] | None = None  # when it was last seen to get on
         self._watchdog = Watchdog(deadline, slack=TICK)
@@ -46,7 +47,7 @@ class WorkerMonitor:
         run_state, work, memory = _from_kernel(self.pid)
         seen = board[Slot.BEATS], board[Slot.PROGRESS], work
         beat, advanced, worked = (a != b for a, b in zip(seen, self._seen, strict=True))
-        self._seen, state, stopped = seen, board[Slot.STATE], run_state in "Tt"
+        self._seen, state, stopped = seen, board[Slot.STATE], self._stays_stopped(run_state)
         running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
         if running or stopped or advanced or state != State.WORKING:
             self._delegated = self._traffic = None
@@ -62,6 +63,16 @@ class WorkerMonitor:
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
         return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))
+
+    def _stays_stopped(self, run_state: str) -> bool:
+        """One that is throttled by short stops may be stopped at every look, and run in between."""
+        before, self._switches = self._switches, None
+        if run_state not in "Tt":
+            return False
+        with contextlib.suppress(OSError):
+            lines = Path(f"/proc/{self.pid}/status").read_text(errors="replace").splitlines()
+            self._switches = [line for line in lines if "ctxt_switches" in line]
+        return before in (None, self._switches)
 
     def _waits_with_cause(self, processes: ProcessTree) -> bool:
         is_held_up = self._subprocesses_run(processes) or waits_to_print(self.pid)
