@@ -323,6 +323,17 @@ class Program:
     def ask_and_keep(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
+        replies, results = self.ask_with_faults(step, operands, arguments)
+        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
+        if faults:
+            first = replies[min(faults)[1]]
+            raise sites.located(first.error, first.site)
+        return replies, results
+
+    def ask_with_faults(
+        self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
+    ) -> tuple[Replies, list[Value]]:
+        """A fault is among the replies, and is not raised."""
         if self.session is None:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
@@ -340,12 +351,7 @@ class Program:
                 results.clear()
 
         self.approach(self._nodes(operands))
-        replies, results = self.retrying(attempt)
-        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
-        if faults:
-            first = replies[min(faults)[1]]
-            raise sites.located(first.error, first.site)
-        return replies, results
+        return self.retrying(attempt)
 
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
@@ -484,8 +490,7 @@ class Program:
         self._collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
-        largest = max((x.nbytes for x in graph.fresh if len(x.step.results) == 1), default=0)
-        self._haste = _HASTE if largest <= _SMALL_WORK else 1
+        self._haste = _HASTE if _largest(graph.fresh) <= _SMALL_WORK else 1
         count, began = len(graph.fresh), time.monotonic()
         is_long = count * self._haste >= BATCH_LENGTH // 2
         if is_long or 2 * count >= self.most_fresh:
@@ -502,9 +507,8 @@ class Program:
 
         A short run may have no quiet place, and a job that only just fits must still fit.
         """
-        largest = max((x.nbytes for x in waiting if len(x.step.results) == 1), default=0)
         limit = self.ledger.limit or math.inf
-        if self.graph.nbytes + crossing + _ELBOW_ROOM * largest <= limit:
+        if self.graph.nbytes + crossing + _ELBOW_ROOM * _largest(waiting) <= limit:
             return True
         uses = Counter(x for node in waiting[:cut] for x in node.operands if x.name is not None)
         if crossing <= sum(x.nbytes for x, count in uses.items() if count == x.holds):
@@ -627,6 +631,10 @@ class Program:
     def _run_callbacks(self) -> None:
         while self.callbacks:
             self.callbacks.popleft()()
+
+
+def _largest(nodes: Sequence[Node]) -> int:
+    return max([x.step.stored_bytes for x in nodes if len(x.step.results) == 1], default=0)
 
 
 def _is_stored(node: Node) -> bool:
