@@ -3,7 +3,7 @@
 **Problem.** Any fault threw away every rank's work. On 16 machines one loss took the main job from 263 s to 496. The aims: at most 1.5 times, and better 1.3, with logs that cost under 3%.
 [An earlier successor](mending.md) did not beat a restart, since it waited for the deadline and then loaded over one path. [Another entry](three-kinds-of-recovery.md) has the design of this one.
 
-**On 16 real machines, two spares that share a machine's ranks met 1.5, and one spare did not. Neither met 1.3.** Those runs came before the fixes below.
+**On 16 real machines, two spares that share a machine's ranks met 1.5, and one spare did not. Neither met 1.3.** Those runs came before the fixes below. After them, [on 486 machines](losses-on-sixteen-machines.md), one spare cost 1.45 times for a loss halfway, in one run.
 
 ## Options
 
