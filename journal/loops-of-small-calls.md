@@ -52,6 +52,10 @@ The array is 1000x1000, and figures are microseconds for each of 150 turns. A se
 | A sum, and its read | 1,760 | 1,390 | |
 | `mesh.wait()`, when idle | 1,110 | 710 | |
 
+The first 37 small rows of `benchmarks/everyday.py` became 1.22 times as fast, in geometric mean. That would take its 0.31 to about 0.38, and **the aim of 0.7 is missed.**
+Those runs had no peers but NumPy and xarray, and were stopped after 30 s, among the rows of xarray. Three of those looked slower, on too few runs to tell:
+`xr_groupby` took 26 ms for 22, `xr_anomaly` 41 for 34, and `xr_resample` 37 for 25.
+
 ## Each change
 
 Figures marked *busy* are single runs on two cores of a crowded machine, where a repeat can differ by half. They show only large gains.
