@@ -18,6 +18,7 @@ import sys
 import threading
 import time
 import traceback
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -34,6 +35,7 @@ DECK = {
     "update": 12,
     "keep_state": 4,
     "release": 0.5,
+    "let_go": 1.5,
     "save": 24,
     "load": 24,
     "save_wide": 3,
@@ -56,11 +58,14 @@ class Client:
         self.is_in_call = self.is_stopping = False
         self.began = math.inf
         self.own_names, self.twins, self.kept = [], [], []
-        (handler := logging.Handler(logging.WARNING)).emit = self.note_warning
+        (handler := logging.Handler()).emit = self.note_warning
+        logging.getLogger("skerry").setLevel(logging.INFO)
         logging.getLogger("skerry").addHandler(handler)
         signal.signal(signal.SIGINT, self.on_ctrl_c)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
-        threading.Thread(target=self.show_stacks, daemon=True).start()
+        self.noting, self.counted = threading.Lock(), (None, Counter())
+        for watch in self.show_stacks, self.watch_for_successors:
+            threading.Thread(target=watch, daemon=True).start()
 
     def show_stacks(self):
         """Of a slow call, in the log. `dump_traceback_later` lacks the GIL, and so can crash."""
@@ -70,7 +75,9 @@ class Client:
                 faulthandler.dump_traceback()
 
     def note_warning(self, entry):
-        self.record.add("log", who=self.who, text=entry.getMessage()[:600])
+        """No rule reads the lesser entries, which say why a successor was given up."""
+        event = "log" if entry.levelno >= logging.WARNING else "remark"
+        self.record.add(event, who=self.who, text=entry.getMessage()[:600])
 
     def on_ctrl_c(self, *_):
         """As Python's own handler, but never in the recorder's code."""
@@ -99,13 +106,28 @@ class Client:
             self.record.add("ok", **common, **result)
         self.began = math.inf
         self.note_workers()
+        self.note_paths()
         return result
 
-    def note_workers(self):
-        workers = [[x.machine, x.pid] for x in self.mesh.workers] if self.mesh else []
-        if workers != self.workers:
-            self.workers = workers
-            self.record.add("workers", who=self.who, workers=workers)
+    def note_workers(self, only_if_some_stay=False):
+        with self.noting:
+            workers = [[x.machine, x.pid] for x in mesh.workers] if (mesh := self.mesh) else []
+            some_stay = any(x in (self.workers or ()) for x in workers)
+            if workers != self.workers and (some_stay or not only_if_some_stay):
+                self.workers = workers
+                self.record.add("workers", who=self.who, workers=workers)
+
+    def watch_for_successors(self):
+        """They take over in the middle of a call."""
+        while self.settings["mesh"].get("on_failure") == "recover" and not time.sleep(0.05):
+            self.note_workers(only_if_some_stay=True)
+
+    def note_paths(self):
+        counts = getattr(self.mesh, "recovery_counts", Counter())  # An earlier release has none.
+        before = self.counted[1] if self.counted[0] is self.mesh else Counter()
+        self.counted = self.mesh, counts
+        for name in (counts - before).elements():
+            self.record.add("path", who=self.who, name=name)
 
     def placed(self):
         return jobs.Placed(sk, self.rng.random())
@@ -216,6 +238,12 @@ class Client:
     def release(self):
         self.call("release", lambda: {"released": self.mesh.release()})
 
+    def let_go(self):
+        """Of every array. Whatever faults have cut short must not keep one on a worker."""
+        self.state = self.held = None
+        gc.collect()
+        self.call("let_go", lambda: {"held": self.mesh.stats().held_bytes})
+
     def pick_name(self, is_new):
         draw = self.rng.random()
         if draw < 0.2 and is_new and len(self.own_names) < 8:
@@ -230,9 +258,10 @@ class Client:
     def save(self, name=None):
         name, number, on = name or self.pick_name(is_new=True), next(self.numbers), self.placed()
         arrays = jobs.version(number)
+        options = {"copies": 3} if name.startswith(tuple(self.settings["thrice"])) else {}
 
         def work():
-            sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name)
+            sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name, **options)
 
         self.call("save", work, name=name, number=number, digest=jobs.digest(*arrays.values()))
 
