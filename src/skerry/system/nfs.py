@@ -58,6 +58,10 @@ def suppress_stale() -> Iterator[None]:
 
 def stat(path: str, done: set[str] | None = None) -> os.stat_result:
     """`os.stat`, from the server. `done` is as for `revalidate`."""
+    if done and os.path.dirname(path) in done:
+        with contextlib.suppress(OSError):
+            if S_ISREG((status := os.lstat(path)).st_mode) and os.major(status.st_dev):
+                return status  # It is on a block device, as nothing of NFS's is.
     revalidate(path, done)
     if S_ISREG((status := os.stat(path)).st_mode):  # To open a pipe or a device may have effects.
         with contextlib.suppress(PermissionError, BlockingIOError):

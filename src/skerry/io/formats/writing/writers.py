@@ -25,6 +25,7 @@ from skerry.worker import memory
 from skerry.worker.chunked import blocks
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, read
+from skerry.worker.spill import pages_of
 from skerry.worker.tree import all_agree
 
 _MOST_BEHIND = 8  # blocks
@@ -151,7 +152,8 @@ def _writing(
                 wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
             held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
         block = inside(held[1], relative(box, held[0]))
-        behind.write(target, tuple(span(p[side]) for p, side in zip(window, box)), block)
+        key = tuple(span(p[side]) for p, side in zip(window, box))
+        behind.write(target, key, block, lasts=not (isinstance(shard, Lazy) or pages_of(shard)))
 
 
 def _gathered(
@@ -176,11 +178,13 @@ class _WriteBehind:
         self._threads = ThreadPoolExecutor(_MOST_BEHIND, "skerry-write")
         self._writes: deque[Future[None]] = deque()
 
-    def write(self, target: Target, key: Box, block: np.ndarray) -> None:
+    def write(self, target: Target, key: Box, block: np.ndarray, lasts: bool) -> None:
+        """Unless the block `lasts`, it may lie in memory that the next read will use again."""
         most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
         self._wait(max(0, most - 1))
-        if most:  # the block may lie in memory that the next read will use again
-            self._writes.append(self._threads.submit(_write, target, key, block.copy()))
+        if most:
+            own = block if lasts else block.copy()
+            self._writes.append(self._threads.submit(_write, target, key, own))
         else:
             _write(target, key, block)
 
