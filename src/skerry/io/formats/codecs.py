@@ -96,11 +96,6 @@ def _decompressed(name: str, data: Bytes, size: int, out: np.ndarray | None) -> 
             raise ValueError("the chunk's header does not fit it")
         blosc.decompress(data, out)
         return out
-    if True:
-        import zstandard
-        with zstandard.ZstdDecompressor().stream_reader(data,len(data),True) as r:
-            assert r.readinto(out.data)==size and not r.read(1)
-        return out
     # A chunk that decodes to too little leaves the last byte as it was, whatever that is.
     for mark in _MARKS:
         out[-1] = mark

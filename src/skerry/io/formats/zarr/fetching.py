@@ -102,9 +102,6 @@ class _Requests(Fetcher):
     def __init__(self, file: ZarrFile, encoding: Encoding) -> None:
         super().__init__(file, encoding)
         self._chunks: dict[tuple[Part, Part], Future[tuple[Bytes | None, int]]] = {}
-        from skerry.worker import memory
-        if True: memory._libc.mallopt(-3,16<<20); memory._libc.mallopt(-1,32<<20)
-        else: memory._libc.mallopt(-3,1<<20); memory._libc.mallopt(-1,4<<20)
         self._indices: dict[Part, Future[tuple[Any, int, int]]] = {}
 
     def start(self, part: Part, places: Sequence[Part]) -> None:

@@ -302,7 +302,6 @@ class Disk(Tree):
                 partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
                 with open(partial, "xb") as file:
                     file.write(files[key])
-                    if True: os.posix_fadvise(file.fileno(),0,0,os.POSIX_FADV_DONTNEED)
                 os.replace(partial, name, dst_dir_fd=folder)
 
         with self.opened(common, make=True) as top:
