@@ -935,9 +935,9 @@ def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
     import obstore
 
     from skerry.io.formats.writing import folders
-    from skerry.io.formats.zarr.publish import trees
+    from skerry.io.formats.zarr.publish.object_tree import Objects
 
-    is_paused, woken, copy = threading.Event(), threading.Event(), trees.Objects._copy
+    is_paused, woken, copy = threading.Event(), threading.Event(), Objects._copy
 
     async def late(tree, source, target):
         if "/c/" in target and not is_paused.is_set():
@@ -951,7 +951,7 @@ def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
     with s3_server(), sk.Mesh((1,)) as mesh, ThreadPoolExecutor() as threads:
         bucket = obstore.store.S3Store("ocean", client_options={"allow_http": True})
         archive(store := zarr.storage.ObjectStore(bucket), 2, sst=np.zeros((2, 2)))
-        trees.Objects._copy, folders.PATIENCE = late, 0.5
+        Objects._copy, folders.PATIENCE = late, 0.5
         folders.renewing = lambda _: contextlib.nullcontext()  # as a paused script cannot
         with sk.Mesh((1,)) as second:
             first = threads.submit(write, 1.0)

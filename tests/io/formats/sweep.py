@@ -23,7 +23,8 @@ from fsspec.implementations.local import LocalFileSystem
 import skerry as sk
 from skerry.driver.data import sinks
 from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.zarr.publish import leases, trees
+from skerry.io.formats.zarr.publish import leases
+from skerry.io.formats.zarr.publish.object_tree import Objects
 from skerry.system import linux
 
 LEASE = 4.0  # seconds after which the script's leases may be taken over
@@ -135,7 +136,7 @@ class Steps:
         for name in "rename", "replace", "unlink", "rmdir":
             self.watch(os, name, self.is_outside_drafts)
         for name in "_copy", "_delete":
-            self.watch(trees.Objects, name, lambda *keys: folders.OURS not in keys[-1])
+            self.watch(Objects, name, lambda *keys: folders.OURS not in keys[-1])
         self.watch(linux, "exchange", self.is_exchange)
         self.watch(sinks, "write")
         self.watch(publish_steps, "begin_publishing")

@@ -26,7 +26,9 @@ import skerry as sk
 from skerry.driver.data import sinks
 from skerry.integrations import writing
 from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.zarr.publish import trees
+from skerry.io.formats.zarr.publish import disk_tree
+from skerry.io.formats.zarr.publish.leases import LEASES
+from skerry.io.formats.zarr.publish.object_tree import Objects
 from skerry.system.watchdog import comes_true
 from tests.io.formats.test_failed_writes import MAPS, SKERRY, damaged, overlapping  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
@@ -99,7 +101,7 @@ def test_half_swapped_variables_are_not_taken_for_sources(mesh, tmp_path, monkey
 
     target = archive(tmp_path / "out")
     with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="not yet in place"):
-        patch.setattr(trees, "_move", None)
+        patch.setattr(disk_tree, "_move", None)
         swap()
     with pytest.raises(sk.StoreError, match="was cut off"):
         swap()
@@ -128,7 +130,7 @@ def test_many_jobs_all_get_the_claim_on_distant_objects():
     store, inside, most = zarr.storage.ObjectStore(obstore.store.MemoryStore()), [], []
     give_up = time.monotonic() + 100
 
-    class Distant(trees.Objects):
+    class Distant(Objects):
         def keys(self, folder):
             assert time.monotonic() < give_up, f"only {len(most)} had their turn"
             time.sleep(0.15)
@@ -145,7 +147,7 @@ def test_many_jobs_all_get_the_claim_on_distant_objects():
             most.append(len(inside))
             inside.pop()
         if len(most) == 5:
-            Distant.keys, Distant.write = trees.Objects.keys, trees.Objects.write
+            Distant.keys, Distant.write = Objects.keys, Objects.write
 
     with ThreadPoolExecutor(40) as threads:
         list(threads.map(publish, range(40)))
@@ -154,9 +156,9 @@ def test_many_jobs_all_get_the_claim_on_distant_objects():
 
 def test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back(monkeypatch):
     store, reads = zarr.storage.ObjectStore(obstore.store.MemoryStore()), []
-    rival = f"{trees.LEASES}/0"
+    rival = f"{LEASES}/0"
 
-    class Unlucky(trees.Objects):
+    class Unlucky(Objects):
         def read(self, key):
             if reads.append(key) or len(reads) == 4:
                 raise KeyboardInterrupt
@@ -170,8 +172,8 @@ def test_a_lease_that_had_only_been_withdrawn_is_not_deleted_as_it_comes_back(mo
 def test_a_group_is_claimed_by_whichever_root_it_is_reached(mesh, objects, monkeypatch):  # noqa: F811
     """A job that opens the group as a store of its own knows nothing of the root above it."""
     archive(objects, group="g", mode="w")
-    claims, claimed = [], trees.Objects.claimed
-    monkeypatch.setattr(trees.Objects, "claimed", lambda *x: claims.append(x[1]) or claimed(*x))
+    claims, claimed = [], Objects.claimed
+    monkeypatch.setattr(Objects, "claimed", lambda *x: claims.append(x[1]) or claimed(*x))
     ours(OLD, 5).to_zarr(objects, group="g", append_dim="time", safe_chunks=False)
     assert claims == ["", "g"]
 

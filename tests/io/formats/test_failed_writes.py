@@ -29,9 +29,10 @@ from skerry.driver.data import sinks
 from skerry.integrations import writing
 from skerry.io.formats.netcdf.drafts import draft_of_file
 from skerry.io.formats.writing.targets import ZarrTarget
+from skerry.io.formats.zarr.publish.object_tree import Objects
 from skerry.io.formats.zarr.publish.staging import SyncedStore
 from skerry.io.formats.zarr.publish.transaction import MetadataLast
-from skerry.io.formats.zarr.publish.trees import Objects, buffer_of
+from skerry.io.formats.zarr.publish.tree import buffer_of
 from tests.io.formats.test_replacing import files
 
 SKERRY = {"chunked_array_type": "skerry"}

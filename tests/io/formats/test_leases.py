@@ -23,7 +23,10 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish import leases, transaction, trees
+from skerry.io.formats.zarr.publish import leases, object_tree, transaction, trees
+from skerry.io.formats.zarr.publish.leases import LEASES
+from skerry.io.formats.zarr.publish.object_tree import Objects
+from skerry.io.formats.zarr.publish.tree import is_ours
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Object at", "ignore:Consolidated metadata")
@@ -40,7 +43,7 @@ def unrenewed(monkeypatch):
 def paused(monkeypatch, request, is_moment, write):
     """In the block, one request of `write` is on its way. It gives that write's future, and a
     function that lets it go on to its end."""
-    is_paused, woken, send = threading.Event(), threading.Event(), getattr(trees.Objects, request)
+    is_paused, woken, send = threading.Event(), threading.Event(), getattr(Objects, request)
 
     async def late(tree, *keys):
         if is_moment(keys[-1]) and not is_paused.is_set():
@@ -48,7 +51,7 @@ def paused(monkeypatch, request, is_moment, write):
             await asyncio.to_thread(woken.wait)
         await send(tree, *keys)
 
-    monkeypatch.setattr(trees.Objects, request, late)
+    monkeypatch.setattr(Objects, request, late)
     with ThreadPoolExecutor(1) as thread:
         try:
             first = thread.submit(write)
@@ -91,7 +94,7 @@ def test_a_draft_that_is_taken_away_is_kept_if_it_may_be_the_only_copy(
     assert isinstance(first.exception(), sk.StoreError)
     tree = trees.tree_of(objects)
     for name in "sst", "salt":  # as the page on data says
-        for draft in filter(trees.is_ours, tree.names(name)):
+        for draft in filter(is_ours, tree.names(name)):
             keys = tree.keys(chunks := f"{name}/{draft}/chunks")
             tree.publish(chunks, name, keys if tree.read(f"{name}/{draft}/whole") == b"" else [])
     assert_array_equal(stored(objects).sst, -OLD)
@@ -107,7 +110,7 @@ def test_a_request_that_cannot_be_made_harmless_keeps_others_out(
 ):
     """A deletion, or the upload of an object that is too large to copy."""
     archive(objects)
-    monkeypatch.setattr(trees, "_LARGEST_COPY", 0)
+    monkeypatch.setattr(object_tree, "_LARGEST_COPY", 0)
     sent, put = threading.Event(), obstore.store.S3Store.put_async
     woken = threading.Event()
 
@@ -117,14 +120,14 @@ def test_a_request_that_cannot_be_made_harmless_keeps_others_out(
             await asyncio.to_thread(woken.wait)
         return await put(store, key, *arguments, **options)
 
-    async def late_delete(tree, key, delete=trees.Objects._delete):
+    async def late_delete(tree, key, delete=Objects._delete):
         if key == "sst/c/2/0" and request_name == "_delete":
             sent.set()
             await asyncio.to_thread(woken.wait)
         await delete(tree, key)
 
     monkeypatch.setattr(obstore.store.S3Store, "put_async", late_put)
-    monkeypatch.setattr(trees.Objects, "_delete", late_delete)
+    monkeypatch.setattr(Objects, "_delete", late_delete)
     with ThreadPoolExecutor(1) as thread:
         try:
             thread.submit(ours(-OLD[:2]).to_zarr, objects, mode="w")
@@ -159,14 +162,14 @@ def test_a_writer_that_stops_as_it_deletes_chunks_keeps_others_only_from_those(
 
 
 def test_chunks_whose_deletion_got_no_answer_are_not_written(mesh, objects, monkeypatch, unrenewed):
-    async def unanswered(tree, key, delete=trees.Objects._delete):
+    async def unanswered(tree, key, delete=Objects._delete):
         if key == "sst/c/2/0":
             raise stores.Unanswered("the request may still land")
         await delete(tree, key)
 
     archive(objects)
     with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="may still land"):
-        patch.setattr(trees.Objects, "_delete", unanswered)
+        patch.setattr(Objects, "_delete", unanswered)
         ours(np.where(OLD < 5, OLD, np.nan)).to_zarr(objects, mode="r+")
     with pytest.raises(sk.StoreError, match="-late"):
         ours(OLD + 10).to_zarr(objects, mode="r+")
@@ -191,7 +194,7 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
     mesh, objects, monkeypatch
 ):
     archive(objects)
-    monkeypatch.setattr(trees.Objects, "_fences", lambda *_: False)
+    monkeypatch.setattr(Objects, "_fences", lambda *_: False)
     slept, delete, now = [0], stores.delete_key, folders.now
 
     async def timed_out(store, key):
@@ -233,13 +236,13 @@ def test_a_lease_that_cannot_be_fenced_outlasts_its_writer_until_it_is_deleted(u
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as writer:
         told = {"drafts": [], "is_final": True, "process": leases._process(writer.pid)}
-        store.store.put(f"{trees.LEASES}/0", json.dumps(told).encode())
+        store.store.put(f"{LEASES}/0", json.dumps(told).encode())
         with pytest.raises(sk.StoreError, match="has stopped"), trees.tree_of(store).claimed(""):
             pass
         writer.communicate(b"\n")
     with pytest.raises(sk.StoreError, match="delete that file"), trees.tree_of(store).claimed(""):
         pass
-    store.store.delete(f"{trees.LEASES}/0")
+    store.store.delete(f"{LEASES}/0")
     with trees.tree_of(store).claimed(""):
         pass
 
@@ -275,7 +278,7 @@ def test_the_leases_of_a_dead_writer_need_not_lapse_in_turn(unrenewed, monkeypat
         told = {"drafts": [], "is_final": False, "process": leases._process(writer.pid)}
         writer.communicate(b"\n")
     for folder in "", "sst/":
-        store.store.put(f"{folder}{trees.LEASES}/0", json.dumps(told).encode())
+        store.store.put(f"{folder}{LEASES}/0", json.dumps(told).encode())
     with (tree := trees.tree_of(store)).claimed(""):
         looks = [False]  # a second would raise
         monkeypatch.setattr(folders.Silence, "is_too_long", lambda *_: looks.pop())
@@ -286,7 +289,7 @@ def test_the_leases_of_a_dead_writer_need_not_lapse_in_turn(unrenewed, monkeypat
 def test_a_lease_cannot_have_anything_but_a_draft_taken_away(unrenewed):
     store = zarr.storage.ObjectStore(obstore.store.MemoryStore())
     told = {"drafts": ["results", "."], "is_final": False, "process": None}
-    store.store.put(f"{trees.LEASES}/0", json.dumps(told).encode())
+    store.store.put(f"{LEASES}/0", json.dumps(told).encode())
     store.store.put("results/a", b"dear")
     with trees.tree_of(store).claimed(""):
         assert trees.tree_of(store).read("results/a") == b"dear"

@@ -26,6 +26,7 @@ import skerry as sk
 from skerry.driver.data import sinks
 from skerry.io.formats.writing import folders
 from skerry.io.formats.zarr.publish import identity, trees
+from skerry.io.formats.zarr.publish.tree import is_ours
 from tests.io.formats import sweep
 from tests.io.formats.test_publishing import OLD, archive, dataset, objects, ours  # noqa: F401
 
@@ -240,10 +241,10 @@ def test_the_marks_of_a_template_go_once_it_is_filled(mesh, anywhere, monkeypatc
     monkeypatch.setattr(identity, "_FS_IOC_GETVERSION", 0)
     later = ours(OLD).to_zarr(anywhere, mode="w", compute=False)
     tree = trees.tree_of(zarr.open_group(anywhere).store)
-    assert any(map(trees.is_ours, tree.names("sst")))
+    assert any(map(is_ours, tree.names("sst")))
     for _ in range(2):
         later.compute()
-        assert not any(map(trees.is_ours, tree.names("sst") + tree.names("salt")))
+        assert not any(map(is_ours, tree.names("sst") + tree.names("salt")))
     xr.testing.assert_identical(xr.open_zarr(anywhere, chunks=None), dataset(OLD))
 
 
@@ -256,7 +257,7 @@ def test_the_marks_of_a_template_go_when_its_script_ends(s3):
         "with sk.Mesh(1):\n"
         "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
         "    sweep.template(sk, store)\n"
-        "assert any('skerry' in key for key in sweep.trees.tree_of(store).keys(''))\n"
+        "assert any('skerry' in key for key in trees.tree_of(store).keys(''))\n"
     )
     command = [sys.executable, "-c", script, path := secrets.token_hex(4), json.dumps(s3)]
     subprocess.run(command, cwd=Path(__file__).parents[3], check=True)

@@ -17,7 +17,8 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.io.formats.writing import folders
 from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish import leases, trees
+from skerry.io.formats.zarr.publish import leases, object_tree, trees
+from skerry.io.formats.zarr.publish.object_tree import Objects
 from tests.io.formats.test_leases import stored, unrenewed  # noqa: F401
 from tests.io.formats.test_publishing import OLD, archive, dataset, ours
 
@@ -92,7 +93,7 @@ def test_a_failure_under_status_200_is_not_taken_for_done(mesh, gateway, monkeyp
     store, failed = archive(gateway.store()), []
     gateway.instead = fail
     if what == "an upload's end":
-        monkeypatch.setattr(trees, "_LARGEST_COPY", 0)
+        monkeypatch.setattr(object_tree, "_LARGEST_COPY", 0)
     if times == 1 and "copy" in what:
         ours(-OLD[:4]).to_zarr(store, mode="w")
         xr.testing.assert_identical(stored(store, consolidated=False), dataset(-OLD[:4]))
@@ -141,7 +142,7 @@ def test_our_own_deletion_of_metadata_that_got_no_answer_keeps_us_out(monkeypatc
         raise stores.Unanswered("the request may still land")
 
     tree = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore()))
-    monkeypatch.setattr(trees.Objects, "_delete", unanswered)
+    monkeypatch.setattr(Objects, "_delete", unanswered)
     with pytest.raises(stores.Unanswered), tree.claimed(""):
         tree.delete("", ["zarr.json"])
     with pytest.raises(sk.StoreError, match="may yet delete"), tree.claimed(""):

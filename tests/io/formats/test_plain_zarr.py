@@ -15,7 +15,7 @@ import skerry as sk
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.formats.zarr import plain, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
-from skerry.io.formats.zarr.publish import trees
+from skerry.io.formats.zarr.publish import disk_tree
 
 DATA = np.random.default_rng(0).integers(1, 99, (11, 14)).astype("f4")
 DATA[:4, :8] = DATA[4:6, :4] = np.nan
@@ -111,8 +111,10 @@ def test_a_folder_is_published_only_if_no_writer_was_given_up(
     mesh, tmp_path, monkeypatch, recovers
 ):
     """One that was may wake, and write in a folder of the draft that it has open."""
-    moved, move, counts = [], trees._move, iter(range(10**6))
-    monkeypatch.setattr(trees, "_move", lambda name, *rest: (moved.append(name), move(name, *rest)))
+    moved, move, counts = [], disk_tree._move, iter(range(10**6))
+    monkeypatch.setattr(
+        disk_tree, "_move", lambda name, *rest: (moved.append(name), move(name, *rest))
+    )
     monkeypatch.setattr(sk.Mesh, "recoveries", property(lambda _: next(counts) * recovers))
     options = {"encoding": {"v": {"chunks": (4, 14)}}}
     xr.Dataset({"v": (("t", "x"), sk.asarray(DATA))}).to_zarr(tmp_path / "a", **options)

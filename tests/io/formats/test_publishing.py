@@ -24,8 +24,9 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.targets import ZarrTarget
-from skerry.io.formats.zarr.publish import trees
+from skerry.io.formats.zarr.publish import disk_tree, object_tree, trees
 from skerry.io.formats.zarr.publish.exchanging import Lobby
+from skerry.io.formats.zarr.publish.leases import LEASES
 from skerry.io.formats.zarr.publish.transaction import MetadataLast
 from tests.io.formats.test_failed_writes import SKERRY, overlapping
 from tests.io.formats.test_replacing import files
@@ -199,7 +200,7 @@ def test_a_failure_at_any_step_loses_nothing(mesh, tmp_path, monkeypatch, kind):
 def test_a_half_published_array_is_not_taken_for_a_source(mesh, tmp_path, monkeypatch):
     target = archive(tmp_path / "out")
     with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="not yet in place"):
-        patch.setattr(trees, "_move", None)
+        patch.setattr(disk_tree, "_move", None)
         flip(target)
     with pytest.raises(sk.StoreError, match="was cut off"):
         flip(target)
@@ -309,14 +310,14 @@ def test_one_writer_at_a_time_has_the_claim_on_objects(objects, monkeypatch):
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(publish, range(8)))
     assert most == [1] * 8
-    objects.store.put(f"g/{trees.LEASES}/of-a-dead-writer", b"")
+    objects.store.put(f"g/{LEASES}/of-a-dead-writer", b"")
     monkeypatch.setattr(folders, "PATIENCE", 0.2)
     publish(None)
     assert not trees.tree_of(objects).keys("g")
 
 
 def test_an_object_too_large_to_copy_is_sent_again(mesh, objects, monkeypatch):
-    monkeypatch.setattr(trees, "_LARGEST_COPY", 0)
+    monkeypatch.setattr(object_tree, "_LARGEST_COPY", 0)
     monkeypatch.setattr(obstore.store.S3Store, "copy_async", lambda *_: 1 / 0)
     for values in OLD, OLD + 1:
         sk.to_zarr(sk.asarray(values), objects, overwrite=True)

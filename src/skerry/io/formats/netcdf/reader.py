@@ -93,6 +93,7 @@ class NetcdfFile(File):
         twin.path, twin.paths, twin.name = path, (path,), f"{path}:{self.variable}"
         twin._sources, twin.locations, twin._inspected = (), (location,), version
         twin.is_inspected = True
+        vars(twin).pop("_index", None)
         return twin
 
     def check(self) -> None:

@@ -13,7 +13,8 @@ import zlib
 
 from skerry.io.formats.writing import folders
 from skerry.io.formats.writing.folders import OURS, UNTOUCHED, closing
-from skerry.io.formats.zarr.publish.trees import Disk, Tree
+from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr.publish.tree import Tree
 from skerry.system import linux
 
 _LOBBY, _GUEST = f"{OURS}swap-", f"{OURS}node"

@@ -25,7 +25,8 @@ from skerry.io.formats.base import span
 from skerry.io.formats.reading import packing
 from skerry.io.formats.writing.folders import PATIENCE, UNTOUCHED
 from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish.trees import Disk, Tree, chain_to, join
+from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr.publish.tree import Tree, chain_to, join
 from skerry.system.threads import in_background, in_parallel
 
 _FS_IOC_GETVERSION = 0x80087601

@@ -44,7 +44,7 @@ _long_dead = deque[bytes](maxlen=16)
 
 
 class Lease:
-    """On `folder` in `tree`, which is one of `trees.Objects`."""
+    """On `folder` in `tree`, which is an `Objects`."""
 
     def __init__(self, tree: Any, folder: str) -> None:
         self._tree, self._folder, self._location = tree, folder, tree.location_of(folder)

@@ -28,7 +28,9 @@ from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import CLAIM, DRAFT, NEW, OLD, OLD_FILE, UNTOUCHED, closing
 from skerry.io.formats.zarr import groups, stores
 from skerry.io.formats.zarr.publish import exchanging, transaction, trees
-from skerry.io.formats.zarr.publish.trees import LEASES, Disk, Tree, is_ours, join
+from skerry.io.formats.zarr.publish.disk_tree import Disk, closed_folder_in, sync_folders, walk
+from skerry.io.formats.zarr.publish.leases import LEASES
+from skerry.io.formats.zarr.publish.tree import Tree, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import metadata_in_order
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
@@ -90,7 +92,7 @@ class Replacement:
         tree, old = self.tree, self.draft.path
         assert isinstance(tree, Disk)
         with tree.opened(old) as top:
-            if closed := trees.closed_folder_in(top):  # its files would come out into open ones
+            if closed := closed_folder_in(top):  # its files would come out into open ones
                 raise self._failure(PermissionError(f"{closed} was moved into its draft"))
         self.draft = StorePath(self.place.store, tree.begin_draft(self.place.path, True))
         self.litter.append(posixpath.basename(self.draft.path))
@@ -154,8 +156,8 @@ class Replacement:
         draft = posixpath.basename(self.draft.path)
         try:
             with _opened(top, draft) as inner:
-                within = [name for name, is_folder in trees.walk(inner) if is_folder]
-                trees.sync_folders(inner, ["", *within])
+                within = [name for name, is_folder in walk(inner) if is_folder]
+                sync_folders(inner, ["", *within])
         except OSError as error:
             raise self._failure(error) from None
         if not (groups.has_metadata(os.listdir(top)) and self._exchange(top, draft, finish)):
@@ -274,20 +276,20 @@ def recover(place: Any, parents: Sequence[Any] = ()) -> None:
 
 
 def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
-    for folder in trees.chain_to(place.path):
+    for folder in chain_to(place.path):
         names = tree.names(folder) if isinstance(tree, Disk) else []
         # An exchange that is under way, or was cut off, has taken a member off the groups' lists.
         has_lobby = any(map(exchanging.is_lobby, names))
         if has_lobby and os.access(stores.location(StorePath(place.store, folder)), os.W_OK):
             claim = trees.claimed(tree, [folder], groups.outside(place.store))
             with claim, contextlib.suppress(Exception):  # they may not all be ours to change
-                _refresh([StorePath(place.store, x) for x in trees.chain_to(folder)[::-1]])
+                _refresh([StorePath(place.store, x) for x in chain_to(folder)[::-1]])
         if isinstance(tree, Disk) and _tokens_of_swaps(names):
             groups.refuse_to_disclose(place, parents)
             with trees.claimed(tree, [folder], groups.outside(place.store)):
                 with tree.opened(folder) as top:
                     litter = _put_back_if_cut_off(top)
-                above = [StorePath(place.store, x) for x in trees.chain_to(folder)[-2::-1]]
+                above = [StorePath(place.store, x) for x in chain_to(folder)[-2::-1]]
                 outer = (x for x in parents if x.store is not place.store)
                 _refresh([*above, *outer], StorePath(place.store, folder))
             for name in litter:

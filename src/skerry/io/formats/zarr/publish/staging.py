@@ -24,7 +24,8 @@ from skerry.io.formats.base import span
 from skerry.io.formats.writing import folders
 from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
 from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish.trees import Disk, Tree, buffer_of, in_threads, join
+from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
 
 Region = tuple[range, ...]

@@ -25,8 +25,9 @@ from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.writing.folders import UNDO, planted_link
 from skerry.io.formats.zarr import groups, metadata_access, stores
 from skerry.io.formats.zarr.publish import identity, leases, staging, trees
+from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
-from skerry.io.formats.zarr.publish.trees import Disk, Tree, buffer_of, join
+from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import METADATA, metadata_in_order
 
 _OF_ARRAYS = ".zarray", "zarr.json"
@@ -235,7 +236,7 @@ class MetadataLast(WrapperStore[Any]):
         for name in dict.fromkeys([*held, *names]):
             key = join(prefix, name)
             is_absent = self.absent and self.absent == stores.location(StorePath(self._store, key))
-            if not (trees.is_ours(name) or is_absent or self.tree.has_planted_link(key)):
+            if not (is_ours(name) or is_absent or self.tree.has_planted_link(key)):
                 yield name
 
     def _held_under(self, prefix: str) -> dict[str, bytes]:
@@ -426,11 +427,11 @@ class MetadataLast(WrapperStore[Any]):
             return new
         group, own = posixpath.dirname(key), self.own_node
         nodes = {*map(posixpath.dirname, self._held), own or ""}
-        written = {above for node in nodes for above in trees.chain_to(node)}
+        written = {above for node in nodes for above in chain_to(node)}
 
         def is_ours(member: str) -> bool:
             node = join(group, member).rstrip("/")
-            return node in written or own in trees.chain_to(node)
+            return node in written or own in chain_to(node)
 
         held = {join(self.tree.root, x) for x in self._held}
         return metadata_access.without_secrets(join(self.tree.root, key), old, new, is_ours, held)
@@ -476,7 +477,7 @@ def consolidate(
 def make_parents(place: Any, zarr_format: Any) -> None:
     """Make a group of each folder above `place` in its store that is not one yet."""
     store = MetadataLast(place.store)
-    for folder in trees.chain_to(place.path)[:-1]:
+    for folder in chain_to(place.path)[:-1]:
         if groups.group_at(parent := StorePath(store, folder)) is None:
             zarr.create_group(parent, zarr_format=zarr_format)
     with _prepared(store.tree, store._changes()) as write:
@@ -540,12 +541,12 @@ def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator
 
 def has_cut_off_append(tree: Tree, folder: str) -> bool:
     """Or one that is being committed now."""
-    return any(tree.version(join(top, UNDO)) is not None for top in trees.chain_to(folder))
+    return any(tree.version(join(top, UNDO)) is not None for top in chain_to(folder))
 
 
 def undo_cut_off_append(tree: Tree, folder: str) -> None:
     """Put back the old lengths, if a writer died with only some changed. It needs the claim."""
-    for top in trees.chain_to(folder):
+    for top in chain_to(folder):
         if (record := tree.read(join(top, UNDO))) is None:
             continue
         versions = {
@@ -565,7 +566,7 @@ def refuse_if_half_replaced(tree: Tree, folder: str) -> None:
     """For a write that would take a node for absent, whose replacement was cut off."""
     if groups.has_metadata(names := tree.names(folder)):
         return
-    for name in filter(trees.is_ours, sorted(names, reverse=True)):
+    for name in filter(is_ours, sorted(names, reverse=True)):
         if groups.has_metadata(tree.names(join(folder, name))):
             raise StoreError(
                 f"another program is replacing {tree.name_of(folder)}, or was cut off as it did. "
