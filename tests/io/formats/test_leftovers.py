@@ -252,7 +252,7 @@ def test_the_marks_of_a_template_go_when_its_script_ends(s3):
     script = (
         "import sys, json, skerry as sk\n"
         "from tests.io.formats import sweep\n"
-        "from skerry.io.formats.zarr.publish import identity\n"
+        "from skerry.io.formats.zarr.publish import identity, trees\n"
         "identity._AT_EXIT = 60\n"
         "with sk.Mesh(1):\n"
         "    store = sweep.store_at('s3', sys.argv[1], json.loads(sys.argv[2]))\n"
