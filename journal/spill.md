@@ -98,3 +98,27 @@ its buffers and the spilled pages each had a share of the same margin. Fewer pag
 - A checksum is checked before an operation, and not at each page fault.
 - Before Linux 6.7, or where `userfaultfd` is refused, strided work under a small limit is as it was.
 - The main job at half a shard is now within its limit, but [takes twice as long as it did](archives-measured.md#the-main-job-at-half-a-shard).
+
+## How far half a shard is from the disk's pace
+
+The aim was 2.5 times the time in memory. At 610194e6 the medium job on 2 by 4 workers took 5.2 s in memory and 86 s at half a shard, or 110 s in its first run. That was once each, on
+a crowded host, with answers unchecked. **So it takes 16 times as long, and is not at its floor.**
+
+**The floor.** It spills 16.3 ensembles, 35 GB, and that disk wrote 1.87 GB/s, which makes 19 s. The least possible is to keep half of each shard in memory and write the other
+half once a cycle: 13.9 GB, or 7.4 s, and as much again to read it at that pace. So 2.5 times, or 13 s, is about what a perfect design would reach once the system's cache is no help.
+
+**Where the time goes,** in one worker of a job of the same shards on 4 busy cores:
+
+| | Share |
+|---|---|
+| Compiled loops, with their page faults. Nearly a third of it computes the edges that halos need | 32% |
+| Sums of bits, which catch damage during a write | 17% |
+| Comparing and copying cells to the file, with their page faults | 17% |
+| Checksums, before and after each step | 12% |
+| Dropping pages | 7% |
+| Waiting for the driver | 8% |
+
+Across those, 40% of the processor's time is the kernel's. The disk itself does not show. The driver also spends 8 s over the first three cycles, most of it in `passes/fitting.py`.
+
+We guessed again that mapping single pages was the cause. With that turned off, three cycles took 29.5 s against 28.7, so nothing was changed. No one part is above a third. The rest
+needs a design in which a stage reads and writes its tiles by calls, with one checksum of each buffer on the way, and no mapping. It was not built.
