@@ -11,6 +11,7 @@ import signal
 import sys
 import threading
 import time
+import urllib.request
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import cloudpickle
@@ -493,8 +494,11 @@ def test_no_chunk_lands_elsewhere_when_its_neighbour_fails(tmp_path, monkeypatch
 
 
 def test_object_stores_through_xarray(damaged, s3):
+    """In a bucket of its own, or the other tests' stores would lie within its group."""
+    made = urllib.request.Request(f"{s3['AWS_ENDPOINT_URL']}/grouped", method="PUT")
+    urllib.request.urlopen(made).close()
     config = {name.lower(): value for name, value in s3.items()}
-    bucket = obstore.store.S3Store("ocean", config=config, client_options={"allow_http": True})
+    bucket = obstore.store.S3Store("grouped", config=config, client_options={"allow_http": True})
     store, where = zarr.storage.ObjectStore(bucket), {"group": "failed-writes"}
     dataset().isel(time=slice(6)).chunk(time=2, **SKERRY).to_zarr(store, mode="a", **where)
     with pytest.raises(sk.StoreError):
