@@ -15,7 +15,7 @@ from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
 from skerry.ops.moments import are_single, scatter_from_sums
-from skerry.ops.views import arrangement, sliced
+from skerry.ops.views import arrangement, composed, sliced
 from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
@@ -58,13 +58,7 @@ class Windowed(NamedTuple):
         """After one more slice and arrangement, unless that is empty."""
         if not all(key):
             return None
-        ranges = list(self.ranges)
-        for d, chosen in zip(self.kept, key, strict=True):
-            if d is not None:
-                first, step = ranges[d][chosen[0]], ranges[d].step * chosen.step
-                ranges[d] = range(first, first + step * len(chosen), step)
-        arranged = tuple(None if d is None else self.kept[d] for d in kept)
-        return Windowed(self.windows, tuple(ranges), arranged)
+        return Windowed(self.windows, *composed((self.ranges, self.kept), (key, kept)))
 
     def rolled(self, axes: tuple[int, ...]) -> "Rolled | None":
         """How to reduce `axes` by a rolling kernel, if they include every window's."""
@@ -201,10 +195,12 @@ class OverWindows(Filling):
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim), TILE, self.cell):
-            block = self._of(np.asarray(read_contiguous(operands[0], wider), out.dtype))
+            given = np.asarray(read_contiguous(operands[0], wider), out.dtype)
+            block = np.asarray(self._of(given), out.dtype)
+            trees.tidy(block := block.copy() if np.may_share_memory(block, given) else block)
+            del given
             for part in spill.parts(into := out[box]):
                 into[part] = block[part]
-                trees.tidy(into[part])
             del block  # which the next one would otherwise join
 
 
