@@ -185,3 +185,34 @@ and why [a lost machine](mending.md) costs 1.5 times, or 1.95 during the save, w
 In the sittings of all but the third column, four patches of the final ensemble and every cycle's surface heat were within 4.2e-15 of
 `benchmarks/reference_weights.py`. That works out the weights by another method, shares no code with the library, and takes nothing from the run.
 Every run on 64 machines, disturbed or not, gave one checksum, which covers every bit and its position. So did the last column's two runs.
+
+## The main job at 3 TB, at 647f694
+
+In January 2027, at commit `647f694` with the fix of `55a248d`. The job was unchanged, with no hints, on an ensemble of 50x50x8640x17280
+`float64`. Each of 512 workers had a virtual machine of two cores and 8 GiB, and there were six spares. Saves went to the machines'
+own disks, in two copies. One script did it all, but for destroying the machine that it named:
+
+    python benchmarks/reference_weights.py --size 50x50x8640x17280 weights.npz
+    python benchmarks/full_size.py --cluster HEAD --mesh 16x32 --spares 6 --memory-limit "7 GiB" --scratch DIR --weights weights.npz
+
+| Seconds, one run each | Undisturbed | With a machine destroyed | At `b86cd0c` | The floor: median machine, and slowest |
+|---|---|---|---|---|
+| Start a fresh mesh | 17 | 17 | 13 | |
+| Load and `run` | 148 | 273 | 581, with one recovery | 4 and 6 to read a shard, from the host's cache |
+| Save the results | 118 | 125 | 201 | 45 and 89, over bare TCP |
+| **From start to save** | **283** | **416** | 797 | |
+| The most that a worker held in arrays, in shards | 1.06 | 1.06 | | |
+
+That is 1.8 times what the same shard then took on 64 machines. The median rank computed for 42 s (the busiest, 65), waited for 79, read for 14
+(the slowest, 27) and wrote for 56 (87). So waiting and the save's tail are still most of the job. The machines shared hardware with
+strangers, their traffic went through tunnels on their own cores, and above 256 machines that network can delay a first packet by seconds.
+
+| Check | Result |
+|---|---|
+| Every cycle's surface heat, and four patches of the final ensemble, against `reference_weights.py`, which takes nothing from the run | Within 3.4e-15 |
+| A checksum of every bit and its position in all nine results, after a machine was destroyed 154 s in | The same as undisturbed |
+
+What was weak. The fault cost 1.47 times, where the aim was 1.25, and was mended in a way that has [since been deleted](mending.md). Reading each patch took about 35 s, since whole chunks are decoded.
+While the bare links were being timed, one rank was taken to have stalled, while two machines had stopped answering; that mesh
+recovered by itself. Resident memory was not recorded. The scheduler, the halos and the store have changed since, and have then run only on 16 machines.
+The head's `skerry node` used 13% of a core over the sitting, where it had used a whole one.
