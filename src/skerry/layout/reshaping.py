@@ -36,7 +36,9 @@ def box_before(
     key: tuple[range, ...], old: tuple[int, ...], new: tuple[int, ...]
 ) -> tuple[range, ...] | None:
     """The box of the `old` shape that has the elements of a box of the `new`, in the same order, if
-    there is one. The array has two or more elements, and the box has some."""
+    there is one. The box is not empty."""
+    if math.prod(old) == 1:  # which `_groups` cannot divide
+        return tuple(map(range, old))
     box, sides = list[range](), iter(key)
     for dims, sizes in _groups(list(map(Dim.whole, old)), new):
         first, last, count = 0, 0, 1
