@@ -93,6 +93,7 @@ def test_histograms(both_ways, dtype):
 
     for edges in list(tables("float64"))[1:]:
         check(edges, around(edges, dtype))
+    check(np.ones(1), np.ones(2000, dtype))  # which has no bins
 
 
 @pytest.mark.parametrize("ends", [(None, None), (-0.0, np.nan)])
