@@ -111,3 +111,13 @@ def test_onset_dates_through_xarray(mesh, downloads, tmp_path):  # noqa: F811
     assert max(downloads, default=0) <= 1
     xr.testing.assert_equal(found.compute(), analysed(sst))
     xr.testing.assert_equal(xr.open_zarr(tmp_path / "out").compute(), analysed(sst))
+
+
+@pytest.mark.parametrize("use_flox", [False, True])
+@pytest.mark.parametrize("dtype", [">M8[s]", ">m8[s]"])
+def test_gaps_are_found_in_times_of_the_other_byte_order(mesh, dtype, use_flox):
+    ticks = np.array([1, 128, -(2**63), 700, 5])  # 128 has the bytes of NaT, backwards
+    x = xr.DataArray(sk.asarray(ticks.astype(dtype)), {"g": ("t", [0, 0, 0, 1, 1])}, "t")
+    with xr.set_options(use_flox=use_flox):
+        assert x.groupby("g").last(skipna=True).values.astype(int).tolist() == [128, 5]
+    assert x.ffill("t").values.astype(int).tolist() == [1, 128, 128, 700, 5]

@@ -165,3 +165,18 @@ def test_a_product_of_a_group_overflows_as_numpys_does(mesh, dtype):
     ours = xr.DataArray(sk.asarray(values), {"month": ("t", months)}, "t").groupby("month").prod()
     expected = np.array([values[months == month].prod() for month in (1, 2)])
     np.testing.assert_allclose(ours.values, expected, rtol=1e-6 * ("f" in dtype), strict=True)
+
+
+@pytest.mark.filterwarnings("ignore::numpy.exceptions.ComplexWarning")
+@pytest.mark.parametrize("func", ["any", "all"])
+@pytest.mark.parametrize("dtype", [float, complex])
+def test_a_group_with_too_few_numbers_is_neither_true_nor_false(mesh, func, dtype):
+    days = np.datetime64("2001-01-01", "ns") + np.array([0, 1, 2, 3, 6, 7], "m8[D]")
+    ice = xr.DataArray(np.array([1, np.nan, np.nan, np.nan, 0, 5], dtype), {"t": days}, "t")
+    ours = ice.copy(data=sk.asarray(ice.values))
+    found, expected = (getattr(x.resample(t="2D"), func)() for x in (ours, ice))
+    xr.testing.assert_identical(found.compute(), expected)
+    options = {"func": func, "min_count": 2, "fill_value": -1}
+    pairs = np.arange(6) // 2
+    found, expected = (flox.groupby_reduce(x.data, pairs, **options)[0] for x in (ours, ice))
+    np.testing.assert_array_equal(np.asarray(found), expected, strict=True)

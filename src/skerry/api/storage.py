@@ -9,7 +9,7 @@ import numpy as np
 from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, program_among, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.api.time_array import ticks_of, time_dtype, with_dtype
+from skerry.api.time_array import in_native_order, ticks_of, time_dtype, with_dtype
 from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
@@ -64,9 +64,7 @@ def _save(
 
 def _bare(x: Any) -> Any:
     """The array in one of xarray's, and times in this machine's byte order."""
-    x = x.data if hasattr(type(x), "dims") else x
-    dtype = time_dtype(x)
-    return x.astype(dtype.newbyteorder("=")) if dtype and not dtype.isnative else x
+    return in_native_order(x.data if hasattr(type(x), "dims") else x)
 
 
 def _refuse_labels(x: Any) -> None:

@@ -86,6 +86,12 @@ def ticks_of(x: Any) -> Any:
     return np.asarray(as_numpys(unmasked(x))).view(np.int64) if time_dtype(x) else x
 
 
+def in_native_order(x: Any) -> Any:
+    """Times keep the byte order that they came in, but their ticks count rightly only in ours."""
+    dtype = time_dtype(x)
+    return x.astype(dtype.newbyteorder("=")) if dtype and not dtype.isnative else x
+
+
 def held_as(dtype: np.dtype) -> np.dtype:
     return np.dtype(np.int64) if dtype.kind in "mM" else dtype
 

@@ -19,6 +19,7 @@ from skerry.api import times
 from skerry.api.array import Array
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
+from skerry.api.time_array import in_native_order
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
 from skerry.ops.quantiles import Quantiles
 
@@ -45,7 +46,7 @@ def _reduce(
         by = tuple(map(np.asarray, by))  # names and cftime's dates are on the driver
         given = {"expected_groups": expected_groups, "sort": sort, "isbin": isbin, "axis": axis}
         return original(array, *by, func=func, **given, **options)
-    x = sk.asarray(array, device=mesh_of(array, by))
+    x = in_native_order(sk.asarray(array, device=mesh_of(array, by)))
     codes, groups = _factorized(by, expected_groups, isbin, sort)
     if any(n not in (1, m) for n, m in zip(codes.shape, x.shape[-codes.ndim :], strict=True)):
         raise ValueError(f"`array` and `by` must be 'aligned'; got {x.shape} and {codes.shape}")
@@ -61,10 +62,10 @@ def _reduce(
     if options.get("min_count") is None:  # flox's default, which depends on what it was given
         filling = options.get("fill_value") is not None and expected_groups is not None
         options["min_count"] = int(filling or len(axes) < codes.ndim)
-    if func == "any" and x.dtype.kind in "fc" and not _is_nan_true(engine):
-        x = (x != 0) & (x == x)
     ours = isinstance(func, str) and func.removeprefix("nan") in STATISTICS
-    way = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
+    way: Function = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
+    if func in ("any", "all") and x.dtype.kind in "fc":
+        way = functools.partial(_by_truth, func == "all" or _is_nan_true(engine))
     reduced = way(x, codes, len(axes), math.prod(shape), func, options)
     labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
     return (reduced.reshape(*reduced.shape[:-1], *shape), *labels)
@@ -87,7 +88,7 @@ def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, li
         raise ValueError("expected_groups must be a tuple with an entry for each variable in `by`")
     codes, groups = None, []
     for labels, index, binned in zip(by, expected, np.broadcast_to(isbin, len(by)), strict=True):
-        labels = labels if isinstance(labels, Array) else np.asarray(labels)
+        labels = in_native_order(labels if isinstance(labels, Array) else np.asarray(labels))
         if index is None:
             index = pd.Index(_present(labels, sort))
         elif binned and not isinstance(index, pd.IntervalIndex):
@@ -178,6 +179,18 @@ def _by_our_rule(x: Array, codes: Any, reduced: int, count: int, func: str, opti
     if empty is not None and (isinstance(short, Array) or short.any()):
         result = sk.where(short, empty, result)
     return result.reshape(*result.shape[:-1], *kept, count)
+
+
+def _by_truth(
+    nan: bool, x: Array, codes: Any, reduced: int, count: int, func: str, options: Any
+) -> Array:
+    """`any` or `all` of floats. A gap is as true as `nan`, but never counts towards `min_count`."""
+    flags = x != 0 if nan else (x != 0) & (x == x)
+    result = _by_our_rule(flags, codes, reduced, count, func, options)
+    if not options["min_count"] or (fill := options.get("fill_value")) is None:
+        return result
+    valid = _by_our_rule(x == x, codes, reduced, count, "sum", {"min_count": 0, "fill_value": 0})
+    return sk.where(valid < options["min_count"], result.dtype.type(fill), result)
 
 
 def _sizes(codes: Any, count: int) -> Any:
@@ -273,7 +286,7 @@ def _reduce_lines(x: np.ndarray, codes: np.ndarray, reduced: int, options: Any) 
 
 @wraps("flox.scan:groupby_scan")
 def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: Any) -> Any:
-    x = sk.asarray(array, device=mesh_of(array, by))
+    x = in_native_order(sk.asarray(array, device=mesh_of(array, by)))
     codes, _ = _factorized(by, options.pop("expected_groups", None), False, sort=False)
     (axis,) = normalize_axis_tuple(tuple(np.ravel(axis)), x.ndim)
     options = {key: value for key, value in options.items() if key not in ("method", "engine")}

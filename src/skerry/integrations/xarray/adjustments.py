@@ -25,6 +25,7 @@ from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
 from skerry.api.functions.statistics import latest
 from skerry.api.linalg.solving import cut_off, nan_unless_finite
+from skerry.api.time_array import in_native_order
 from skerry.api.wrappers import is_dasks, is_sparse, is_wrapper, passing_on
 from skerry.integrations.wrapping import (
     Function,
@@ -299,6 +300,7 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
 def _filled_by_scan(x: Array, n: int | None, axis: int) -> Array:
     if x.dtype.kind not in "fcmM":
         return x.copy()
+    x = in_native_order(x)
     filled = latest(x.view("i8") if times.time_dtype(x) else x, axis).view(x.dtype)
     if n is None or n >= x.shape[axis]:
         return filled

@@ -23,6 +23,7 @@ from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file, read_at_once
 from skerry.api.lazy import alias, marked
+from skerry.api.time_array import in_native_order
 from skerry.api.wrappers import is_dasks, is_wrapper
 from skerry.integrations import writing
 from skerry.integrations.dask import client as dask_client
@@ -182,7 +183,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         last = tuple(range(-len(axes), 0))
 
         def both(block: np.ndarray) -> Any:
-            first = func(block, axis=last, keepdims=True)
+            first = func(in_native_order(block), axis=last, keepdims=True)
             return (aggregate_func or func)(first, axis=last, keepdims=False)
 
         signature = f"({','.join(f'd{k}' for k in range(len(axes)))})->()"
