@@ -6,7 +6,7 @@ A call was made again 25 calls later, to give its loop time to compile, and its 
 
 | What was tried | About how many | Found |
 |---|--:|---|
-| Formulas, powers, searches, histograms, scans, masks, transposes and FFTs of singles | 1,800 | [No bins](../bugs/histogram-with-no-bins.md) |
+| Formulas, powers, searches, histograms, scans, masks, transposes and FFTs of singles | 1,800 | [No bins](../bugs/histogram-with-no-bins.md), and [empty lines](../bugs/transform-of-empty-lines.md) |
 | Group-bys, bins, resampling and fills, with and without flox | 230 | [`any` and `all`](../bugs/any-and-all-of-gaps.md), and [swapped times](../bugs/gaps-in-swapped-times.md) |
 | Programs of views, reshapes and assignments in loops | 800 | [A hang](../bugs/write-through-one-element.md) |
 | Lists of scalars: of 13 dtypes, with errors among them, after closing, after a kill, with recovery and with spill | One of each | Nothing |

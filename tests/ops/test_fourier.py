@@ -25,3 +25,11 @@ def test_singles_are_worked_in_singles_while_numpy_has_the_loops(monkeypatch):
     np.testing.assert_array_equal(fourier._in_singles(x, kind, 64), 64 * scaled)
     monkeypatch.setitem(sys.modules, "numpy.fft._pocketfft_umath", None)
     np.testing.assert_array_equal(fourier._in_singles(x, kind, 64), np.fft.fft(x))
+
+
+@pytest.mark.parametrize("function", [np.fft.hfft, np.fft.irfft])
+def test_lines_of_no_elements_are_padded_with_zeros(mesh, function):
+    for dtype in "fdFD":
+        for n in (1, 7, 64):
+            found = function(sk.ones((4, 50), dtype=dtype)[:0], n, 0)
+            np.testing.assert_array_equal(np.asarray(found), np.zeros((n, 50)))

@@ -127,6 +127,8 @@ def _shifted(x: Array, axes: Axes | None, sign: int) -> Array:
 
 def _of_lines(kind: Kind, x: Array, n: int, norm: str | None, others: tuple[int, ...]) -> Array:
     dtype = kind.function(np.ones(2, x.dtype), norm=norm).dtype
+    if not x.shape[-1]:  # NumPy's `irfft` would read a first element all the same
+        x = _fitted(x, 1)
     if not fourier.is_long(x._spec, x._program.policy, n):
         return by_rule(fourier.transform, [x], kind, n, norm, dtype, others)
     x = _hermitian(_fitted(x, n // 2 + 1), n) if kind.takes_half else _fitted(x, n)
