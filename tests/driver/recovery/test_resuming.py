@@ -257,6 +257,53 @@ def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
     assert reads(tmp_path, {"f": by_a_program}, ["f"]) == {"f": (18, False)}
 
 
+def test_a_function_that_has_written_a_file_is_never_reused(tmp_path):
+    def with_a_cache(x):
+        if not cache.exists():
+            cache.write_text("1")
+        return x * int(cache.read_text())
+
+    cache, table = tmp_path / "cache", {"f": lambda *_: applied(with_a_cache)}
+    assert reads(tmp_path, table, shape=1) == {"f": (9, False)}
+    cache.write_text("2")
+    assert reads(tmp_path, table, shape=1) == {"f": (18, False)}
+
+
+@pytest.mark.parametrize("change", [Path.unlink, lambda path: path.write_text("2")])
+def test_a_function_is_not_put_off_until_the_script_has_changed_its_file(tmp_path, change):
+    for run in unfinished, rerun:
+        with run(tmp_path):
+            x = reading_a_file(tmp_path, 1).persist()
+            change(tmp_path / "table")
+            sk.to_zarr(x, tmp_path / "out.zarr", overwrite=True)
+            del x
+        assert zarr.open_array(tmp_path / "out.zarr")[:].tolist() == [1] * 9
+
+
+def test_a_function_that_was_put_off_raises_if_its_file_has_changed_by_then(tmp_path):
+    with unfinished(tmp_path):
+        reading_a_file(tmp_path, 1).persist()
+    with rerun(tmp_path):
+        early, late = (reading_a_file(tmp_path, 1).persist() for _ in range(2))
+        assert early.to_numpy().tolist() == [1] * 9
+        (tmp_path / "table").write_text("2")
+        assert float(early.sum()) == 9
+        with pytest.raises(RuntimeError, match=f"table has changed .* rm STORE {NAME}"):
+            late.to_numpy()
+
+
+def test_a_rerun_keeps_the_checkpoint_however_long_it_took_to_read(tmp_path):
+    with unfinished(tmp_path):
+        x = start(sk).persist()
+    with contextlib.suppress(Crash), rerun(tmp_path) as mesh, mesh._program.lock:
+        mesh.wait()
+        mesh._supervisor.current.worked += 100
+        raise Crash
+    with rerun(tmp_path):
+        x = start(sk)
+        assert x._get().node.sources
+
+
 def test_an_exception_leaves_a_checkpoint_of_the_work_at_risk(tmp_path):
     with pytest.raises(Crash), rerun(tmp_path) as mesh, mesh._program.lock:
         x, _ = cycles(sk, start(sk), 2)

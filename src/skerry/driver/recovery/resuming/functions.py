@@ -28,20 +28,36 @@ class Functions:
     def __init__(self, salt: bytes, files: dict[str, str]) -> None:
         """The salt and the files' versions are an earlier run's."""
         self.salt, self.files = salt or secrets.token_bytes(LENGTH), dict(files)
-        self._has_begun = False
+        self._earlier, self._has_begun = files, False
 
     def salt_for(self, application: Application) -> bytes:
         """Empty if its result must never be used again."""
-        if any(_version(path) != version for path, version in self.files.items()):
-            # Workers that have run a function may still have what the file said before.
-            self.salt, self.files = b"" if self._has_begun else secrets.token_bytes(LENGTH), {}
+        self._check_files()
         self._has_begun = True
         if self.salt and not application.on_inputs:
             application.on_inputs = functools.partial(self._note, time.time_ns())
         return self.salt
 
+    def for_next_run(self) -> tuple[bytes, dict[str, str]]:
+        """A file that this run has changed since it was read would be changed by the next too,
+        perhaps before a function that was put off had read it."""
+        self._check_files()
+        return self.salt, self.files
+
+    def changed_since_earlier_run(self) -> str | None:
+        """Folders are left out, since an import lists the script's, and each write adds to that."""
+        files = (x for x in self._earlier if not os.path.isdir(x))
+        return next((x for x in files if _version(x) != self._earlier[x]), None)
+
+    def _check_files(self) -> None:
+        if any(_version(path) != version for path, version in self.files.items()):
+            # Workers that have run a function may still have what the file said before.
+            self.salt, self.files = b"" if self._has_begun else secrets.token_bytes(LENGTH), {}
+
     def _note(self, applied: int, inputs: Inputs) -> None:
-        is_known = not inputs.has_unnamed
+        # What a function has written, it may also have read, in a version that nobody saw.
+        written = (x for x, is_read in inputs.paths.items() if not is_read and _is_data(x))
+        is_known = not (inputs.has_unnamed or any(map(os.path.isfile, written)))
         for path in (x for x, is_read in inputs.paths.items() if is_read and _is_data(x)):
             version = _version(path)
             if path not in self.files and _last_change(path) < applied:

@@ -62,7 +62,8 @@ class Job:
         self._functions: Functions | None = None
         self._calls, self._reads, self._bytes_read = bytearray(), dict[bytes, bytes](), 0
         self._forget_earlier_run()
-        self._is_catching_up = self._is_sending_ahead = False
+        self._is_catching_up, self._is_sending_ahead = True, False
+        self._put_off = weakref.WeakSet[Application]()  # passed over, and may read files
         self.claim, self.has_name = Claim(self._store, name), True
 
     def open(self, knows_functions: bool) -> None:
@@ -163,6 +164,8 @@ class Job:
 
     def send_ahead(self, wanted: list[Node], send: Callable[[list[Node]], None]) -> None:
         """Calls that were passed over are needed after all, and may be too many for one batch."""
+        if self._put_off:
+            self._refuse_if_too_late(wanted)
         if self._is_sending_ahead or len(self._program.graph.pending) <= 2 * BATCH_LENGTH:
             return
         route = [x for x in ancestors(wanted, _is_given) if x.is_passed and not _is_given(x)]
@@ -173,6 +176,19 @@ class Job:
                 send(route[start : (start := start + cut)])
         finally:
             self._is_sending_ahead = False
+
+    def _refuse_if_too_late(self, wanted: list[Node]) -> None:
+        """A function that was put off must find its files as they were when it was applied."""
+        needed = (x for x in ancestors(wanted, _is_given) if not _is_given(x))
+        due = {own for x in needed if (own := _application_of(x)) and own in self._put_off}
+        path = due and self._functions and self._functions.changed_since_earlier_run()
+        for application in due if path else ():
+            application.failure = (
+                f"resume= put off {application.name}, which the last run had got past. It is "
+                f"needed after all, and {path} has changed meanwhile. To start afresh, run "
+                f"`skerry store rm STORE {self.claim.name}`"
+            )
+        self._put_off -= due
 
     @property
     def may_checkpoint(self) -> bool:
@@ -224,7 +240,7 @@ class Job:
     def _commit(self, small: dict[bytes, bytes], large: dict[Label, Node]) -> Pin | None:
         """None if a later driver's checkpoint stands."""
         program, claim, functions = self._program, self.claim, self._functions
-        salt, files = (functions.salt, functions.files) if functions else (b"", {})
+        salt, files = functions.for_next_run() if functions else (b"", {})
         data = Record(self._root, bytes(self._calls), self._reads, small, salt, files).encoded()
         with program.aside():
             record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
@@ -283,10 +299,8 @@ class Job:
         if not (own and given):
             return b""
         if own.has_users_code or given.has_users_code:
-            is_watched = arguments and type(arguments[0]) is Application
-            if not (
-                is_watched and self._functions and (salt := self._functions.salt_for(arguments[0]))
-            ):
+            application, functions = _application_of(node), self._functions
+            if not (application and functions and (salt := functions.salt_for(application))):
                 return b""
         return keys.joined(salt or self._root, own.bits, given.bits, *operands)
 
@@ -294,6 +308,8 @@ class Job:
         node.key = key
         self._calls += key[:_PREFIX]
         node.is_passed = self._is_catching_up = key[:_PREFIX] in self._passed
+        if node.is_passed and self._earlier.files and (application := _application_of(node)):
+            self._put_off.add(application)
 
     def _found(self, node: Node) -> Source | None:
         if (shards := self._earlier.small.get(node.key)) is not None:
@@ -326,6 +342,10 @@ def _in_store(pin: Pin, node: Node) -> Source:
         saving._fetch, pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout
     )
     return Source(partial(checkpoints.restored, fetch, node.spec), pin=pin)
+
+
+def _application_of(node: Node) -> Application | None:
+    return next((x for x in node.arguments[:1] if type(x) is Application), None)
 
 
 def _is_given(node: Node) -> bool:
