@@ -304,6 +304,23 @@ def test_a_rerun_keeps_the_checkpoint_however_long_it_took_to_read(tmp_path):
         assert x._get().node.sources
 
 
+@pytest.mark.parametrize("writes", [False, True])
+def test_calls_that_were_put_off_never_cost_a_rerun_its_room(tmp_path, writes):
+    for run in unfinished, rerun:
+        with run(tmp_path, memory_limit="24MiB", spill=False):
+            x, total = start(sk), 0
+            for turn in range(12):
+                x = sk.roll(x, 1, axis=0) + (turn if writes else np.full(x.shape, turn * 1.0))
+                if writes:
+                    x = sk.apply_gufunc(lambda v: +v, "()->()", x, output_dtypes=float)
+                    sk.to_zarr(x.persist(), tmp_path / "out.zarr", overwrite=True)
+                total = (total + x.max()).persist()
+                if turn == 1 and run is rerun:
+                    added = x.min()  # This needs what the rerun will have given up.
+            assert float(total) == sum(16 + np.arange(12).cumsum())
+            assert run is unfinished or float(added) == 1
+
+
 def test_an_exception_leaves_a_checkpoint_of_the_work_at_risk(tmp_path):
     with pytest.raises(Crash), rerun(tmp_path) as mesh, mesh._program.lock:
         x, _ = cycles(sk, start(sk), 2)

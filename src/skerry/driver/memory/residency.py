@@ -5,6 +5,7 @@ read again, or else moved to disk.
 """
 
 import logging
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
@@ -121,6 +122,8 @@ def _fitted(
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
+            if _evict_behind_passed(graph, inside, batch.policy.small):
+                return None
             # Where spill comes closer, the step that is to blame is the one that it cannot help.
             ways = [(planned, graph.nbytes), *filter(None, [closest])]
             best, held = min(ways, key=lambda way: way[0].peak + way[1])
@@ -195,6 +198,25 @@ def _has_others(graph: Graph, batch: Batch, nodes: list[Node]) -> bool:
     arrays = (x for x in {*graph.stored, *nodes} if len(x.step.results) == 1)
     live = [x for x in arrays if inside.get(x, True) and x.nbytes > batch.policy.small]
     return len(live) > 1 or any(x.name is not None for x in live)
+
+
+def _evict_behind_passed(graph: Graph, inside: set[Node], small: int) -> bool:
+    """Make pending again what is held only by calls that `resume=` has put off, and say if anything
+    was. The earlier run had freed it by now."""
+    uses = Counter(x for node in graph.pending if node.is_passed for x in node.operands)
+    unused = (x for x in graph.stored if x.holds == uses[x] and x not in inside)
+    large = [x for x in unused if x.is_array and x.spec.shard_bytes > small]
+    if large:
+        with interrupts.held_back():
+            for node in large:
+                graph.evict(node)
+            graph.collect()
+            graph.gaps = gaps_in(graph)
+    return bool(large)
+
+
+def gaps_in(graph: Graph) -> list[Node]:
+    return [x for x in graph.pending if x.is_cut or x.sources or x.lacks_source]
 
 
 def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, look: Look) -> bool:

@@ -7,6 +7,7 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
+from skerry.driver.memory.residency import gaps_in
 from skerry.driver.program import interrupts, sites
 from skerry.driver.program.graph import Node, Value, ancestors, next_serial
 from skerry.driver.program.program import Program
@@ -42,7 +43,7 @@ def roll_back(program: Program, by_rank: list[Inventory]) -> None:
         graph.drops = list(set[int]().union(*names) - {node.name for node in graph.stored})
         graph.fresh, graph.cancelled_at = [], next_serial()
         program.forget_unfinished([own.digests for own in by_rank])
-        _note_gaps(program)
+        note_gaps(program)
 
 
 def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
@@ -51,7 +52,7 @@ def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
     for node in nodes:
         node.lacks_source = True
     if nodes:
-        _note_gaps(program)
+        note_gaps(program)
         _log.warning(
             "skerry: the array made at %s cannot be recovered, %s\n  While that lasts it will "
             "raise if it is used, as will any other that has the same trouble",
@@ -59,15 +60,8 @@ def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
         )
 
 
-def note_gap(program: Program, node: Node) -> None:
-    """A new node is to be fetched from its sources."""
-    program.graph.gaps.append(node)
-    program.fill_gaps = partial(_fill_gaps, program)
-
-
-def _note_gaps(program: Program) -> None:
-    graph = program.graph
-    graph.gaps = [x for x in graph.pending if x.is_cut or x.sources or x.lacks_source]
+def note_gaps(program: Program) -> None:
+    program.graph.gaps = gaps_in(program.graph)
     program.fill_gaps = partial(_fill_gaps, program)
 
 
@@ -97,7 +91,7 @@ def _try_again(program: Program, node: Node) -> None:
             for spoilt in [x for x in program.graph.stored if x not in before]:
                 program.graph.evict(spoilt)
                 spoilt.last_name = -1  # or a cancellation would take it back, with its error
-            _note_gaps(program)
+            note_gaps(program)
         raise
 
 
@@ -127,7 +121,8 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
     """
     program.graph.gaps = gaps = [x for x in program.graph.gaps if x.holds and x.name is None]
     if not gaps:
-        program.fill_gaps = None
+        if not program.job:  # A rerun may have new ones at any time.
+            program.fill_gaps = None
         return optional
     gone: dict[Node, str] = {}
     optional = _past_lost_sources(program, gaps, required, optional)

@@ -92,7 +92,7 @@ class Job:
                 self._identify(node, key)
             if node.is_passed and len(node.step.results) == 1 and (found := self._found(node)):
                 node.sources = (found,)
-                cancelling.note_gap(self._program, node)
+                self._program.graph.gaps.append(node)
             if node.sources or not node.is_passed:
                 eager.append(node)
         return eager
@@ -272,6 +272,7 @@ class Job:
         if record := Record.decoded(data, self._root):
             self._earlier, self._earlier_pin, calls = record, pin, record.calls
             self._passed = {calls[k : k + _PREFIX] for k in range(0, len(calls), _PREFIX)}
+            cancelling.note_gaps(program)
             _log.info(
                 "skerry: %r has a checkpoint after %d calls", self._name, len(calls) // _PREFIX
             )
