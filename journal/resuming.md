@@ -47,4 +47,17 @@ The main job ends at 90%, and is run again. Each is one run, on three cores of a
 |---|---|---|
 | `driver_killed`: 531 MB, 20 cycles | **0.92 and 1.18**, with the same bits | The job is about as long as the least interval. The run that was logged had made no checkpoint |
 | 265 MB, 60 cycles, ended by `sys.exit`, and run again in a new process | 5.3 s with its save, where the first had taken 12.5 s to reach 90% | It passed 48 cycles in 0.5 s. Its bits were not compared |
-| 531 MB, 120 cycles, killed, and run again in a process that had had other meshes and faults | **1.19**, with the same bits | **Not found.** It read a checkpoint after 20,007 of some 23,600 calls, and gained nothing. One checkpoint of its own took 9.6 s of the 56 |
+| 531 MB, 120 cycles, killed, and run again in a process that had had other meshes and faults | **1.19**, with the same bits | See below. It read a checkpoint after 20,007 of some 23,600 calls, and gained nothing. One checkpoint of its own took 9.6 s of the 56 |
+
+### A handler is a read
+
+`hard_faults.py` runs each scenario within `except Exception`, but not its doomed driver. Under such a handler, `eigh` waits to see whether it fails.
+So the second run asked a question in every cycle that the first had not, and computed them all to answer it. Any new read does the same.
+
+| 120 cycles, one run each on four busy cores | The second run |
+|---|---|
+| 133 MB, as the benchmark has it | 1.00, and 1.54 after other scenarios |
+| 133 MB, with that handler around the doomed driver too | 0.57, with the same bits |
+| 531 MB, one script run twice, with a checkpoint forced at cycle 102 | 15 s with its save, where the first took 38 s to reach cycle 104 |
+
+About 3 s of each rerun goes to fetching some 700 small diagnostics, each in a batch of its own.

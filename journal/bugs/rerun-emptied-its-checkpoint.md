@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by [a fresh test of resuming](../readings/resuming-successors-and-chunks.md).
+
 The log of a rerun of 120 cycles, on busy cores, showed a checkpoint before the first cycle. That run still had the old one pinned. Had it died early, the third would have started afresh.
 
 ## Cause

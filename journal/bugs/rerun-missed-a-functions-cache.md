@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by [a fresh test of resuming](../readings/resuming-successors-and-chunks.md).
+
 A function wrote its weights to a file if that was absent, and then read them. The file was replaced between two runs under `resume=`, and the second gave the first's values.
 
 ## Cause

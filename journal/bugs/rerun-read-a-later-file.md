@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by [a fresh test of resuming](../readings/resuming-successors-and-chunks.md).
+
 A script under `resume=` wrote a table, applied a function that reads it, and persisted the result. It then rewrote the table, and wrote the result to Zarr.
 The first run wrote 3, and the second 4. Had it deleted the table, every rerun would have raised `FileNotFoundError`.
 

@@ -2,6 +2,8 @@
 
 Kind: promise. State: fixed.
 
+Found by [a fresh test of resuming](../readings/resuming-successors-and-chunks.md).
+
 A loop under `resume=` added a new NumPy array in each turn, with `spill=False`. The first run fitted easily. Each later one raised `PlanError` before it reached the checkpoint.
 So did a loop that applied a function and wrote the result in each turn. With spill, such loops went to disk, where their first runs had not.
 

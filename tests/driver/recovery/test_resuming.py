@@ -257,6 +257,21 @@ def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
     assert reads(tmp_path, {"f": by_a_program}, ["f"]) == {"f": (18, False)}
 
 
+def test_what_the_script_has_imported_is_no_part_of_a_function_within_another(
+    tmp_path, monkeypatch
+):
+    def by_xarray(_, k):
+        x = xr.DataArray(sk.ones(9))
+        return xr.apply_ufunc(lambda x: x * k, x, dask="parallelized", output_dtypes=[float]).data
+
+    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, False)}
+    monkeypatch.delitem(sys.modules, "threadpoolctl")  # An audit imports it.
+    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, True)}
+    monkeypatch.undo()
+    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, True)}
+    assert reads(tmp_path, {"f": by_xarray}, ["f"]) == {"f": (18, False)}
+
+
 def test_a_function_that_has_written_a_file_is_never_reused(tmp_path):
     def with_a_cache(x):
         if not cache.exists():

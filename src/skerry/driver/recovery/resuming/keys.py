@@ -11,6 +11,7 @@ import io
 import marshal
 import os
 import pickle
+import pickletools
 import platform
 import sys
 from importlib import import_module
@@ -23,12 +24,14 @@ from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
 from skerry.shipping.capture import Captured
 from skerry.shipping.environment.option_table import TABLE
+from skerry.shipping.importing import Imports
 from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
 LENGTH = 24  # bytes
 # These choose the loops of NumPy, BLAS and the C library, and local workers inherit them.
 _TUNING = "NPY_", "OPENBLAS_", "MKL_", "GLIBC_TUNABLES", "LD_PRELOAD"
+_SNAPSHOT = Imports.__module__.encode()  # Each names this in its first bytes.
 
 
 class Digest(NamedTuple):
@@ -125,8 +128,22 @@ def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
     folders = [x._replace(from_elsewhere=()) for x in surroundings.open_folders]
     return (
         *(imports._replace(versions={}), surroundings._replace(open_folders=folders)),
-        *({module: own for module, own in options.items() if own}, blob.read()),
+        *({module: own for module, own in options.items() if own}, _of_pickles(blob.read())),
     )
+
+
+def _of_pickles(data: bytes) -> object:
+    """They may hold another snapshot, as xarray's wrapper holds that of the user's function."""
+    if _SNAPSHOT not in data:
+        return data
+    file, parts = io.BytesIO(data), list[object]()
+    while file.tell() < len(data):
+        for code, x, _ in pickletools.genops(file):
+            if type(x) is bytes and _SNAPSHOT in x[:64]:
+                parts.append(_of_snapshot(io.BytesIO(x)))
+            elif code.name != "FRAME":
+                parts.append((code.code, x))
+    return parts
 
 
 def _of_file(watched: Watched) -> bytes:
