@@ -30,7 +30,7 @@ def through_views(xp, x, y):
 def filled_forward(xp, x):
     x = xp.where(x > 0, x, np.nan)
     if xp is not np:
-        return latest(x, 1)
+        return latest(x.redistribute([xp.Shard(1)] * len(x.placements)), 1)  # so that it carries
     return np.take_along_axis(x, np.maximum.accumulate((x > 0) * np.arange(x.shape[1]), 1), 1)
 
 
@@ -94,7 +94,7 @@ CASES = [
     Case("sum of nothing", lambda xp, x: (xp.sum(x, 0), xp.max(x, 1)), [(0, 3)]),
     Case("cumulative sum", lambda xp, x: xp.cumulative_sum(x, axis=1), [M]),
     Case("cumulative prod", lambda xp, x: xp.cumulative_prod(x, include_initial=True), [V]),
-    Case("filled forward", filled_forward, [M], ["f8"]),
+    Case("filled forward", filled_forward, [(2, 48)], ["f8"]),
     Case("matmul", lambda xp, x, y: x @ y, [M, (6, 8)]),
     Case("short matmul", lambda xp, x, y: x @ y, [(2, 3), (3, 256)], ["f8"], costly=True),
     Case("padded matmul", lambda xp, x, y: x @ y, [(256, 3), (3, 5)], ["f8"], costly=True),
