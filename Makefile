@@ -19,6 +19,7 @@ setup: .venv/.installed
 .venv/.installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable ".[$(EXTRAS)]"
+	rm -rf .venv/lib/*/site-packages/tests  # GCM-Filters installs its own, which would hide ours
 	$(BIN)/python -W ignore -m compileall -qq -j $$(nproc) -x /tests/ .venv/lib src || true
 	touch $@
 
