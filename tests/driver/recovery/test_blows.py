@@ -205,6 +205,8 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
         while "were checkpointed in" not in caplog.text:
             x, turns = sk.cumsum(x, axis=0) * 0 + x + 1, turns + 1
             float(x[0, 0])
+            if turns <= 3:  # A checkpoint this early, as on a busy machine, would show nothing.
+                caplog.clear()
         lose(mesh, 0)
         assert float(x.min()) == float(x.max()) == turns + 1
     steps = int(caplog.text.rpartition(" arrays and ")[2].split()[0])
