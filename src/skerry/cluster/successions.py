@@ -47,6 +47,7 @@ _WINDOW = 16  # batches that a successor is sent ahead of those that it has fini
 _STOPPED_TICKS = 3  # after which a stopped worker is suspected
 _STALE = 4 * TICK  # seconds for which readings may still tell of a link to a replaced worker
 _RESTART = 10.0  # seconds that a restart is taken to cost, beside the work that it repeats
+_UNTOLD = 3 * TICK  # seconds for which the warning of a loss may wait to name its successors
 _log = logging.getLogger("skerry")
 
 
@@ -63,6 +64,7 @@ class _Case:
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
     calls: list[Channel | OSError] | None = None  # to those, set by another thread
+    is_told: bool = False  # the user has been warned of the cause
     is_held: bool = False  # the next batch runs a `local_map` again, so it awaits the promotion
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
@@ -213,6 +215,9 @@ class Successions:
             raise MeshError(str(case.started))
         if case.cause and case.orphans is None:  # They would not wait for a slow start.
             self._call_orphans(case)
+            case.times["given up"] = time.monotonic()
+        if case.cause and time.monotonic() > case.times["given up"] + _UNTOLD:
+            _tell(case, case.cause)
         if not case.started:
             return
         if not case.successors:
@@ -330,11 +335,7 @@ class Successions:
         if history.awaits_verdict or not history.is_whole:
             raise MeshError("a function was being audited, or a log has been lost")
         self._adopt_orphans(case, history)
-        _log.warning(
-            "skerry: recovering the mesh, after: %s\n  its work is being repeated on %s, and the "
-            "other machines keep their arrays",
-            *(cause.reason, " and ".join(child.name for child in case.successors)),
-        )
+        _tell(case, cause)
         case.repeats, case.times["promoted"] = history.sent, time.monotonic()
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
@@ -427,6 +428,16 @@ def _repeating(agent: AgentInfo, repeats: int) -> AgentInfo:
     return agent._replace(
         workers={k: x._replace(repeats=repeats) for k, x in agent.workers.items()}
     )
+
+
+def _tell(case: _Case, cause: Failed) -> None:
+    if not case.is_told:
+        case.is_told, names = True, " and ".join(child.name for child in case.successors)
+        _log.warning(
+            "skerry: recovering the mesh, after: %s\n  its work is being repeated on %s, and the "
+            "other machines keep their arrays",
+            *(cause.reason, names or "workers that are still starting"),
+        )
 
 
 def _workers_of(agent: AgentInfo) -> Iterator[tuple[int, int]]:

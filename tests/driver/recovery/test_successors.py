@@ -353,6 +353,22 @@ def test_logs_give_way_to_a_save(tmp_path, monkeypatch):
         assert bits(sk.load("x")) == calm(8)
 
 
+def test_a_loss_is_told_of_while_its_successor_is_slow_to_start(monkeypatch, caplog):
+    def start_once_told(*arguments):
+        until(lambda: "recovering the mesh, after" in caplog.text)
+        return start_agents(*arguments)
+
+    with recovering(4, 4) as mesh:
+        x = stir(start(), 2)
+        mesh.wait()
+        hosts = mesh._supervisor.current.successions._launcher.hosts
+        start_agents = hosts.start
+        monkeypatch.setattr(hosts, "start", start_once_told)
+        signal_all(machine_of(mesh, 1), signal.SIGKILL)
+        assert bits(stir(x, 2)) == calm(4)
+        assert paths(mesh) == (1, 0) and caplog.text.count("recovering the mesh") == 1
+
+
 @pytest.mark.parametrize("lack", ["memory", "disk", "time"])
 def test_a_log_that_cannot_be_kept_costs_only_the_successor(lack):
     def shorten_logs():
