@@ -21,6 +21,7 @@ setup: .venv/.installed
 	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable ".[$(EXTRAS)]"
 	rm -rf .venv/lib/*/site-packages/tests  # GCM-Filters installs its own, which would hide ours
 	$(BIN)/python -W ignore -m compileall -qq -j $$(nproc) -x /tests/ .venv/lib src || true
+	$(BIN)/python -c "import xclim"  # Tests that filled Numba's cache all at once could spoil it.
 	touch $@
 
 # The library alone, with none of the tools and peers that the tests need.

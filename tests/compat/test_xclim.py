@@ -1,21 +1,14 @@
 """The kinds of call in xclim's documentation."""
 
-import fcntl
-
 import numpy as np
 import xarray as xr
+import xclim
+from xclim import atmos, ensembles
+from xclim.compute import fire, run_length, stats
+from xclim.core.calendar import percentile_doy
 
 import skerry as sk
 from tests.compat.support import check, examples, field
-
-# xclim compiles gufuncs as it is first imported. If two processes do so at once, Numba can cache a
-# kernel from one and its wrapper from the other, and every later call of that function crashes.
-with open(__file__) as lock:
-    fcntl.flock(lock, fcntl.LOCK_EX)
-    import xclim
-    from xclim import atmos, ensembles
-    from xclim.compute import fire, run_length, stats
-    from xclim.core.calendar import percentile_doy
 
 
 def weather(on):
