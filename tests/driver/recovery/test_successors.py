@@ -103,6 +103,15 @@ def test_below_another_machine_and_above_others(monkeypatch, fan_out, machines):
         assert bits(x) == calm(8)
 
 
+def test_a_machine_is_lost_together_with_one_below_it(monkeypatch):
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering() as mesh:
+        x, victims = stir(start(), 2), machine_of(mesh, 0) + machine_of(mesh, 3)
+        signal_all(victims, signal.SIGSTOP)
+        signal_all(victims, signal.SIGKILL)
+        assert bits(stir(x)) == calm(3) and mesh.recoveries == 1
+
+
 def test_answers_that_a_silent_machine_never_passed_up_are_given_again(monkeypatch):
     def stop_the_top(comm, shard):
         comm.all_reduce(1)
@@ -342,6 +351,22 @@ def test_logs_give_way_to_a_save(tmp_path, monkeypatch):
         monkeypatch.setattr(saving, "_make_room", refuse)
         sk.save(x, "x")
         assert bits(sk.load("x")) == calm(8)
+
+
+def test_a_loss_is_told_of_while_its_successor_is_slow_to_start(monkeypatch, caplog):
+    def start_once_told(*arguments):
+        until(lambda: "recovering the mesh, after" in caplog.text)
+        return start_agents(*arguments)
+
+    with recovering(4, 4) as mesh:
+        x = stir(start(), 2)
+        mesh.wait()
+        hosts = mesh._supervisor.current.successions._launcher.hosts
+        start_agents = hosts.start
+        monkeypatch.setattr(hosts, "start", start_once_told)
+        signal_all(machine_of(mesh, 1), signal.SIGKILL)
+        assert bits(stir(x, 2)) == calm(4)
+        assert paths(mesh) == (1, 0) and caplog.text.count("recovering the mesh") == 1
 
 
 @pytest.mark.parametrize("lack", ["memory", "disk", "time"])
