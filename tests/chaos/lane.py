@@ -20,7 +20,7 @@ from skerry.tools import cli
 from tests.chaos import files, harms
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, Slurm, Spilling, World, until
+from tests.chaos.worlds import Bucket, Cluster, Resuming, Slurm, Spilling, World, until
 from tests.support import run_queue
 from tests.support.processes import is_alive
 
@@ -32,7 +32,7 @@ KINDS = {
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
-    "resume": (World, "tcp"),  # meshes have names, and a new driver meets the old one's programs
+    "resume": (Resuming, "tcp"),  # a new driver meets the old one's programs
     "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
 _QUEUEING = 60.0  # seconds, by when the other meshes have recovered and so stay where they are
@@ -78,7 +78,6 @@ class Lane:
         for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
-            mesh |= {"resume": name} if plan.kind == "resume" else {}
             words = ["--writes=100"] * (plan.kind == "files")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
         going, end = self.await_loads(0), time.monotonic() + 60 * plan.minutes

@@ -209,6 +209,15 @@ class Spilling(World):
         super().add_driver(name, mesh | more, "--large", *words)
 
 
+class Resuming(World):
+    """The same, but each mesh has a name. Their checkpoints need room for all that was read."""
+
+    disk_size = "1G"
+
+    def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
+        super().add_driver(name, mesh | {"resume": name}, *words)
+
+
 class Bucket(World):
     """The same, but the store is in S3."""
 
