@@ -53,6 +53,7 @@ from skerry.system.linux import (
     allow_many_files,
     can_read_memory,
     is_stopped,
+    poll_briefly,
 )
 from skerry.system.watchdog import (
     TICK,
@@ -68,7 +69,7 @@ from skerry.worker.context import Slot, State
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to end by itself before it is killed
-_ORPHANED = 10.0  # seconds for the driver to call, once the agent above has been lost
+_ORPHANED = 8.0  # seconds for the driver to call, once the agent above has been lost
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 # Nearly every program needs these, so they are imported once, and not by each worker as it runs.
 _COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "products", "scans", "views")
@@ -164,9 +165,12 @@ class Agent:
         relay, ticker = self._relay, Ticker()
         relay.poller.register(starter.sock, select.EPOLLIN)
         relay.poller.register(self._acceptor, select.EPOLLIN)
+        ready: list[tuple[int, int]] = []
         while True:
+            if ready and self._settings.cores:  # One message is often soon followed by another.
+                poll_briefly(partial(relay.poller.poll, 0))
             timeout = min(ticker.remaining(), self._memory.remaining(), self._nudge())
-            for fd, _ in relay.poller.poll(timeout):
+            for fd, _ in (ready := relay.poller.poll(timeout)):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():

@@ -15,6 +15,7 @@ import reanalysis
 import skerry as sk
 from skerry.cluster import history, local, pace, session
 from skerry.driver.recovery import baselines, checkpoints
+from skerry.io.store import saving
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
@@ -100,6 +101,15 @@ def test_below_another_machine_and_above_others(monkeypatch, fan_out, machines):
             x = stir(x, 2)
             assert paths(mesh) == (count, 0) and restarted(before, mesh) == [machine]
         assert bits(x) == calm(8)
+
+
+def test_a_machine_is_lost_together_with_one_below_it(monkeypatch):
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering() as mesh:
+        x, victims = stir(start(), 2), machine_of(mesh, 0) + machine_of(mesh, 3)
+        signal_all(victims, signal.SIGSTOP)
+        signal_all(victims, signal.SIGKILL)
+        assert bits(stir(x)) == calm(3) and mesh.recoveries == 1
 
 
 def test_answers_that_a_silent_machine_never_passed_up_are_given_again(monkeypatch):
@@ -316,6 +326,31 @@ def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
         found = sk.apply_along_axis(die_twice, 1, sk.asarray(data, placements=ROWS)).to_numpy()
         np.testing.assert_array_equal(found, data + 1)
         assert paths(mesh) == (0, 1) and mesh.recoveries == 1
+        assert not mesh._supervisor.uptimes.are_known  # as they would be after two faults
+
+
+def test_logs_give_way_to_a_save(tmp_path, monkeypatch):
+    def has_log():
+        return any(" (deleted)" in x and "memfd" not in x for x in open_files() - before)
+
+    def open_files():
+        return {os.path.realpath(x) for x in Path(f"/proc/{mesh.workers[0].pid}/fd").iterdir()}
+
+    def refuse(*_):
+        monkeypatch.setattr(saving, "_make_room", once_it_has_gone)
+        raise sk.StoreError("cannot save 'x': No space")
+
+    def once_it_has_gone(*given, real=saving._make_room):
+        until(lambda: not has_log())
+        return real(*given)
+
+    with recovering(store=tmp_path) as mesh:
+        before = open_files()
+        x = stir(start(), 8)
+        until(has_log)
+        monkeypatch.setattr(saving, "_make_room", refuse)
+        sk.save(x, "x")
+        assert bits(sk.load("x")) == calm(8)
 
 
 @pytest.mark.parametrize("lack", ["memory", "disk", "time"])
@@ -381,6 +416,22 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
         lose(mesh, 1)
         assert bits(stir(x, 5)) == calm(8) and paths(mesh) == (1, 0) and float(scalar) == want[0]
         np.testing.assert_allclose(partial.to_numpy(), want[1])
+
+
+def test_once_faults_are_frequent_every_save_begins_an_epoch(tmp_path, monkeypatch):
+    monkeypatch.setattr(baselines, "SHARE", 1e-9)
+    monkeypatch.setattr(baselines, "_MOST_BYTES", 2**16)
+    with recovering(store=tmp_path) as mesh:
+        x = start()
+        for _ in range(2):
+            mesh._supervisor.uptimes.note(1e6)
+        for _ in range(3):
+            sk.save(x := stir(x), "x")
+            mesh.wait()
+        x = stir(x)
+        assert mesh.recovery_counts["baselines"] == 3
+        lose(mesh, 1)
+        assert bits(stir(x, 4)) == calm(8) and paths(mesh) == (1, 0)
 
 
 def test_a_load_that_is_under_way_does_not_pass_for_computing(tmp_path):

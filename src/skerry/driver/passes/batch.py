@@ -6,7 +6,6 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Spec
-from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
@@ -59,7 +58,7 @@ class Pick(Step):
 
 @dataclass(eq=False)
 class Placeholder(Step):
-    """All that the passes need to know of a read or a write of a small window of a stored array.
+    """All that the passes need to know of a read or a write of a window of a stored array.
     A loop over the rows of an array is then the same batch on every turn."""
 
     results: tuple[Spec, ...]
@@ -78,14 +77,6 @@ class Placeholder(Step):
         view: bool = False,
     ) -> "Placeholder":
         return Placeholder(results, scratch, onto, transposes, view)
-
-    @classmethod
-    def for_window(cls, step: Exchange, are_stored: bool, tile: int) -> "Placeholder | None":
-        window = step.sources[0].layout if step.onto else step.results[0].layout
-        is_assignment = step.onto and step.in_place  # and not a step of some operation's own
-        if (are_stored or is_assignment) and window.largest <= tile and any(step.sources[0].maps):
-            return cls.of(step.results, 1 << step.scratch.bit_length(), step.onto)
-        return None
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         return donated.get(len(operands) - 1, 0) * (self.onto and operands[-1] == self.results[0])

@@ -23,6 +23,7 @@ from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
+from skerry.api.functions.statistics import latest
 from skerry.api.linalg.solving import cut_off, nan_unless_finite
 from skerry.api.wrappers import is_dasks, is_sparse, is_wrapper, passing_on
 from skerry.integrations.wrapping import (
@@ -30,6 +31,7 @@ from skerry.integrations.wrapping import (
     array_in,
     count_import,
     mesh_of,
+    setting,
     sk,
     wraps,
 )
@@ -139,6 +141,10 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
         given = kwargs.get("dask_gufunc_kwargs") or {}
         kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
     return original(func, *args, **kwargs)
+
+
+# Unless Dask is installed, it would have NumPy's function applied as a user's, line by line.
+wraps("xarray.core.variable:Variable.quantile")(setting(dask_mode, "allowed"))
 
 
 def _from_dask(x: Any, mesh: Any) -> Any:
@@ -287,17 +293,18 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
         return original(x, n, axis, **kwargs)
     if n is not None and 0 < n < min(_FEW_SHIFTS, x.shape[axis]) and is_split(x, axis):
         return _filled_by_shifts(x, n, axis % x.ndim)
+    return set_labels(_filled_by_scan(x, n, axis % x.ndim), labels_of(x))
 
-    def fill(lines: np.ndarray) -> np.ndarray:
-        steps = np.arange(lines.shape[-1])
-        last = np.maximum.accumulate(np.where(lines == lines, steps, 0), axis=-1)
-        latest = np.take_along_axis(lines, last, -1)
-        return latest if n is None else np.where(steps - last <= n, latest, lines)
 
-    filled: Array = times.apply_gufunc(
-        fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype, workspace=max(0, 28 - 3 * x.itemsize)
-    )
-    return set_labels(filled, labels_of(x))
+def _filled_by_scan(x: Array, n: int | None, axis: int) -> Array:
+    if x.dtype.kind not in "fcmM":
+        return x.copy()
+    filled = latest(x.view("i8") if times.time_dtype(x) else x, axis).view(x.dtype)
+    if n is None or n >= x.shape[axis]:
+        return filled
+    steps = sk.arange(x.shape[axis], dtype=np.min_scalar_type(-x.shape[axis]), device=x.mesh)
+    steps = steps.reshape(-1, *[1] * (x.ndim - 1 - axis))
+    return sk.where(steps - np.maximum.accumulate(sk.where(x == x, steps, 0), axis) <= n, filled, x)
 
 
 def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
