@@ -5,7 +5,7 @@ Every run of `make history` against [the list of promises](../docs/promises.md),
 
 ## The runs
 
-All in this table were made by people who wrote none of the library or its fixes. One to five worlds at a time shared three or four cores of a computer
+All in this table were made by models that wrote none of the library or its fixes. One to five worlds at a time shared three or four cores of a computer
 with 32, and *load* is that whole computer's average at a run's start and end. None had burners. *Minutes* are those of faults, and an audit follows.
 Drivers and workers are also killed, paused, suspended and interrupted in every run. The harness grew between the runs, and the
 counts are what each printed at its end. One bug may give many violations.
@@ -159,7 +159,7 @@ A persisted array that is read after a fault must not need its file, whatever th
 When stores came to be swapped member by member, `has_whole_draft` began to excuse a missing target if the *old* array was whole beside it.
 It again asks that all of the new one is there, in the draft or already moved up from it.
 
-That was checked at 8329548 by someone who had not written it, since seed 4603 cut short no write that was already whole. Each of the campaign's eleven ways
+That was checked at 8329548 by a model that had not written it, since seed 4603 cut short no write that was already whole. Each of the campaign's eleven ways
 of writing was copied before every rename, and so was the undoing of each cut-off swap. Wherever a missing target was excused, the draft
 was then taken away, or lost its metadata or a chunk, or had a chunk cut short or made old. All 138 such forgeries were caught.
 
@@ -171,7 +171,7 @@ A second reader checked the last change to `_holds_in_draft`: it only takes an e
 
 ## Changes to the checks between 650ea22 and 4615ba0
 
-These were read by someone who had not written them. None had to be put back.
+These were read by a model that had not written them. None had to be put back.
 
 | Change | Verdict |
 |---|---|
@@ -184,7 +184,7 @@ These were read by someone who had not written them. None had to be put back.
 
 ## The check at dec3227
 
-It was made by someone who wrote none of the library. At most 13 of its drivers at a time shared 16 cores, so most worlds had only one. None had burners.
+It was made by a model that wrote none of the library. At most 13 of its drivers at a time shared 16 cores, so most worlds had only one. None had burners.
 No run was repeated.
 
 | Seed | World | Minutes | Load | Drivers | Calls | Faults | Violations |
@@ -227,7 +227,7 @@ How late Slurm ends a job is a matter of chance, so the test of the fix gives it
 
 ## The check at 8863be6, and of the fixes after it
 
-It was made by someone who wrote none of the library. Up to five runs at a time shared four cores, with no burners, and no run was repeated.
+It was made by a model that wrote none of the library. Up to five runs at a time shared four cores, with no burners, and no run was repeated.
 *Trial* is a merge, which was not kept, of the fixes that were then under way; the commit is that of its fixes for writes.
 
 | Seed | Code | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
@@ -297,7 +297,7 @@ so many of the campaign's harms were never dealt.
 
 ## The check at 8dd38bc, and of the fixes after it
 
-It was made by someone who wrote none of the library. About three runs at a time shared four cores, with no burners, and no run was repeated.
+It was made by a model that wrote none of the library. About three runs at a time shared four cores, with no burners, and no run was repeated.
 
 | Seed | Commit | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
 |---|---|---|---|---|---|---|---|---|
@@ -358,7 +358,7 @@ All that the last check could not. Neither harness damages spill during an opera
 
 ## The check at 22c3623, and of the last fixes
 
-It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, with no burners, and no run was repeated.
+It was made by a model that wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, with no burners, and no run was repeated.
 The first row is the exception: it comes from [a reading of the writers](readings/writers-again.md), and shares only its seed with the earlier run 6103.
 
 | Seed | Commit | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
@@ -383,7 +383,7 @@ The first row is the exception: it comes from [a reading of the writers](reading
 
 ## The check at e6a87bc
 
-It was made by someone who wrote none of the library. Three or four runs at a time shared six cores, with no burners, and no run was repeated.
+It was made by a model that wrote none of the library. Three or four runs at a time shared six cores, with no burners, and no run was repeated.
 Every world and every kind of lane was run. The sentences of the 68 first rows of the list are unchanged.
 
 | Seed | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
@@ -465,7 +465,7 @@ The 46 cases that are marked as known bugs were run once, and all still fail: 16
 
 ## The check at 4418e2c0, and of the last fixes at d6be74a9
 
-It was made by someone who wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, and later up to seven shared twelve. There were no burners, and no seed was repeated.
+It was made by a model that wrote none of the library, with the harness unchanged. Two or three runs at a time shared four cores, and later up to seven shared twelve. There were no burners, and no seed was repeated.
 *Power* and *more requests* are those of the last check. *A failing bucket* is new, and not in the repository either: for 2 to 15 s at a time the imitation of S3 says "Slow Down" to all requests
 or to a quarter, answers late, or carries out a write and answers 500. Those faults excuse no error.
 
@@ -520,7 +520,7 @@ The plant leaves that outer fault out; with it, the forged violation passes. Tha
 
 ## At f096641, after the last change to the library
 
-Another person who wrote none of the fixes ran these side by side, once each, for six minutes. **None reported a violation.** A first launch named a lane that does not exist, and ran nothing.
+Another model that wrote none of the fixes ran these side by side, once each, for six minutes. **None reported a violation.** A first launch named a lane that does not exist, and ran nothing.
 
 | Seed | World or lanes | Calls | Faults |
 |---|---|---|---|
@@ -535,7 +535,7 @@ Slurm, MPI, spill, `pair` and `rivals` were last run at d6be74a9. Probes of the 
 
 ## The check at e7555b1
 
-It was made by someone who wrote none of the library, with the harness unchanged. Two runs at a time shared five cores with the further checks below and with trials of the operator's tools.
+It was made by a model that wrote none of the library, with the harness unchanged. Two runs at a time shared five cores with the further checks below and with trials of the operator's tools.
 There were no burners, and no seed was repeated. Every world and every kind of lane was run.
 
 | Seed | World, or lanes | Minutes | Load | Drivers | Calls | Faults | Violations |
@@ -629,7 +629,7 @@ copies of a store by `cp` and `tar`, and a read-only one; and a released mesh wh
 
 ## The check at 77776d9e
 
-It was made by someone who wrote none of the library, with the harness unchanged. Two runs at a time shared six cores with the further checks below.
+It was made by a model that wrote none of the library, with the harness unchanged. Two runs at a time shared six cores with the further checks below.
 There were no burners, and no seed was repeated. Every world was run with all five drivers, and so was every kind of lane with its usual ones. Each had four minutes of faults.
 
 | Seed | World, or lanes | Calls | Faults | Violations |
@@ -687,7 +687,7 @@ P11 at its size, and P97. The promises that only the further checks at e7555b1 r
 
 ## The check at 03a4160c
 
-It was made by someone who wrote none of the library, with the harness unchanged. All eight worlds, with all five drivers, and four lanes began at once on 18 cores, beside the scripts below.
+It was made by a model that wrote none of the library, with the harness unchanged. All eight worlds, with all five drivers, and four lanes began at once on 18 cores, beside the scripts below.
 The other four lanes followed those. The machine's load passed 200. There were no burners, and no seed was repeated. The worlds had six minutes of faults, and the lanes four.
 
 | Seed | Worlds, or lanes | Calls | Faults | Violations |
@@ -936,3 +936,111 @@ The same checks were run at a62b002b on all 32 cores, by a model that had writte
 | 11107, repeated once | `slurm`, on two cores | 2 | 543 | 11 | 15.7 | 2.8, 7.8 | None |
 
 Work before a planned move now counts towards the uptime, which was the suspect for seed 11107. Its longest call then took 124 s. But its faults fell differently, so that does not show the cause. [It was the audit](bugs/checkpoints-multiplied-audits.md).
+
+## The checks of successors, resuming, racks and heads
+
+A model ran these, and no person has reviewed them. It wrote none of the library. No seed was repeated. The columns are as above.
+Two or three runs often shared seven cores, so the queues are longer than one run would make them.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 12101 | 96a2bbe0 | `cluster` | 2.5 | 447 | 34 | 20.3 | 4 | 1.6, 7.8 | None |
+| 12101 | 96a2bbe0 | `standins` | 2.5 | 535 | 43 | 4.4 | 3 | 4.8, 33.0 | P6: 2 |
+| 12102 | 96a2bbe0 | `servers` | 2.5 | 426 | 35 | 15.4 | 2 | 7.2, 22.2 | P6: 6 |
+| 12102 | 96a2bbe0 | `slurm` | 2.5 | 345 | 13 | 15.6 | 2 | 4.4, 16.1 | None |
+| 12102 | 96a2bbe0 | `folder` | 2.5 | 532 | 43 | 16.2 | 3 | 6.0, 16.3 | P6: 4 |
+| 12103 | 96a2bbe0 | `models` | 2.5 | 452 | 77 | 17.4 | 3 | 4.8, 96.6 | None |
+| 12103 | 96a2bbe0 | `reruns` | 2.5 | 448 | 37 | 15.3 | 4 | 1.6, 3.6 | P138: 1 |
+| 12104 | fbb083e6 | `racks` | 2.5 | 372 | 20 | 2.6 | 2 | 3.6, 23.9 | None |
+| 12104 | fbb083e6 | `queue` | 2.5 | 484 | 3 | 0.0 | 5 | 0.6, 2.2 | None |
+| 12105 | fbb083e6 | `heads` | 2.5 | 440 | 29 | 15.9 | 4 | 1.2, 4.9 | None |
+| 12105 | fbb083e6 | `hall` | 2.5 | 365 | 20 | 1.4 | 3 | 1.7, 23.3 | None |
+| 12106 | acb12dc4 | `models` | 3 | 661 | 100 | 16.8 | 2 | 4.2, 17.8 | None |
+| 12106 | acb12dc4 | `servers` | 3 | 740 | 28 | 15.3 | 2 | 2.7, 11.6 | None |
+| 12107 | 3e4790f7 | `models` | 4 | 383 | 45 | 16.7 | 2 | 1.4, 9.0 | None |
+| 12108 | 3e4790f7 | `heads` | 4 | 182 | 29 | 19.8 | 3 | 0.8, 5.2 | P139: 1 |
+| 12109 | 666e0b3b | `bucket` | 2.5 | 280 | 19 | 16.2 | 2 | 3.4, 33.1 | None |
+| 12109 | 666e0b3b | `crowd` | 2.5 | 194 | 20 | 1.5 | 2 | 28.9, 203.5 | None |
+| 12111 | 96a2bbe0 | The campaign: `cluster`, `local` | 3 | 819 | 18 | 7.2 | 4, 3 | 3.1, 10.9; 2.6, 18.0 | `bounded`: 1, `unreached`: 4 |
+| 12112 | 96a2bbe0 | The campaign: `mpi`, `files`, `spill` | 3 | 1,265 | 40 | 17.3 | 2, 2, 3 | 4.7, 49.8; 2.6, 16.3; 1.9, 13.8 | None |
+| 12113 | fbb083e6 | The campaign: `resume` | 3 | 434 | 8 | 16.4 | 7 | 1.6, 14.3 | `never_hangs`: 1, `unreached`: 3 |
+| 12114 | fbb083e6 | The campaign: `cluster` | 3 | 560 | 12 | 1.2 | 4 | 0.5, 1.5 | `bounded`: 1 |
+| 12115 | 3e4790f7 | The campaign: `resume` | 4 | 771 | 10 | 0.1 | 2 | 2.2, 13.1 | `never_hangs`: 1, `no_false_alarm`: 1 |
+| 12116 | 666e0b3b | The campaign: `resume`, `slurm`, `local` | 4 | 1,969 | 40 | 26.5 | 1, 4, 2 | 7.1, 58.3; 0.4, 2.3; 2.4, 35.5 | None |
+
+Seeds 12101, 12102, 12104, 12109 and 12111 were upgraded from 1df7273. Seeds 12106 to 12108 had only some drivers. We stopped 12110 as it began, since there was a newer commit to check.
+
+### Found in the library
+
+| Seeds | What | Outcome |
+|---|---|---|
+| 12111, 12114 | **P18.** On a mesh that recovers, a redistribution peaked at 1.50 and 1.52 shards. Each log took up to 8 MiB of new buffers during the move | Fixed in 178aaa08 |
+| 12103 | **P138.** [A second mesh took the name of a live job](bugs/name-free-between-commit-and-pin.md) | Fixed |
+| 12108 | **P21,** reported under P139. A worker that was stopped for 0.09 s at a time, and kept answering, was said to have been stopped for 15 s. So it is at 1df7273 | Fixed in 4a8d679c |
+| 12107, 12108 | Four successors failed because the save that they began from had been replaced. The values were right | Left, and recovery.md says so |
+| 12116 | A lost machine is logged only once its successor has started. On a starved core that was after 26.5 s, where 30 are allowed | FINDING6 |
+
+### Found in the checks
+
+- **12101 and 12102** reported survivors as workers that had outlived their mesh. Both records pass the rule as it now is.
+- **12113** took the compilers of three live agents for strays. Its `unreached`, and those of 12111, are jobs that a short run did not finish once.
+- **12115.** Three named jobs' checkpoints filled disks of 160 MB, so saves were refused and repair had no room. That lane's disks now have 1 GB. A user with a small store could meet the same.
+- **12182,** a planted run, said that `verify` had passed damaged files. They were a draft's, and nothing was saved.
+
+### What changed in the checks
+
+Restarting everyone, or computing everything again, would have passed both. So each now counts the paths of recovery, and fails if one that it aims at is not reached.
+The history has six new worlds. The campaign has three new faults, a job that gathers replicas, and a lane of named meshes. It has no racks and no loans.
+
+Two rules now excuse something. `workers_stop` lets a worker go on if its mesh recovers by itself and lists it beside successors, and neither it nor its machine was struck.
+In return, any worker that a mesh drops must end within 30 s. And damage to a draft no longer counts against `verify`.
+
+`memory_comes_back` is new, after [a shard that a save kept](bugs/save-kept-the-shard.md). We did not try it on that bug.
+
+### Planted faults
+
+Each was in a copy of the source, and ran until it showed, or for four and a half minutes.
+
+| Plant | Seed | Calls, faults | Found |
+|---|---|---|---|
+| Copies ignore racks | 12185 | 168, 14 | P47: 5, P5: 1 |
+| `copies=3` makes two | 12186 | 559, 33 | **Nothing.** Finding no file with three holders, the check took two machines of one rack |
+| The same, once it aimed at the new save's holders | 12194 | 290, 10 | P5: 1 |
+| A suspect is given up at once | 12181 | 200, 22 | P131: 1 |
+| The death of a successor is ignored | 12182 | 158, 31 | P6: 5 |
+| Eight bytes of a logged message are lost, and nothing is compared | 12184 | 110, 12 | P130: 26 |
+| A replaced machine is not dismissed | 12183 | 320, 54 | Nothing. Its workers ended all the same |
+| The same, and its agent lingers once it wakes | 12193 | 292, 47 | P132: 1 |
+| A resumed key leaves out an operand's elements | 12190 | 150, 8 | P137: 2 |
+| A function's file is known by its size | 12191 | 178, 9 | P137: 2 |
+| A load's key leaves out its version | 12192 | 91, 5 | P137: 2 |
+| A team does not wait until its replica is full | 12187 | 22, 3 | P144: 2 |
+| The death of a worker that shares a replica is not reported | 12195 | 252, 51 | Nothing. Its teammates' ends were |
+| Nor are theirs | 12196 | 220, 46 | Nothing. The driver saw that no rank made progress, after 21 s |
+| Nor does it see that | 12197 | 46, 18 | P6: 1 |
+| A node ends its pilots when the head is lost | 12188 | 57, 3 | P139: 1 |
+| No loan is recalled | 12189 | 876, 0 | P140: 1 |
+| In the campaign: those of the head, the suspect and the team together | 12198 | 267, 5 | `outlives_its_head`: 5, `no_false_alarm`: 1. **Nothing for the team** |
+
+No plant made a woken worker write wrong bytes. So we have shown only that the check sees one that stays.
+
+### A second reading of the tests that changed
+
+We read every removed or altered line under `tests/`, from 709ba897 to READTO. Those not named here follow a move or a new name, add assertions, or drop an expected failure.
+
+| Test | Is it as strict? |
+|---|---|
+| `tests/chaos/lane.py`, which lets survivors go on | Nearly. A struck worker could have passed for a survivor, and now cannot. One that outlasts a later restart gets 31 s from the lane's last look, and not from that restart |
+| A function that writes to SQLite, and one that runs its own program | Yes. Each now demands a refusal, and then right values after `persist()`. But both programs were right before, and now raise. The changelog says so |
+| A file that a function keeps in `sys` | The test is the same. **We disagreed with its filing** as the one remainder that the design allows, which is a change that the script makes. Here two workers mix a file's versions: with `audit=0` we read 778 and then 1779. The default audit refused it. It is now an open bug of its own |
+| `test_blows.py`, with successors off | **It was not:** four tests no longer met the default. All passed with successors on, in 24 cases. Two now run both ways, and another has one machine |
+| Its test of a long job's checkpoint, which now passes over one in the first three turns | Yes, for the replay: its assertions are the same. It no longer happens to catch checkpoints that come far too often |
+| `test_copies_are_spread_evenly` | **It was not:** its shard had been halved, and the old size failed all five cases. It now has both, within one shard as before |
+| A machine below another, or above others | Stricter. It allows no restart |
+| A load that looks for a silent head; the store that follows its head | Yes. A mesh now outlives its head, so the first pauses the workers too, and the second demands a recovery exactly if the head had workers |
+| A small mesh behind an overdue one | Yes. It may now borrow, and the large one must still start |
+| `test_seating.py` | It follows a new rule, by which a machine that holds chunks keeps its seat longer. The old answer is still demanded without chunks |
+| `test_bundling.py` | Its memory bound is the same, and its bytes are still exact. On 64x64 they rose from 1.969 of the array to 1.984, which P62 notes |
+| `test_object_stores_through_xarray` | Yes. Only its bucket is new |
+| The tests of fsspec's caches, which now lock every opening | No, as that would hide a race in our own reads. A new test watches for that outside the lock |
+| Eight of NumPy's FFT tests, newly expected to fail; the most patches allowed, from 73 to 75 | Looser. Neither is a fault test |
