@@ -43,6 +43,9 @@ The developers, readers and testers in these entries are models. None of their r
 - [Stages](stages.md). **Partly superseded** by [indexing-map](indexing-map.md) and [planning-for-memory](planning-for-memory.md).
 - [A stage as one loop nest](loop-nests.md)
 - [Bringing the compiled loops nearer to loops by hand](faster-loops.md)
+- [Formulas: functions that are written once, and also compiled](formulas.md)
+- [One compiled loop for group-bys and scans](folds.md)
+- [Loops of small calls](loops-of-small-calls.md)
 - [A fast thread helps a slow one](sharing-tiles.md)
 - [A loop's first state gives way](first-states-give-way.md)
 - [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md) and [loop-nests](loop-nests.md).
@@ -63,6 +66,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [`eigh`, `svd` and `qr` of one large matrix](large-spectra.md)
 - [Random arrays that no mesh can change](random-numbers.md)
 - [Scans and sorts of a merged dimension](merged-scans.md)
+- [Masks by runs, long rows without copies, and transposes in registers](runs.md)
+- [FFTs of singles](ffts-in-singles.md)
 - [Sparse operators are placed once](sparse-operators.md)
 - [Points go to the data](points-to-the-data.md)
 
@@ -96,6 +101,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [Saving and loading at the hardware's pace](lean-store.md)
 - [Racks, fixed groups and three copies](racks-and-groups.md)
 - [A large store stays quick](large-store.md)
+- [Chunks have one lean path](one-path-for-chunks.md)
+- [xarray opens one file of each kind](opening-many-files.md)
 - [A store is begun on purpose, and is known by its identity](store-identity.md)
 - [A source is read lazily only if its version was noted before it was described](file-versions.md)
 - [Another mesh, saved times, slow sites and files of many variables](carrying-and-slow-sites.md)
@@ -124,6 +131,7 @@ The developers, readers and testers in these entries are models. None of their r
 
 - [A fault costs what it broke](mending.md)
 - [Three kinds of recovery, and what keeps them apart](three-kinds-of-recovery.md)
+- [Successors: repeating one machine's work, and not everyone's](successors.md)
 - [Successors on 16 real machines](losses-on-sixteen-machines.md)
 - [A job gets further, however often its machines are taken](getting-further.md)
 - [A mesh outlives its head](outliving-the-head.md)
@@ -149,6 +157,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [The main job at 3 TB, with the lean save and successors](three-terabytes-again.md)
 - [1,024 workers on one computer, and 4,096 on 32 machines](4096-workers.md)
 - [512 workers on one computer: a target that was missed](fixed-costs-of-a-worker.md)
+- [Everyday operations in memory, beside the best peer](everyday-in-memory.md)
 - [What refusing in place of guessing cost](cost-of-refusing.md)
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
@@ -188,6 +197,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [A reading of hidden halos, shared tiles, the faster loops and bundles](readings/halos-and-bundles.md)
 - [Opened files, mounts, pilots, and the tests that changed with them](readings/files-mounts-and-pilots.md)
 - [A fresh test of the large dense algebra](readings/dense.md)
+- [A fresh test of the compiled formulas, and of loops of small calls](readings/formulas-and-loops.md)
+- [A fresh test of resuming, successors and the paths for chunks](readings/resuming-successors-and-chunks.md)
 
 ## Bugs
 
@@ -467,6 +478,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A waiting save blanks a damaged record, and a load then says that nothing is saved](bugs/waiting-save-blanks-a-damaged-record.md)
 - [Values that were packed for one Zarr store were written into its replacement](bugs/write-packed-for-another-store.md)
 - [Workers kept old chunks in a cache that decompresses, and in `blockcache::`](bugs/fsspecs-other-caches.md)
+- [With flox, `any` and `all` counted NaN towards `min_count`](bugs/any-and-all-of-gaps.md)
+- [Gaps were missed in times of the other byte order](bugs/gaps-in-swapped-times.md)
+- [A rerun missed a change to a file that its function had made](bugs/rerun-missed-a-functions-cache.md)
+- [A rerun gave a function a later version of its file](bugs/rerun-read-a-later-file.md)
+- [`hfft` and `irfft` of empty lines gave leftover memory](bugs/transform-of-empty-lines.md)
 
 ### Security
 
@@ -515,6 +531,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry store verify` never ended beside a job that saved often](bugs/verify-never-ended.md)
 - [A large mesh took 41 to 52 s to hear that its store was silent](bugs/waits-for-disks-add-up.md)
 - [A write that waits for another writer does not tell of a dead worker](bugs/write-waits-past-a-dead-worker.md)
+- [A loss was not told of until its successor had started](bugs/loss-told-late.md)
+- [A write through a reshape of one element never ended](bugs/write-through-one-element.md)
 
 ### Crashes
 
@@ -566,6 +584,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A drive that was no longer mounted stopped the other drives of its machine](bugs/unmounted-drive-stops-its-disk.md)
 - [A Dask array cannot be moved to the mesh if a file that it does not read has been replaced](bugs/unread-file-stops-a-move.md)
 - [A job whose output goes to a pager loses a worker](bugs/unread-output-ends-the-mesh.md)
+- [A histogram with no bins raised, once its loop was compiled](bugs/histogram-with-no-bins.md)
+- [A throttled worker is taken for a stopped one](bugs/throttled-worker-passed-for-stopped.md)
 
 ### Other broken promises
 
@@ -715,3 +735,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [fsspec's caches are not safe among zarr's threads](bugs/fsspecs-caches-among-threads.md)
 - [A second driver could take the name of a live job](bugs/name-free-between-commit-and-pin.md)
 - [A save that went around a lost disk kept its shard in memory](bugs/save-kept-the-shard.md)
+- [A rerun replaced its checkpoint with an empty one](bugs/rerun-emptied-its-checkpoint.md)
+- [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
+- [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)
