@@ -2,6 +2,8 @@
 
 Kind: wrong. State: fixed.
 
+Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
+
 Found in [a fresh test](../readings/formulas-and-loops.md).
 
 ## How it showed
