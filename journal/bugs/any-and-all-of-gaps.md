@@ -4,8 +4,6 @@ Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
-Found in [a fresh test](../readings/formulas-and-loops.md).
-
 ## How it showed
 
 `x.resample(t="2D").all()` gave 1.0 for two days of NaN, and `any` gave 0.0. flox gives NaN for both. Of complex numbers, `all` raised.

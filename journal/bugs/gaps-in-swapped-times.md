@@ -4,8 +4,6 @@ Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
-Found in [a fresh test](../readings/formulas-and-loops.md).
-
 ## How it showed
 
 Without flox, `groupby(...).last()` of `>M8[s]` gave NaT for groups that had dates. With flox it raised.

@@ -4,8 +4,6 @@ Kind: crash. State: fixed.
 
 Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
-Found in [a fresh test](../readings/formulas-and-loops.md).
-
 ## How it showed
 
 `np.histogram(x, [1.0])` gave an empty result at first, as NumPy does, and later an `IndexError`.

@@ -4,8 +4,6 @@ Kind: wrong. State: fixed.
 
 Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
-Found in [a fresh test](../readings/formulas-and-loops.md).
-
 ## How it showed
 
 `np.fft.hfft(x, 7, 0)` of a 0x5 array gave numbers such as 2e29, and other bits the next time. Padding should give zeros.

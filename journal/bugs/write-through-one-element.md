@@ -4,8 +4,6 @@ Kind: hang. State: fixed.
 
 Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
-Found in [a fresh test](../readings/formulas-and-loops.md).
-
 ## How it showed
 
 After `x[3:4].reshape(1, 1)[:, :] = 5`, the driver spun for ever.
