@@ -1,12 +1,49 @@
 # The speed targets, side by side
 
+## The peers, at `068364f`
+
+One sitting on a quiet 32-core AMD EPYC VM, the systems taking turns for three rounds, each in a fresh process, with every answer
+checked. `benchmarks/results.json` has the same figures, and `make bench-main-job` repeats them and redraws this chart.
+
+![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+
+    python benchmarks/compare.py TRIAL --rounds 1 --seed 2946 --cache FOLDER    # for each trial, in each round
+
+| Seconds for `run` | small | medium | Peak at medium, GiB |
+|---|---|---|---|
+| Skerry, first run, with its loops yet to be compiled | 1.11, 1.25, 1.08 | 3.38, 4.05, 3.66 | 4.9 |
+| Skerry, second run | 0.48, 0.53, 0.49 | 2.72, 2.95, 3.32 | |
+| Tiled by hand | 0.39, 0.40, 0.61 | 2.99, 3.02, 3.22 | 4.5 |
+| Fused by hand | 0.28, 0.33, 0.25 | 6.45, 6.53, 6.53 | 6.6 |
+| JAX under jit | 2.31, 2.60, 2.34 | 69.9, 63.3, 61.9 | 27 to 29 |
+| Dask, stencil rewritten | 21.0, 22.7, 22.9 | not measured | |
+| DTensor | 7.31, 7.98, 6.47 | not measured | |
+| NumPy; at medium, extrapolated from 2 cycles | 6.77, 8.36, 7.43 | 220 | 22 |
+
+- The sitting's time allowed one run of NumPy at "medium", and none of Dask or DTensor. Neither failed.
+- **Skerry's medians at "medium" are worse than in the sitting at `afe3483`,** 3.66 s against 3.32 and 2.95 against 2.64, while the job
+  tiled by hand is 3% slower. The ranges overlap, and the two commits were not timed in turns, so the cause is not known.
+- The notes on the peers' tuning and compiling in the sitting at `afe3483` still apply.
+
+### From start to save, against earlier versions
+
+`python benchmarks/main_job.py --size medium --mesh 4x8`, old and new in turns, with the bytecode compiled, no loop cached and every
+answer checked. The second pair is from the sitting above.
+
+| Seed | Commit | Total, seconds | Median | `run` alone |
+|---|---|---|---|---|
+| 8162 | `1df7273` | 5.86, 5.64, 5.84, 5.89 | 5.85 | 3.70, 3.62, 3.64, 3.71 |
+| 8162 | `068364f` | 5.15, 6.00, 5.69, 5.72, 5.75 | 5.72 | 3.35, 3.52, 3.62, 3.60, 3.53 |
+| 2946 | `3baf1ff`, the first version | 103.2, 104.1, 94.4 | 103.2 | 101.4, 101.7, 92.0 |
+| 2946 | `068364f` | 5.25, 6.32, 5.72 | 5.72 | 3.38, 4.05, 3.66 |
+
+The job is 18 times as fast as in the first version. Since `1df7273` the total has not changed by more than the noise, though 6% fewer
+bytes move. That commit's first run of five gave no time, because its set-up lacked threadpoolctl, which the reference needs.
+
 ## Every peer, at `afe3483`
 
 One sitting on one idle 32-core AMD EPYC VM, the systems taking turns for three rounds, each in a fresh process. Every answer was
-checked: against NumPy at "small", and against the job fused by hand at "medium". `benchmarks/results.json` has the same figures,
-and `make bench` repeats it all and redraws this chart. A round takes seven minutes.
-
-![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+checked: against NumPy at "small", and against the job fused by hand at "medium". A round takes seven minutes.
 
     python benchmarks/compare.py small medium --seed 7351
 
