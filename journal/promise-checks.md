@@ -978,7 +978,7 @@ Seeds 12101, 12102, 12104, 12109 and 12111 were upgraded from 1df7273. Seeds 121
 | 12103 | **P138.** [A second mesh took the name of a live job](bugs/name-free-between-commit-and-pin.md) | Fixed |
 | 12108 | **P21,** reported under P139. A worker that was stopped for 0.09 s at a time, and kept answering, was said to have been stopped for 15 s. So it is at 1df7273 | Fixed in 4a8d679c |
 | 12107, 12108 | Four successors failed because the save that they began from had been replaced. The values were right | Left, and recovery.md says so |
-| 12116 | A lost machine is logged only once its successor has started. On a starved core that was after 26.5 s, where 30 are allowed | FINDING6 |
+| 12116 | A lost machine is logged only once its successor has started. On a starved core that was after 26.5 s, where 30 are allowed | **Open.** No limit has been passed yet |
 
 ### Found in the checks
 
@@ -1026,7 +1026,7 @@ No plant made a woken worker write wrong bytes. So we have shown only that the c
 
 ### A second reading of the tests that changed
 
-We read every removed or altered line under `tests/`, from 709ba897 to READTO. Those not named here follow a move or a new name, add assertions, or drop an expected failure.
+We read every removed or altered line under `tests/`, from 709ba897 to f7398aac. Those not named here follow a move or a new name, add assertions, or drop an expected failure.
 
 | Test | Is it as strict? |
 |---|---|
@@ -1044,3 +1044,55 @@ We read every removed or altered line under `tests/`, from 709ba897 to READTO. T
 | `test_object_stores_through_xarray` | Yes. Only its bucket is new |
 | The tests of fsspec's caches, which now lock every opening | No, as that would hide a race in our own reads. A new test watches for that outside the lock |
 | Eight of NumPy's FFT tests, newly expected to fail; the most patches allowed, from 73 to 75 | Looser. Neither is a fault test |
+
+### Again, at the end
+
+The library was that of f7398aac. Each world or lane was a run of its own, upgraded from 1df7273 where it can be. Up to two shared each core.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 12201 | c2bdc080 | `cluster` | 2 | 585 | 33 | 16.7 | 3 | 1.1, 11.6 | None |
+| 12202 | c2bdc080 | `models` | 2 | 373 | 59 | 16.7 | 2 | 10.5, 52.6 | unreached: 1 |
+| 12203 | c2bdc080 | `heads` | 2 | 553 | 35 | 20.9 | 3 | 1.7, 11.1 | None |
+| 12204 | c2bdc080 | `racks` | 2 | 387 | 15 | 18.0 | 2 | 2.5, 28.9 | **P47: 33, P5: 30** |
+| 12205 | c2bdc080 | `reruns` | 2 | 331 | 22 | 0.0 | 2 | 3.1, 10.0 | None |
+| 12206 | c2bdc080 | The campaign: `local` | 2.5 | 454 | 12 | 4.6 | 2 | 2.9, 16.7 | `unreached`: 4 |
+| 12207 | c2bdc080 | The campaign: `cluster` | 2.5 | 304 | 8 |  | 3 | 1.9, 13.6 | `unreached`: 4 |
+| 12208 | c2bdc080 | `servers` | 2 | 428 | 34 | 0.7 | 2 | 7.0, 28.5 | None |
+| 12209 | c2bdc080 | `hall` | 2 | 389 | 14 | 0.0 | 2 | 3.8, 34.0 | None |
+| 12211 | c2bdc080 | `standins` | 2 | 467 | 30 | 4.3 | 2 | 10.6, 55.6 | None |
+| 12212 | c2bdc080 | The campaign: `files` | 2.5 | 326 | 7 | 21.5 | 2 | 3.4, 59.4 | `unreached`: 4 |
+| 12213 | c2bdc080 | `slurm` | 2 | 335 | 14 | 0.2 | 2 | 3.7, 23.1 | None |
+| 12214 | c2bdc080 | The campaign: `spill` | 2.5 | 567 | 13 | 17.7 | 2 | 1.9, 12.4 | `unreached`: 6 |
+| 12215 | c2bdc080 | `queue` | 2 | 332 | 3 | 0.0 | 2 | 0.6, 4.7 | None |
+| 12216 | c2bdc080 | `folder` | 2 | 455 | 35 | 16.1 | 2 | 7.1, 27.5 | None |
+| 12251 | c2bdc080 | `queue` | 2 | 123 | 3 | 0.0 | 2 | 3.8, 11.6 | None |
+| 12252 | c2bdc080 | `rivals` | 2 | 352 | 20 | 8.6 | 3 | 3.9, 20.7 | **P21: 1** |
+| 12253 | c2bdc080 | `pair` | 2 | 297 | 26 | 9.2 | 2 | 10.4, 41.8 | None |
+| 12254 | c2bdc080 | The campaign: `slurm` | 2.5 | 413 | 4 | 17.4 | 3 | 0.3, 10.7 | `unreached`: 1 |
+| 12255 | c2bdc080 | The campaign: `cluster-mpi` | 2.5 | 241 | 5 | 17.2 | 3 | 1.1, 9.1 | `unreached`: 2 |
+| 12256 | c2bdc080 | The campaign: `s3` | 2.5 | 297 | 6 | 16.5 | 2 | 4.1, 35.3 | `unreached`: 6 |
+| 12257 | c2bdc080 | `crowd` | 2 | 185 | 17 | 0.0 | 2 | 28.2, 167.4 | None |
+| 12258 | c2bdc080 | The campaign: `mpi` | 2.5 | 351 | 7 | 1.2 | 2 | 4.5, 58.3 | `unreached`: 3 |
+| 12259 | c2bdc080 | `bucket` | 2 | 173 | 19 | 3.3 | 2 | 6.7, 33.7 | None |
+| 12260 | c2bdc080 | `folder` | 2 | 323 | 23 | 3.1 | 2 | 10.2, 32.1 | None |
+
+There was no wrong value, lost save or hang. **But these runs were not clean.**
+
+- **12204.** The audit had a rack off for 28 s, past `--repair-after=20`, so the voters went from six to four. It took the next rack about a second after that one was back, before it had its votes again.
+  Every load was then refused, with four sound disks up, until the audit gave up. The servers' log had warned of it. We count that as two losses at once, so the check now waits for the votes, and reports P49 if they take over 30 s.
+  An operator who restarts racks in turn could meet the same. WAITRUN
+- **12252.** A probe gave up queueing after 30 s. The five drivers' meshes had booked 23 of the 24 cores, and it needed three. The world is too small for that draw, and we left it so.
+- **12210,** the lane of named meshes, never began, since 1df7273 has no `resume=`. Its first saves now go without.
+- **The `unreached`.** In 12202 three sleepers got successors, but none was seen alive as it was woken. In 12254 a suspicion started no successor, probably as that job had no spare; Slurm lanes are no longer asked for one.
+  The rest are jobs that a lone, short lane never finished.
+
+| Path | The history | The campaign |
+|---|---|---|
+| Successors; those that failed; restarts | 37; 7; 73 | 5; 6; 20 |
+| False alarms; slow machines | 7; 3 | 4; 0 |
+| Resumed runs; loans | 13; 6 | None |
+| A mesh that outlived its head, with no other fault near | 1 | None, and 6 in 12114 |
+| A worker that woke beside its successor | None, and one each in 12106 and 12108 | Not counted |
+
+Not checked: real machines, a second driver on another machine, a successor below another agent, racks from Slurm's topology, and that copies stay in their groups.

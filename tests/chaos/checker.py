@@ -460,7 +460,8 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
-    logged = [history for name, history in lanes.items() if "mpi" not in name]
+    # MPI has no successors, and a Slurm job with no spare has no room for one.
+    logged = [x for name, x in lanes.items() if "mpi" not in name and "slurm" not in name]
     paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
     paths |= {"resumed" for name in lanes if "resume" in name}
     for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():

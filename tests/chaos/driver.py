@@ -46,6 +46,8 @@ class Driver:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.rng = options, random.Random(f"{options.seed} {time.time()}")
         self.settings = {"shard_above": 0, "memory_limit": _ROOMY} | json.loads(options.mesh)
+        if options.only_save:
+            self.settings.pop("resume", None)  # An earlier release has no such argument.
         self.automatic = self.settings.get("on_failure") == "recover"
         self.write = Writer(options.folder / f"{options.name}.jsonl", driver=options.name)
         self.mesh: sk.Mesh | None = None

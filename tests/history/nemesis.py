@@ -144,7 +144,7 @@ class Nemesis:
         began = time.monotonic()
         while not (is_whole := self.world.is_whole()) and time.monotonic() < began + 180:
             time.sleep(1)
-        self.record.add("whole", is_whole=is_whole)
+        self.record.add("whole", is_whole=is_whole and self.world.has_its_votes_back())
 
     def repair(self, by_itself=False, forget=None):
         """A save that was under way may have put a copy on the disk that has gone."""

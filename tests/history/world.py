@@ -165,6 +165,15 @@ class Folder:
     def is_whole(self):
         return True
 
+    def has_its_votes_back(self):
+        """A rack that was long away has none. Until it has, to lose another is a second fault."""
+
+        def is_content():
+            done = subprocess.run([*SKERRY, "store", "ls", *self.store], capture_output=True)
+            return not done.returncode and b"voting disks" not in done.stderr
+
+        return not self.racks or until(is_content, 30)
+
     def begin_store(self):
         """Its machines or its bucket may still be starting."""
         words = *SKERRY, "store", "init", *self.store, f"--machines={self.machines or 1}"
