@@ -175,3 +175,11 @@ One program is in two rows. So `make programs` can still fail, about once in 600
 
 They reached 52 of the 54 rules. The rarest were `q_times` (397 programs), `projection` (425) and `tall_qr` (495). None reached `whole_rows`, which needs an FFT of
 a line of over a million elements, or `slab_alignment`, which saves a factored array in slabs. The few small fixes after 7d26df4 have met only the tests.
+
+## After the compiled kernels and the shifted plans
+
+2,004 programs from seed 8100000, on a busy machine, gave no wrong value and no differing bits. One dry run was too low: seed 8101089 transposes a Zarr array into a store under a limit of 15,668 bytes,
+and read 116,736 bytes where 73,728 were predicted. It fails alike at 1df7273. It was not traced, and has no test.
+
+`make suites` found two things at the same commit. `isclose` had lost NumPy's warning of a tolerance that is not finite, since scalars were typed by an example.
+And xclim crashed on NumPy's own arrays, as tests had filled Numba's cache at once. Both are mended, and those two tests were run again. The rest of all five parts passed, and so did `make nfs`.
