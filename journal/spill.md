@@ -122,3 +122,17 @@ Across those, 40% of the processor's time is the kernel's. The disk itself does 
 
 We guessed again that mapping single pages was the cause. With that turned off, three cycles took 29.5 s against 28.7, so nothing was changed. No one part is above a third. The rest
 needs a design in which a stage reads and writes its tiles by calls, with one checksum of each buffer on the way, and no mapping. It was not built.
+
+## Is that a regression?
+
+Partly. Three cycles at 32x8x724x722 on 2 by 2 workers, which gives the medium job's shards, ran in turn on four busy cores, with compiling included. All ten runs had one checksum.
+
+| | 1df7273 | 068364fc |
+|---|---|---|
+| Seconds in memory | 3.8, 3.8 | 5.0, 1.4 |
+| At half a shard | 20.5, 19.8, 15.5 | 26.6, 19.2, 30.3 |
+| The driver's processor there | 5.0, 5.7, 4.0 | 6.9, 5.8, 8.6 |
+| Ensembles spilled | 3.0 | **5.0** |
+
+The times overlap, but two more ensembles are spilled, seemingly once and not in each cycle. The warning now first names `sk.load`, where it named the forecast, so the loaded input may be spilled where it used to be read again.
+The cause was not found. Begin at `_fastest_first` in `passes/fitting.py`.
