@@ -3,22 +3,26 @@
 A file named `cases_*.py` holds them. They suit whatever depends on being a user's script, changes
 its whole process, or may hang. Past its time limit a case has hung, which is a failure.
 
-    @known_bug          # until it is fixed; docs/open-bugs.md must describe it
+    @known_bug          # until it is fixed; the README's known issues must describe it
     @case("lost", seconds=60)
     def a_save_outlives_its_machine(): ...
 
     if __name__ == "__main__":
         main()
 
+A case that consults `TRIGGER` leaves its trigger out under `CONTROL=1`, and must then pass.
+
 pytest collects them without importing their file; see `tests.support.collecting`.
 """
 
+import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
 KINDS = ("lost", "wrong", "security", "hang", "crash", "promise")  # The worst comes first.
 SKIPPED = "skipped: "
+TRIGGER = not os.environ.get("CONTROL")
 _CASES: dict[str, Callable[[], None]] = {}
 
 

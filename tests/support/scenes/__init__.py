@@ -1,0 +1,1 @@
+"""What several files of cases set up: servers, scripts, mounts and faults."""
