@@ -39,7 +39,6 @@ with sk.Mesh(1):
 """
 
 
-@known_bug
 @case("lost")
 def two_programs_that_fill_one_shard_both_keep_their_values():
     """P70, P54. Plain use: two jobs fill different regions of a sharded Zarr array at the same
@@ -182,7 +181,6 @@ def a_missing_chunk_raises_if_zarr_has_been_told_that_it_must():
             assert mean == 1199.5, f"nothing was raised, and the mean is {mean}, not 1199.5"
 
 
-@known_bug
 @case("crash")
 def a_dataset_is_written_under_the_fused_pipeline_of_zarr():
     """P41, P54. Plain use, with a documented setting of zarr 3.3 and later: its faster pipeline.

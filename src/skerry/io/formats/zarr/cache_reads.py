@@ -4,10 +4,12 @@ import asyncio
 import io
 from typing import Any
 
-from zarr.storage import MemoryStore, WrapperStore
+from zarr.storage import MemoryStore
+
+from skerry.io.formats.zarr.wrapper import Wrapper
 
 
-class Decompressing(WrapperStore[Any]):
+class Decompressing(Wrapper):
     """It reads as a cache of fsspec's with `compression=` does, but keeps nothing."""
 
     def __init__(self, store: Any, compression: str) -> None:
@@ -33,7 +35,7 @@ def decompressing_as(cache: Any, beneath: Any) -> Any:
     return beneath if is_plain else Decompressing(beneath, cache.compression)
 
 
-class OneAtATime(WrapperStore[Any]):
+class OneAtATime(Wrapper):
     """For asking what a cache holds. Among threads, fsspec's lose entries, and give out files that
     are half copied."""
 

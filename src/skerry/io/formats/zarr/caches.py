@@ -13,14 +13,15 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from zarr.storage import MemoryStore, WrapperStore
+from zarr.storage import MemoryStore
 
 from skerry.errors import StoreError
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.cache_reads import Decompressing
+from skerry.io.formats.zarr.wrapper import Wrapper
 
 
-class _Bypass(WrapperStore[Any]):
+class _Bypass(Wrapper):
     """It stands in the place of a `CacheStore`. Other processes get only the store behind that."""
 
     def __init__(self, cache: Any) -> None:
@@ -60,7 +61,7 @@ class _Bypass(WrapperStore[Any]):
         return bool(await stores.answered(self._store.exists(key), self._store))
 
 
-class _FsspecBypass(WrapperStore[Any]):
+class _FsspecBypass(Wrapper):
     """The same, in the place of a store whose file system caches."""
 
     def __init__(self, cached: Any) -> None:

@@ -12,8 +12,8 @@ import numcodecs.abc
 import numcodecs.compat
 from zarr.abc.codec import BytesBytesCodec
 from zarr.codecs import ShardingCodec
-from zarr.storage import WrapperStore
 
+from skerry.io.formats.zarr.wrapper import Wrapper
 from skerry.units import KiB
 
 _WIDER = 17  # a filter may store wider elements, and a shard has an index
@@ -88,7 +88,7 @@ class _Guarded(numcodecs.abc.Codec):  # type: ignore[misc]
         return self._compressor.encode(buf)
 
 
-class NotingMisses(WrapperStore[Any]):
+class NotingMisses(Wrapper):
     """zarr gives the fill value for a chunk that it does not find, and does not say so."""
 
     def __init__(self, store: Any, missed: set[str]) -> None:

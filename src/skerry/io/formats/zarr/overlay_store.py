@@ -8,9 +8,10 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from zarr.abc.store import Store
-from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, WrapperStore, ZipStore
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, ZipStore
 
 from skerry.io.formats.zarr.stores import METADATA, sync
+from skerry.io.formats.zarr.wrapper import Wrapper
 from skerry.units import MiB
 
 _ROOM = 64 * MiB  # for chunks, of which a later write may need those of the coordinates
@@ -34,7 +35,7 @@ def read_only_place(where: Any, options: Any) -> StorePath:
     return StorePath(MemoryStore(where if type(where) is dict else None, read_only=True))
 
 
-class _ReadOnly(WrapperStore[Any]):
+class _ReadOnly(Wrapper):
     """For a store that cannot make a read-only copy of itself."""
 
     @property
@@ -47,7 +48,7 @@ class _ReadOnly(WrapperStore[Any]):
     set = set_if_not_exists = _set_many = delete = delete_dir = clear = _refuse
 
 
-class Imagined(WrapperStore[Any]):
+class Imagined(Wrapper):
     """The store within it is read-only, so a method that is missing here raises, and harms none."""
 
     def __init__(self, store: Any) -> None:

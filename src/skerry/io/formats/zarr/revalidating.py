@@ -4,13 +4,12 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import Any
 
-from zarr.storage import WrapperStore
-
 from skerry.io.formats.zarr.stores import Stamps
+from skerry.io.formats.zarr.wrapper import Wrapper
 from skerry.system import nfs
 
 
-class RevalidatingStore(WrapperStore[Any]):
+class RevalidatingStore(Wrapper):
     """Each read sees what other machines had done before it. `done` is as for `nfs.revalidate`."""
 
     def __init__(self, store: Any, done: set[str] | None = None) -> None:

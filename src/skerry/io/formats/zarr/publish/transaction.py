@@ -17,7 +17,7 @@ from typing import Any
 
 import zarr
 from zarr.buffer import default_buffer_prototype
-from zarr.storage import StorePath, WrapperStore
+from zarr.storage import StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
@@ -29,6 +29,7 @@ from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import METADATA, metadata_in_order
+from skerry.io.formats.zarr.wrapper import Wrapper
 
 _OF_ARRAYS = ".zarray", "zarr.json"
 _OF_NODES = *_OF_ARRAYS, ".zgroup"
@@ -36,7 +37,7 @@ _COPIES = "consolidated_metadata"
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
-class MetadataLast(WrapperStore[Any]):
+class MetadataLast(Wrapper):
     """Jobs that add different variables may all write the `shared` ones, if they write them alike.
 
     Once it has been committed, it is only another name for the store within it.
