@@ -6,7 +6,6 @@ workers. What it knows is also kept in the machine's temporary folder, in case i
 
 import contextlib
 import json
-import os
 import select
 import socket
 import subprocess
@@ -17,6 +16,8 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
+
+from skerry.system import syscalls
 
 _BEAT = 0.5  # seconds
 _GAP = 5.0  # seconds without an answer that count as a fault
@@ -63,7 +64,7 @@ class Witnesses:
 
 
 def witness(driver: tuple[str, int], rank: int, *pids: int) -> None:
-    workers, sock = set(map(os.pidfd_open, pids)), socket.socket(type=socket.SOCK_DGRAM)
+    workers, sock = set(map(syscalls.pidfd_open, pids)), socket.socket(type=socket.SOCK_DGRAM)
     in_touch, gone, due = time.time(), None, 0.0
     while not gone or time.time() - gone < _PATIENCE:
         ready = select.select([sock, *workers], [], [], max(0.0, due - time.time()))[0]

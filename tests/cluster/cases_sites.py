@@ -461,8 +461,7 @@ def reader_goes_on_fetching_a_version_that_is_no_longer_shared():
     Cause: the tickets of `Guard._ticket` in io/store/disks/guard.py never lapse.
     """
     url, own = serve_disks("ann", "bob")
-    as_ann = lambda code: python("ann.py", f"sk.Mesh(1, store={url!r}); {code}", **own["ann"])  # noqa:
-    E731
+    as_ann = lambda code: python("ann.py", f"sk.Mesh(1, store={url!r}); {code}", **own["ann"])  # noqa: E731
     as_ann("sk.save(sk.ones(20_000_000), 'thesis'); sk.share('thesis', 'bob')")
     code = f"""
         sk.Mesh(1, store={url!r}, memory_limit="100 MiB", spill=False)

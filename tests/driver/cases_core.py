@@ -5,7 +5,6 @@ Every case uses the default thresholds and the public API.
 
 import contextlib
 import logging
-import os
 import signal
 import threading
 import time
@@ -16,6 +15,7 @@ import zarr
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
+from skerry.system import syscalls
 from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
@@ -129,10 +129,10 @@ def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
     batch."""
     zarr.create_array("field.zarr", data=np.ones((2000, 2000)), chunks=(100, 500))
     with sk.Mesh(2, memory_limit="8 MiB") as mesh:
-        x, worker = sk.open_zarr("field.zarr"), os.pidfd_open(mesh.workers[1].pid)
+        x, worker = sk.open_zarr("field.zarr"), syscalls.pidfd_open(mesh.workers[1].pid)
         for _ in range(6000):
             x = x + 0.1 * (np.roll(x, 1, 0) + np.roll(x, -1, 1) - 2 * x)
-        (killer := threading.Timer(1, signal.pidfd_send_signal, (worker, signal.SIGKILL))).start()
+        (killer := threading.Timer(1, syscalls.pidfd_send_signal, (worker, signal.SIGKILL))).start()
         killed = time.monotonic() + 1
         with contextlib.suppress(sk.MeshError):
             float(x.sum())

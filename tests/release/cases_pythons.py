@@ -63,7 +63,6 @@ for module, names in (os, ("memfd_create", "MFD_", "RWF_")), (signal, ("pidfd_se
 """
 
 
-@known_bug
 @case("crash")
 def a_mesh_starts_on_the_python_of_conda_forge():
     """P238. Plain use: any Python from conda-forge, which is how most climate labs get theirs.

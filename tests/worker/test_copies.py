@@ -1,13 +1,13 @@
 """The loops that only move bits, and the masks and takes that move runs and whole rows."""
 
 import itertools
-import os
 import socket
 
 import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.system import syscalls
 from skerry.worker.copying import assign
 from skerry.worker.loops import cache, copies
 from tests.support.arrays import DTYPES
@@ -58,7 +58,7 @@ def test_packing_and_joining(both_ways, dtype, share):
 
 def test_loops_of_different_types_with_equal_fields_are_told_apart():
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with ours, theirs, open(os.memfd_create("loops"), "wb") as file:
+    with ours, theirs, open(syscalls.memfd_create("loops"), "wb") as file:
         file.truncate(cache.CACHE_BYTES)
         loops = cache._Cache(file.fileno(), ours)
         loops.find(copies.Packing(8, True))

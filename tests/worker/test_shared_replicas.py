@@ -13,7 +13,7 @@ import pytest
 import skerry as sk
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Task
-from skerry.system import traffic
+from skerry.system import syscalls, traffic
 from skerry.units import MiB
 from skerry.worker.context import Slot
 
@@ -176,7 +176,10 @@ def test_the_death_of_the_rank_that_made_the_file_leaves_the_others_their_data()
         start = int(re.search(r"(\w+)-\w+ rw-p .*" + FILE, maps)[1], 16)
         os.kill(agent, signal.SIGSTOP)
         try:
-            with open(os.pidfd_open(first)) as end, open(f"/proc/{second}/mem", "rb", 0) as theirs:
+            with (
+                open(syscalls.pidfd_open(first)) as end,
+                open(f"/proc/{second}/mem", "rb", 0) as theirs,
+            ):
                 os.kill(first, signal.SIGKILL)
                 select.select([end], [], [])
                 assert os.pread(theirs.fileno(), DATA.nbytes, start) == DATA.tobytes()

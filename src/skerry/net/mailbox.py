@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skerry.system import syscalls
+
 
 class Slot(NamedTuple):
     """A place in a mailbox, as a worker is told of it."""
@@ -55,7 +57,7 @@ class Mailbox:
 
     def __init__(self, slots: int, slot_bytes: int) -> None:
         self._name, self._slot_bytes = f"skerry-{secrets.token_hex(16)}", slot_bytes
-        self._fd = os.memfd_create(self._name)
+        self._fd = syscalls.memfd_create(self._name)
         self._close = partial(os.close, self._fd)
         os.ftruncate(self._fd, slots * slot_bytes)
         self._memory = mmap.mmap(self._fd, slots * slot_bytes)

@@ -21,6 +21,7 @@ from urllib.parse import quote, unquote
 
 from skerry.net.records import Records
 from skerry.net.wire import Garbled
+from skerry.system import syscalls
 
 _T = TypeVar("_T")
 
@@ -104,7 +105,7 @@ def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
     if is_server:
         context.num_tickets = 0
     # The library reads a key only from a file, and this one is never on a disk.
-    with open(os.memfd_create("skerry-key"), "wb", buffering=0) as file:
+    with open(syscalls.memfd_create("skerry-key"), "wb", buffering=0) as file:
         file.write(credentials.identity)
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     return context

@@ -6,6 +6,7 @@ import os
 import signal
 from collections.abc import Collection
 
+from skerry.system import syscalls
 from skerry.system.linux import ProcessTree, stat_of
 from skerry.system.watchdog import attempts
 
@@ -35,7 +36,7 @@ def _kill_if_child_of(parents: Collection[int], pid: int) -> None:
     try:
         if int(stat_of(pid)[1]) in parents:
             try:
-                signal.pidfd_send_signal(process, signal.SIGKILL)
+                syscalls.pidfd_send_signal(process, signal.SIGKILL)
             except OSError as error:
                 if error.errno != errno.ESRCH:  # The kernel is too old, or a sandbox forbids it.
                     os.kill(pid, signal.SIGKILL)

@@ -30,6 +30,7 @@ import zarr
 from xarray import save_mfdataset  # before xarray has met one of Skerry's arrays
 
 import skerry as sk
+from skerry.system import syscalls
 from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 from tests.support.processes import wait_for_end
@@ -276,11 +277,11 @@ def a_write_in_place_is_finished_after_a_worker_dies():
     chunk = Path("ocean.zarr/sst/c/20/0")
     inode, store = chunk.stat().st_ino, Path("store").absolute().as_uri()
     with sk.Mesh((2,), on_failure="recover", store=store) as mesh:
-        worker = os.pidfd_open(mesh.workers[0].pid)
+        worker = syscalls.pidfd_open(mesh.workers[0].pid)
         flipped = xr.open_zarr("ocean.zarr", **SKERRY).isel(time=slice(None, None, -1))
         killed = when(
             lambda: not chunk.exists() or chunk.stat().st_ino != inode,
-            lambda: signal.pidfd_send_signal(worker, signal.SIGKILL),
+            lambda: syscalls.pidfd_send_signal(worker, signal.SIGKILL),
         )
         with contextlib.suppress(*REFUSALS):
             flipped.to_zarr("ocean.zarr", mode="r+")

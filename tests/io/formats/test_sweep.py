@@ -22,7 +22,7 @@ import zarr
 
 import skerry as sk
 from skerry.io.formats.writing import folders
-from skerry.system import linux
+from skerry.system import linux, syscalls
 from skerry.system.watchdog import comes_true
 from tests.io.formats import sweep
 from tests.io.formats.sweep import WRITES
@@ -180,8 +180,8 @@ class Trials:
 
     def outlast_a_worker(self):
         """The write ends without it. It wakes, if it still can, once another has been made."""
-        with folders.closing(os.pidfd_open(self.script.worker)) as worker:
-            signal.pidfd_send_signal(worker, signal.SIGSTOP)
+        with folders.closing(syscalls.pidfd_open(self.script.worker)) as worker:
+            syscalls.pidfd_send_signal(worker, signal.SIGSTOP)
             try:
                 outcome, _ = self.script.end()
                 states = [self.old, self.after(*self.halfway)] * (outcome != "returned")
@@ -190,7 +190,7 @@ class Trials:
                 second = views(self.kind, self.store)[0]
             finally:
                 with contextlib.suppress(ProcessLookupError):
-                    signal.pidfd_send_signal(worker, signal.SIGCONT)
+                    syscalls.pidfd_send_signal(worker, signal.SIGCONT)
         self.script.wait_for_workers()
         assert is_one_of(views(self.kind, self.store), second)
 

@@ -12,13 +12,13 @@ tick for as long as it sees the rank at work.
 
 import ctypes
 import mmap
-import os
 import subprocess
 import sys
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from skerry.booting import python_command
+from skerry.system import syscalls
 from skerry.system.linux import Semaphore
 from skerry.system.threads import in_background
 
@@ -106,7 +106,7 @@ class Pings:
         self._on_turn(0, 0)
 
     def respond_from_a_thread(self, mpi: Any, responder: Responder, lock: Semaphore) -> None:
-        with open(os.memfd_create("skerry-responder"), "wb", buffering=0) as file:
+        with open(syscalls.memfd_create("skerry-responder"), "wb", buffering=0) as file:
             file.write(responder.code)
             rights = mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC
             self._code = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, rights)

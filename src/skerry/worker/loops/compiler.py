@@ -10,6 +10,7 @@ import socket
 from typing import Any
 
 from skerry import __version__
+from skerry.system import syscalls
 from skerry.worker.loops.cache import (
     ALIGN,
     CACHE_BYTES,
@@ -38,7 +39,7 @@ def start(workers: int = 1) -> set[int]:
 def _fork() -> int | None:
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     try:
-        memory = os.memfd_create("skerry-loops")
+        memory = syscalls.memfd_create("skerry-loops")
         os.ftruncate(memory, CACHE_BYTES)
         attach(memory, ours)
     except OSError:  # the system forbids executing from shared memory

@@ -15,6 +15,7 @@ import numpy as np
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.warm import OpenFile
 from skerry.io.store.format.shards import PAGE, PIECE
+from skerry.system import syscalls
 
 _CACHED_SHARE = 4
 
@@ -40,7 +41,7 @@ def is_cached(file: OpenFile, start: int, length: int) -> bool:
     """Judged by one byte. Asking brings its page in, so it is another each time."""
     with contextlib.suppress(OSError):
         place = start + secrets.randbelow(max(1, length))
-        return bool(os.preadv(file.fd, [bytearray(1)], place, os.RWF_NOWAIT))
+        return bool(syscalls.read_cached_byte(file.fd, place))
     return False
 
 

@@ -25,6 +25,7 @@ from importlib.util import module_from_spec
 from pathlib import Path
 from typing import Any
 
+from skerry.system import syscalls
 from skerry.system.linux import map_over
 from skerry.units import MiB
 
@@ -65,7 +66,7 @@ def _substitute(number: int) -> int | None:
         return None
     position = os.lseek(number, 0, os.SEEK_CUR)
     if access == os.O_RDWR and status.st_size <= _MOST_COPIED:
-        os.sendfile(own := os.memfd_create("copy"), number, 0, status.st_size)
+        os.sendfile(own := syscalls.memfd_create("copy"), number, 0, status.st_size)
         fcntl.fcntl(own, fcntl.F_SETFL, flags & os.O_APPEND)
     else:
         own = os.open(link, os.O_RDONLY)
@@ -95,7 +96,7 @@ def _made_private(start: int, size: int, path: bytes, inode: int, offset: int) -
         return True
     if size > _MOST_COPIED or not path.endswith(b" (deleted)"):  # as memory with no file is named
         return False
-    with open(os.memfd_create("copy"), "wb") as copy:
+    with open(syscalls.memfd_create("copy"), "wb") as copy:
         copy.write((ctypes.c_char * size).from_address(start))
         copy.flush()
         map_over(start, size, copy.fileno())  # The job's own forks go on sharing it.
@@ -140,7 +141,7 @@ def renew_threads() -> None:
 def _renew_obstore() -> None:
     """It reaches S3 through a pool of threads in Rust, which it can start only once. A second copy
     of its library has yet to start one."""
-    copy = f"/proc/self/fd/{os.memfd_create('obstore')}"
+    copy = f"/proc/self/fd/{syscalls.memfd_create('obstore')}"
     Path(copy).write_bytes(Path(str(sys.modules[_OBSTORE].__file__)).read_bytes())
     loader, first = ExtensionFileLoader(_OBSTORE, copy), sys.modules["obstore"]
     for name in [name for name in sys.modules if name.partition(".")[0] == "obstore"]:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from skerry.errors import PlanError
+from skerry.system import syscalls
 from skerry.tools.explaining.sandbox import inherited
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -77,7 +78,7 @@ def by_namespaces(scratch: str, network: bool) -> Confinement:
         Path("/proc/self", name).write_text(text)
     _continue_in_child()  # This is the namespace's first process, with which all the others die.
     attributes = struct.pack("4Q", _READ_ONLY, 0, _PRIVATE, 0)
-    _syscall(_MOUNT_SETATTR, _AT_FDCWD, b"/", _AT_RECURSIVE, attributes, len(attributes))
+    syscalls.call(_MOUNT_SETATTR, _AT_FDCWD, b"/", _AT_RECURSIVE, attributes, len(attributes))
     _mount("proc", "/proc", flags=_READ_ONLY | _NO_SUID_DEV_EXEC)
     private = _overlay(wanted, scratch)
     if not any(map(Path(temporary).is_relative_to, private)):
@@ -153,16 +154,16 @@ def _by_descriptor(folder: str) -> str:
 
 
 def _landlock(folders: Sequence[str]) -> None:
-    version = _syscall(_CREATE_RULESET, 0, 0, 1)
+    version = syscalls.call(_CREATE_RULESET, 0, 0, 1)
     rights = sum(own for since, own in _RIGHTS.items() if since <= version)
     handled = struct.pack("3Q", rights, 0, _SCOPE_SIGNALS if version >= 6 else 0)
-    rules = _syscall(_CREATE_RULESET, handled, len(handled), 0)
+    rules = syscalls.call(_CREATE_RULESET, handled, len(handled), 0)
     for path in *folders, *filter(os.path.exists, _DEVICES):
         place = os.open(path, os.O_PATH)
         rule = struct.pack("=Qi", rights if path in folders else _WRITE_FILE, place)
-        _syscall(_ADD_RULE, rules, 1, rule, 0)
+        syscalls.call(_ADD_RULE, rules, 1, rule, 0)
         os.close(place)
-    _syscall(_RESTRICT, rules, 0)
+    syscalls.call(_RESTRICT, rules, 0)
     os.close(rules)
 
 
@@ -198,12 +199,6 @@ def _filter_calls(allows_internet: bool, allows_metadata: bool) -> bool:
 def _mount(kind: str, place: str, options: str = "", flags: int = 0) -> None:
     name = kind.encode()
     _checked(_libc.mount(name, os.fsencode(place), name, ctypes.c_ulong(flags), options.encode()))
-
-
-def _syscall(*arguments: int | bytes) -> int:
-    return _checked(
-        _libc.syscall(*(ctypes.c_long(x) if isinstance(x, int) else x for x in arguments))
-    )
 
 
 def _checked(result: int) -> int:
