@@ -143,7 +143,6 @@ def virtual_source_that_workers_may_not_open_is_read_as_zeros():
         assert found == [1, 2, 3, 4], found
 
 
-@known_bug
 @case("wrong")
 def value_becomes_a_gap_if_the_fill_value_is_among_the_attributes():
     """P121: "a value that would read back as a gap" raises. It takes plain use: the script sets
@@ -163,7 +162,6 @@ def value_becomes_a_gap_if_the_fill_value_is_among_the_attributes():
             assert not np.isnan(found := xr.load_dataset("a.nc").air.values).any(), found
 
 
-@known_bug
 @case("wrong")
 def write_to_a_variable_with_unfiltered_edge_chunks_stores_garbage():
     """P54, P41. It is rare: `to_netcdf(mode="a")` writes over a compressed variable that was made

@@ -35,7 +35,7 @@ def allocated(path: str, variable: str, shape: tuple[int, ...]) -> Extent | None
 
     with _Unfilled(path, "r+") as raw, h5py.File(raw, "r+") as file:
         stored = stored_as(file, variable)
-        if stored is None or stored.shape != shape or stored.external or stored.is_virtual:
+        if stored is None or stored.shape != shape:
             return None
         if stored.id.get_offset() is None:
             raw.spare_from = raw.seek(0, io.SEEK_END)

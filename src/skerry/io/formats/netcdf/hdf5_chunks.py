@@ -5,6 +5,8 @@ a file of its own beside the draft, and the driver moves them into the draft as 
 """
 
 import array
+import ctypes
+import functools
 import math
 import os
 import struct
@@ -25,6 +27,7 @@ from skerry.system import nfs
 from skerry.units import KiB
 
 _FILTERS = {1: "zlib", 2: "shuffle", 3: "fletcher32", 32015: "zstd"}
+_OLD_TREE, _SINGLE_CHUNK, _FIXED_ARRAY, _GROWING_ARRAY, _NEW_TREE = 0, 1, 3, 4, 5  # kinds of index
 
 
 class Encoding(NamedTuple):
@@ -35,10 +38,40 @@ class Encoding(NamedTuple):
 
 
 def stored_as(file: Any, variable: str) -> Any:
-    """The dataset that holds a variable in one of h5py's files, or None."""
-    group, _, name = variable.rpartition("/")
-    apart = f"{group}/_nc4_non_coord_{name}"  # if a dimension that it does not label has its name
-    return file.get(apart if apart in file else variable)
+    """The dataset that holds a variable in one of h5py's files. None unless its bytes are in that
+    very file, at the addresses that HDF5 gives, which a user block would upset."""
+    import h5py
+
+    def member(group: Any, name: str) -> Any:
+        link = group.get(name, getlink=True) if isinstance(group, h5py.Group) else None
+        return group[name] if isinstance(link, h5py.HardLink) else None
+
+    *groups, name = filter(None, variable.split("/"))
+    group = functools.reduce(member, groups, file)
+    # It is kept apart if a dimension that it does not label has its name.
+    stored = member(group, f"_nc4_non_coord_{name}") or member(group, name)
+    if file.userblock_size or not isinstance(stored, h5py.Dataset):
+        return None
+    return None if stored.external or stored.is_virtual else stored
+
+
+def _asked(function: str, about: Any) -> int | None:
+    """The answer of a function of HDF5's that h5py does not wrap, or None if it fails."""
+    from h5py import h5p
+
+    ask, answer = ctypes.PyDLL(h5p.__file__)[function], ctypes.c_int()
+    with h5p.phil:  # h5py's own lock
+        return None if ask(ctypes.c_int64(about.id), ctypes.byref(answer)) else answer.value
+
+
+def _has_a_known_index(dataset: Any) -> bool:
+    """If an array grows along a later dimension, HDF5 lists its chunks in the wrong places."""
+    kind = _asked("H5Dget_chunk_index_type", dataset.id)
+    if kind == _GROWING_ARRAY:
+        return dataset.maxshape == (None, *dataset.shape[1:])
+    if kind == _FIXED_ARRAY:
+        return dataset.maxshape == dataset.shape
+    return kind in (_OLD_TREE, _SINGLE_CHUNK, _NEW_TREE)
 
 
 def pipeline_of(dataset: Any) -> tuple[Codec, ...] | None:
@@ -53,6 +86,7 @@ def pipeline_of(dataset: Any) -> tuple[Codec, ...] | None:
         pipeline.append(Codec(name, {"level": setting} if name == "zstd" else setting))
     is_plain = dataset.chunks and dataset.dtype.kind in "iuf" and codecs.is_usual(pipeline)
     is_plain = is_plain and dataset.id.get_type() == h5t.py_create(dataset.dtype)
+    is_plain = is_plain and _asked("H5Pget_chunk_opts", how) == 0  # such as unfiltered edges
     return tuple(pipeline) if is_plain else None
 
 
@@ -87,12 +121,10 @@ def _index_of(path: str, variable: str, shape: Part, grain: Part) -> tuple[Any, 
 
     with h5py.File(path) as file:
         stored, found = stored_as(file, variable), array.array("Q")
-        is_here = isinstance(stored, h5py.Dataset) and stored.id.fileno == file.id.fileno
-        if not is_here or file.userblock_size or (stored.shape, stored.chunks) != (shape, grain):
+        if stored is None or (stored.shape, stored.chunks) != (shape, grain):
             raise ValueError("it is not simply a dataset of this file")
-        # HDF5 may leave a last chunk unfiltered, which nothing would show if it were only shuffled.
-        if (pipeline := pipeline_of(stored)) is None or {x.name for x in pipeline} == {"shuffle"}:
-            raise ValueError("its filters are unusual")
+        if (pipeline := pipeline_of(stored)) is None or not _has_a_known_index(stored):
+            raise ValueError("its filters or its index are unusual")
         stored.id.chunk_iter(note)
         dtype, table = stored.dtype, np.frombuffer(found, np.int64).reshape(-1, len(shape) + 3)
     corners, (starts, lengths) = table[:, :-3], table[:, -2:].T
