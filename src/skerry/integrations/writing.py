@@ -93,10 +93,14 @@ def postponed(
     return older_graph.delayed(DelayedWrite(write, template))
 
 
+is_writing = ContextVar("is_writing", default=False)  # within `writing_from`
+
+
 @contextlib.contextmanager
 def writing_from(programs: Collection[Program]) -> Iterator[None]:
     """For one of xarray's writers, which does much of its work between our operations."""
     with telling_of_failures(programs), contextlib.ExitStack() as stack:
+        stack.callback(is_writing.reset, is_writing.set(True))
         for program in programs:
             stack.enter_context(program.not_idle())
         yield

@@ -8,13 +8,12 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.remote_files import DIMS, SKERRY, noise
 
 warnings.simplefilter("ignore")
 
 
-@known_bug
 @case("lost", seconds=90)
 def an_append_spares_a_netcdf_file_that_has_a_user_block():
     """P72, P54. Plain use, of an uncommon file: `to_netcdf(mode="a")` adds an uncompressed variable
@@ -40,7 +39,6 @@ def an_append_spares_a_netcdf_file_that_has_a_user_block():
     assert np.array_equal(xr.load_dataset("a.nc", engine="netcdf4").depth, depth)
 
 
-@known_bug
 @case("lost", seconds=90)
 def an_append_to_a_linked_group_spares_the_variable_of_that_name_in_the_main_file():
     """P72, P54. Rare: `to_netcdf(mode="a", group=...)`, where the group is an external link to
@@ -70,7 +68,6 @@ def an_append_to_a_linked_group_spares_the_variable_of_that_name_in_the_main_fil
     assert (xr.load_dataset("main.nc").sst == 1).all()
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_gap_in_a_mask_is_not_written_as_true():
     """P121. Plain use: open a boolean variable, `shift` or `reindex` it, and write it.
@@ -99,7 +96,6 @@ def a_gap_in_a_mask_is_not_written_as_true():
     assert np.array_equal(stored, expected, equal_nan=True), f"a gap was stored as {stored[0, 0]}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_float_that_overflows_its_stored_type_raises():
     """K17. P121. Plain use: `float64` values are appended to an array of `float32`.
@@ -117,7 +113,6 @@ def a_float_that_overflows_its_stored_type_raises():
     assert np.isfinite(stored).all(), f"1e40 was stored as {stored[-1, 0]}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_numpy_variable_beside_ours_does_not_wrap():
     """K18. P121. Plain use: an append whose coordinate, which NumPy always holds, has outgrown the

@@ -20,6 +20,8 @@ ENCODINGS = {
     "unsigned gap": ([1, 2, 3, 127.5], HALVES | {"_Unsigned": "true"} | FILL, WIDE),
     "gaps": ([1, 2, np.nan, 4], {"dtype": "i2"}, FILL),
     "unsigned": ([1, 200, np.nan, 300], {"dtype": "i1", "_Unsigned": "true"} | FILL, WIDE),
+    "too large a float": ([1, np.inf, np.nan, 1e40], {"dtype": "f4"}, {"dtype": "f8"}),
+    "gaps in a mask": ([1, 0, np.nan, 1], {"dtype": "bool"}, {"dtype": "i1"} | FILL),
     "durations": (HOURS, {"dtype": "i4", "units": "seconds"}, {"units": "hours"}),
     "dates": (DATES, WIDE | {"units": "seconds since 2000-01-01"}, {"dtype": "i8"}),
 }
@@ -100,3 +102,14 @@ def test_what_fits_is_stored_as_xarray_stores_it(tmp_path, values, encoding):
 def test_encoded_times_have_the_type_that_was_asked_for():
     hours, _ = xr.coding.times.encode_cf_timedelta(ours(HOURS).v.data, "hours", np.dtype("i4"))
     np.testing.assert_array_equal(hours.to_numpy(), np.array([1, 2, 3, 10**6], "i4"), strict=True)
+
+
+@pytest.mark.parametrize("holder", ["numpy", "dask"])
+@pytest.mark.parametrize("write", ["to_zarr", "to_netcdf"])
+def test_other_variables_beside_ours_are_checked_too(tmp_path, holder, write):
+    other = plain([1, 2, 3, 2**15])
+    other = other.chunk(x=2, chunked_array_type="dask") if holder == "dask" else other
+    both = ours([1, 2, 3, 4]).assign(w=other.v)
+    with pytest.raises(ValueError, match="is stored as int16"):
+        getattr(both, write)(tmp_path / "out", encoding={"w": {"dtype": "i2"}})
+    getattr(other, write)(tmp_path / "not ours", encoding={"v": {"dtype": "i2"}})

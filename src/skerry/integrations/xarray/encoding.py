@@ -1,6 +1,6 @@
 """xarray casts a variable to the type that stores it, which wraps whatever does not fit.
 
-Our arrays are checked as they are written, in the same pass. See journal/bugs/encoding-wraps.md.
+Every variable that we write is checked in the same pass. See journal/bugs/encoding-wraps.md.
 """
 
 from typing import Any
@@ -10,37 +10,52 @@ import numpy as np
 from skerry.api.array import Array, by_element
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
+from skerry.api.wrappers import is_dasks
 from skerry.io.formats.writing.narrowing import RangeCheck, may_wrap
 
 
 def checked(data: Any, stored: Any, label: str, **options: Any) -> Any:
     """The same numbers, which raise when they are computed if the type `stored` cannot hold them.
     `options` are those of `RangeCheck`."""
-    if not (isinstance(data, (Array, np.ndarray)) and may_wrap(data.dtype, stored)):
+    if not may_wrap(getattr(data, "dtype", None), stored):
         return data
     check = RangeCheck(stored, label, **options)
-    return _lazily(data, check) if isinstance(data, Array) else check(data)
+    if isinstance(data, Array):
+        return _lazily(data, check)
+    if is_dasks(data):
+        return data.map_blocks(check, dtype=data.dtype)
+    return check(data) if isinstance(data, np.ndarray) else data
 
 
 def checked_for_encoding(variable: Any, name: object) -> Any:
     """For a variable that has been packed, and is next to be masked, rounded and cast."""
-    encoding = variable.encoding
-    if not may_wrap(variable.dtype, stored := np.dtype(encoding.get("dtype"))):
+    encoding, attrs = variable.encoding, variable.attrs
+    if variable.dtype.kind not in "iufc":
         return variable
-    fills = [x for key in ("_FillValue", "missing_value") if (x := encoding.get(key)) is not None]
-    sign = str(variable.attrs.get("_Unsigned", fills and encoding.get("_Unsigned")))
-    stored = np.dtype({"true": "u", "false": "i"}.get(sign, stored.kind) + str(stored.itemsize))
+    if not may_wrap(variable.dtype, stored := np.dtype(encoding.get("dtype", variable.dtype))):
+        return variable
+    masks, gaps = _fill_values(encoding), []
+    if stored.kind in "iu":
+        sign = str(attrs.get("_Unsigned", masks and encoding.get("_Unsigned")))
+        stored = np.dtype({"true": "u", "false": "i"}.get(sign, stored.kind) + str(stored.itemsize))
+        packing = attrs if variable.dtype.kind == "f" else {}  # Integers were packed already.
+        gaps = [_gap(fill, stored, packing) for fill in masks + _fill_values(attrs) if fill == fill]
     label = f"a variable over {variable.dims}" if name is None else repr(name)  # Zarr's have none.
-    gaps = _gaps(np.ravel(fills[0])[0], stored, variable.attrs) if fills else {}
-    data = checked(variable.data, stored, label, is_rounded=True, **gaps)
-    return variable.copy(deep=False, data=data)
+    options = {"is_rounded": True, "is_masked": np.isfinite(masks).any(), "gaps": tuple(gaps)}
+    data = checked(variable.data, stored, label, **options)
+    return variable.to_base_variable().copy(deep=False, data=data)
 
 
-def _gaps(fill: Any, stored: np.dtype, packing: dict[str, Any]) -> dict[str, Any]:
+def _fill_values(among: dict[str, Any]) -> list[Any]:
+    given = (np.ravel(among.get(key, ())) for key in ("_FillValue", "missing_value"))
+    return [fill for fills in given if fills.dtype.kind in "biuf" for fill in fills]
+
+
+def _gap(fill: Any, stored: np.dtype, packing: dict[str, Any]) -> tuple[int, float]:
     """A value that was equal to the fill value before it was packed is meant as a gap."""
     with np.errstate(all="ignore"):
-        marker = (float(fill) - packing.get("add_offset", 0)) / packing.get("scale_factor", 1)
-        return {"fill_value": int(fill.astype("i8").astype(stored)), "marker": np.ravel(marker)[0]}
+        meant = (float(fill) - packing.get("add_offset", 0)) / packing.get("scale_factor", 1)
+        return int(fill.astype("i8").astype(stored)), np.ravel(meant)[0]
 
 
 def narrowed_if_exact(counts: Any, dtype: Any) -> Any:

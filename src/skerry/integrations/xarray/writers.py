@@ -28,7 +28,7 @@ from skerry.api.wrappers import is_dasks
 from skerry.driver.data import sinks
 from skerry.driver.program import interrupts
 from skerry.integrations.wrapping import Function, array_in, wraps
-from skerry.integrations.writing import as_errand, writing_from
+from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray.dry_writing import unless_dry_run
 from skerry.integrations.xarray.encoding import checked, checked_for_encoding
 from skerry.integrations.xarray.layers import path_behind
@@ -283,10 +283,12 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
     return original(self, source, target, *args, **kwargs)
 
 
-@wraps("xarray.coding.variables:CFMaskCoder.encode")
+@wraps("xarray.coding.variables:CFMaskCoder.encode", always=True)
 def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
     """It comes before every cast of a variable to the dtype of its encoding."""
-    return original(self, checked_for_encoding(variable, name), name)
+    if is_writing.get() or array_in([variable]) is not None:
+        variable = checked_for_encoding(variable, name)
+    return original(self, variable, name)
 
 
 @wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)

@@ -1,5 +1,6 @@
-"""Storing numbers in an integer type, without the silent wrapping of NumPy's casts."""
+"""Storing numbers in a narrower type, without the silent losses of NumPy's casts."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,9 +10,9 @@ _NAT = np.iinfo(np.int64).min  # as xarray encodes it
 
 
 def may_wrap(dtype: Any, stored: Any) -> bool:
-    """Whether `stored` is an integer type that cannot hold every number of `dtype`."""
-    kinds = [getattr(x, "kind", "O") for x in (dtype, stored)]
-    return kinds[0] in "iuf" and kinds[1] in "iu" and not np.can_cast(dtype, stored)
+    """Whether `stored` cannot hold every number of `dtype`, even roughly."""
+    are_numbers = all(getattr(x, "kind", "O") in "biufc" for x in (dtype, stored))
+    return are_numbers and not np.can_cast(dtype, stored)
 
 
 @dataclass(frozen=True)
@@ -21,27 +22,39 @@ class RangeCheck:
     stored: np.dtype
     label: str  # for the variable, in an error
     is_rounded: bool = False  # Otherwise a fraction would be cut off.
-    fill_value: int | None = None  # It takes the place of NaN and NaT, and is read back as a gap.
-    marker: float = np.nan  # This operand is meant as a gap, so it may become the fill value.
+    is_masked: bool = False  # A fill value is to take the place of NaN and NaT.
+    # Each stored number that is read back as a gap, with the operand that is meant as one.
+    gaps: tuple[tuple[int, float], ...] = ()
     __name__ = "check_range"
 
     def __call__(self, x: Any) -> np.ndarray:
-        values, limits = (x := np.array(x)), np.iinfo(self.stored)
-        is_float = x.dtype.kind == "f"
-        if self.fill_value is not None:
-            values = x[~np.isnan(x) if is_float else x != _NAT]
-        whole = np.rint(values) if is_float else values
-        extremes = (whole.min().item(), whole.max().item()) if whole.size else ()
-        lost = [k for k in extremes if not limits.min <= k <= limits.max]  # Python is exact here.
-        if not self.is_rounded:
-            lost += values[values != whole][:1].tolist()
-        if self.fill_value is not None and (values[whole == self.fill_value] != self.marker).any():
-            lost.append(f"{self.fill_value}, as that is its fill value")
-        if lost:
+        for lost in self._lost(x := np.array(x)):
             raise ValueError(
                 f"{self.label} is stored as {self.stored.name}, which cannot hold its encoded "
-                f"value {lost[0]}. With encoding=, give it a wider dtype, coarser units or "
+                f"value {lost}. With encoding=, give it a wider dtype, coarser units or "
                 f"packing, or an unused _FillValue for gaps. A variable that is already stored "
                 f'keeps its dtype, so to widen that, write it anew with mode="w"'
             )
         return x
+
+    def _lost(self, x: np.ndarray) -> Iterator[object]:
+        if x.dtype.kind == "c" and self.stored.kind != "c":
+            yield from x[(x.imag != 0) & ~np.isnan(x.real)]
+            x = x.real
+        if self.stored.kind in "fc":
+            with np.errstate(all="ignore"):
+                overflowed = x[np.isinf(x.astype(self.stored))]
+            yield from overflowed[np.isfinite(overflowed)]
+            return
+        is_float, is_flag = x.dtype.kind == "f", self.stored.kind == "b"
+        if self.is_masked:
+            x = x[~np.isnan(x) if is_float else x != _NAT]
+        whole = np.rint(x) if is_float else x
+        least, most = (0, 1) if is_flag else (np.iinfo(self.stored).min, np.iinfo(self.stored).max)
+        extremes = (whole.min().item(), whole.max().item()) if whole.size else ()
+        yield from (k for k in extremes if not least <= k <= most)  # Python is exact here.
+        if is_flag or not self.is_rounded:
+            yield from x[x != whole]
+        for fill, meant in self.gaps:
+            if (x[whole == fill] != meant).any():
+                yield f"{fill}, as that is its fill value"
