@@ -57,7 +57,6 @@ def kept_sparse_matrices_crowd_out_work_that_fitted():
         fill()
 
 
-@known_bug
 @case("promise")
 def plain_array_gets_the_enum_of_an_earlier_one():
     """P12. Plain use: a mask that h5py has read as an enum, and then a plain array of that shape.

@@ -53,7 +53,9 @@ class Array(Handle, Methods):
     """An array that lies on a mesh. Its shape, dtype and placements are known at once; its
     elements are computed in the background, and waited for only when they are read."""
 
-    __slots__ = ("_labels",)  # its chunks; unset unless some were asked for
+    # Its dtype with metadata, and its chunks. Each is unset unless it was asked for.
+    __slots__ = ("_annotated", "_labels")
+    _annotated: np.dtype
     __hash__ = None  # type: ignore[assignment]
 
     @property
@@ -63,7 +65,7 @@ class Array(Handle, Methods):
 
     @property
     def dtype(self) -> np.dtype:
-        return self._spec.dtype
+        return getattr(self, "_annotated", self._spec.dtype)
 
     @property
     def ndim(self) -> int:

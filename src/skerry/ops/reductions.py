@@ -167,7 +167,8 @@ def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: 
         return tile
     is_count = combine is np.add and tile.dtype.kind == "b" and dtype.kind == "i"
     if is_count and math.prod(tile.shape[d] for d in axes) < 256:  # Bytes need no cast to be added.
-        return _reduced(combine, tile.view(np.uint8), axes, np.dtype(np.uint8)).astype(dtype)
+        ones = (tile.view(np.uint8) != 0).view(np.uint8)  # To NumPy, any other byte is true too.
+        return _reduced(combine, ones, axes, np.dtype(np.uint8)).astype(dtype)
     d = axes[-1]
     count, inner = tile.shape[d], math.prod(tile.shape[d + 1 :])
     rest = tuple([e for e in axes if e != d])

@@ -80,7 +80,6 @@ def two_programs_that_fill_one_shard_both_keep_their_values():
     assert found == [[1.0], [2.0]], f"both writes returned, and the regions hold {found}"
 
 
-@known_bug
 @case("wrong")
 def an_enumerated_variable_is_written_with_its_own_names():
     """P41, P1. Plain use, for files with NetCDF 4's enumerated types: two such variables of one
@@ -117,7 +116,6 @@ def an_enumerated_variable_is_written_with_its_own_names():
     assert names == kinds["cloud"], f"the cloud types are now {names}"
 
 
-@known_bug
 @case("wrong")
 def members_of_a_partly_written_netcdf_file_are_not_mixed_up():
     """P1, P8, P191. Rare: a sound file in HDF5's newer format (`libver="latest"`, which a writer

@@ -69,7 +69,8 @@ def asarray(
             raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")
         data = np.asarray(unmasked(obj), dtype)
         layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
-        return Array(transfers.upload(running(), data, layout))._as_scalar(False)
+        uploaded = Array(transfers.upload(running(), data, layout))._as_scalar(False)
+        return _annotated(uploaded, data.dtype)
     if obj._is_scalar:
         obj = Array(obj._get())._as_scalar(False)
     array = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
@@ -108,9 +109,10 @@ def astype(
     device: _Device = None,
 ) -> Array:
     _check_device(device)
-    value = value_of(x)
-    dtype = operations.checked_dtype(_without_objects(value.dtype, np.dtype(dtype)))
-    if dtype == value.dtype and not copy:
+    value, asked = value_of(x), np.dtype(dtype)
+    dtype = operations.checked_dtype(_without_objects(value.dtype, asked))
+    has_metadata = asked.metadata in (None, getattr(x, "dtype", dtype).metadata)
+    if dtype == value.dtype and has_metadata and not copy:
         return x if isinstance(x, Array) else Array(value)
     np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
     if casting == "same_value":  # a value that would change is an error when the result is read
@@ -120,7 +122,15 @@ def astype(
         return _like(x, operations.elementwise(checked, [value]))
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
-    return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
+    cast = _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
+    return _annotated(cast, asked)
+
+
+def _annotated(new: Array, asked: np.dtype) -> Array:
+    """Only the array itself has its dtype's metadata, where writers look for an enumeration."""
+    if asked.metadata:
+        new._annotated = np.dtype(new.dtype, metadata=dict(asked.metadata))
+    return new
 
 
 def _without_objects(old: np.dtype, new: np.dtype) -> np.dtype:

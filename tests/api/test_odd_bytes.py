@@ -1,0 +1,52 @@
+"""What NumPy's arrays can carry beside their values: any byte for True, and a dtype's metadata."""
+
+import numpy as np
+import pytest
+import zarr
+
+import skerry as sk
+from tests.support.loops import compiled_loops
+
+BYTES = np.random.default_rng(0).choice(np.uint8([0, 0, 0, 1, 2, 128, 255]), (40, 60))
+MASK = BYTES.view(bool)
+USES = {
+    "sum": lambda m: m.sum(0),
+    "count": lambda m: np.count_nonzero(m, 1),
+    "cumsum": lambda m: np.cumsum(m, 0),
+    "mean where": lambda m: np.mean(m + 2.0, 0, where=m),
+    "all": lambda m: m[:2].all(0),
+    "min": lambda m: m[:2].min(0),
+    "argmax": lambda m: m.argmax(0),
+    "and": lambda m: m & m[::-1],
+    "xor": lambda m: m ^ m[::-1],
+    "equal": lambda m: m == m[::-1],
+    "not": lambda m: ~m,
+    "times": lambda m: (m * 2.5 + 1).sum(1),
+    "where": lambda m: np.where(m, 1.0, 2.0) * 3,
+    "nonzero": np.flatnonzero,
+    "select": lambda m: np.cumsum(m, 1)[m],
+    "product": lambda m: m[:, :2] @ m[:2],
+    "bincount": lambda m: np.bincount(m.ravel()),
+}
+
+
+@pytest.mark.parametrize("compiled", [False, True])
+@pytest.mark.parametrize("use", USES)
+def test_any_byte_but_zero_is_true(mesh, use, compiled):
+    with compiled_loops(mesh, compiled):
+        assert np.array_equal(USES[use](sk.asarray(MASK)).to_numpy(), USES[use](BYTES != 0))
+
+
+def test_so_it_is_from_a_file_or_a_function(mesh, tmp_path):
+    zarr.create_array(tmp_path / "mask", data=MASK, chunks=(20, 60))
+    made = sk.map_blocks(lambda block: block.view(bool), sk.asarray(BYTES), dtype=bool)
+    for mask in sk.open_zarr(tmp_path / "mask"), made:
+        assert np.array_equal(mask.sum(0).to_numpy(), MASK.sum(0))
+
+
+def test_metadata_stays_with_the_array_that_was_given_it(mesh):
+    kinds = [np.dtype("u1", metadata={"enum": {name: 1}}) for name in ("land", "cloud")]
+    for kind in *kinds, np.dtype("u1"):
+        for x in sk.asarray(np.ones((7, 5), kind)), sk.ones((7, 5)).astype(kind):
+            assert x.dtype.metadata == kind.metadata
+            assert (x + x).dtype.metadata in (None, kind.metadata)
