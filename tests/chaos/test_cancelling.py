@@ -21,6 +21,10 @@ ROWS = (sk.Shard(0),)
 DATA = np.arange(160_000.0).reshape(400, 400)
 
 
+# An idle mesh would start the gated work, and the cancel would then come before the read.
+_until_cut_short = contextlib.ExitStack()
+
+
 def gated(x, folder, stubborn=False):
     """`x + 1`, whose first block is not done while `folder` has no file named "open"."""
 
@@ -33,6 +37,7 @@ def gated(x, folder, stubborn=False):
                 pass
         return block + 1
 
+    _until_cut_short.enter_context(x._program.not_idle())
     return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float)
 
 
@@ -56,6 +61,7 @@ def cut_short(folder, mesh=None):
         thread.join()
     finally:
         signal.signal(signal.SIGINT, before)
+        _until_cut_short.close()
 
 
 def counted(x, folder):

@@ -22,6 +22,7 @@ import pytest
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main
+from tests.support.processes import runs
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -76,8 +77,8 @@ class Cluster:
             self._nodes[k].kill()
             self._nodes.pop(k).wait()
             with contextlib.suppress(Skipped):
-                until(lambda ended=processes[1:]: not any(map(is_running, ended)))
-            assert not any(map(is_running, processes[1:])), "a machine has not stopped"
+                until(lambda ended=processes[1:]: not any(map(runs, ended)))
+            assert not any(map(runs, processes[1:])), "a machine has not stopped"
 
     def processes(self, k):
         return psutil.Process(self._nodes[k].pid).children(recursive=True)
@@ -99,13 +100,6 @@ class Cluster:
     def heal(self):
         for host in self._inside:
             self._ip(host, "neigh flush dev wire nud all")
-
-
-def is_running(process):
-    """`psutil.wait_procs` can raise for a process that is being reaped just then."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 def skerry(*words):

@@ -15,7 +15,7 @@ from skerry.cluster.remote.slurm import commands, script
 from skerry.units import GiB
 from tests.support.faults import PROMISE, signal_all
 from tests.support.lab import ALICE, BOB, LOGIN, run_in_lab
-from tests.support.processes import wait_for_end
+from tests.support.processes import name_of, wait_for_end
 from tests.support.slurm import Notebook, Slurm, until
 
 PROGRAM = """
@@ -75,7 +75,9 @@ def two_people_share_the_nodes():
     assert re.search(r"MeshError: gave up .* job \d+ is pending \(Resources\)", said)
     until(lambda: len(slurm.jobs()) == 1)
     bob.begin("mesh = sk.Mesh(4, cluster='slurm'); print(int(sk.arange(5).sum()))")
-    assert re.match("waiting for a mesh of 4 workers on Slurm: .* are busy", bob.line())
+    while " are busy" not in (line := bob.line()):  # Slurm may not have given its reason yet.
+        assert line.startswith("waiting for a mesh of 4 workers on Slurm"), line
+    assert re.match("waiting for a mesh of 4 workers on Slurm: .* are busy", line)
     alice("mesh.close()")
     assert bob.finish().endswith("10")
     until(lambda: [job[1] for job in slurm.jobs("COMPLETED")] == ["alice"])
@@ -199,7 +201,7 @@ def the_shell_of_a_pilot_is_the_last_to_be_ended():
     own.begin("_ = int(sk.local_map(say, placements=[sk.Replicate()] * 2))")
     said = [own.finish(), own.finish()]
     until(lambda: said.append(own("pass")) or "".join(said).count("Terminated") == 4)
-    (passer, *_) = (x for x in slurm.processes() if x.name() == "cat")
+    (passer, *_) = (x for x in slurm.processes() if name_of(x) == "cat")
     pipeline = passer.parent().parent().children()
     for process in sorted(pipeline, key=lambda x: x != passer.parent()):
         process.terminate()
@@ -375,7 +377,8 @@ def a_prologue_sources_a_script():
     """Conda's `activate` takes any arguments for the name of an environment."""
     Path("activate").write_text("[ $# = 0 ]")
     job = {"prologue": f"source {Path('activate').absolute()} && set -- a b"}
-    assert not Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
+    said = Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
+    assert [x for x in said.splitlines() if not x.startswith("waiting for a mesh of 1 ")] == []
 
 
 def workers_run_setup():

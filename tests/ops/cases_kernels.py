@@ -49,7 +49,6 @@ def peak_of(work, workers, **options):
         return mesh.stats().peak_bytes
 
 
-@known_bug
 @case("wrong")
 def a_mask_whose_true_bytes_are_255_is_miscounted():
     """P1 and P12: results on integers and booleans are NumPy's.

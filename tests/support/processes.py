@@ -26,6 +26,16 @@ def is_alive(pid):
     return False
 
 
+def runs(process):
+    return process.is_running() and is_alive(process.pid)
+
+
+def name_of(process):
+    """None if it has gone since it was listed."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.name()
+
+
 def wait_for_end(processes, seconds):
     """`psutil.wait_procs` raises for a process that is being reaped just then."""
     give_up = time.monotonic() + seconds
@@ -35,9 +45,6 @@ def wait_for_end(processes, seconds):
 
 
 def assert_all_end(processes):
-    def runs(process):
-        return process.is_running() and is_alive(process.pid)
-
     give_up = time.monotonic() + 30
     while (left := list(filter(runs, processes))) and time.monotonic() < give_up:
         time.sleep(0.05)

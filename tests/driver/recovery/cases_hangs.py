@@ -28,6 +28,7 @@ import zarr
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main
+from tests.support.processes import runs
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
@@ -144,12 +145,6 @@ def has_just_locked(frame, event):
     """Python code in the standard library has taken a lock, and has yet to return to its `with`."""
     name = frame.f_code.co_qualname
     return event == "c_return" and name in ("Condition.__enter__", "_AcquireFutures.__enter__")
-
-
-def runs(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 # Lost data

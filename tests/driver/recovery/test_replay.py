@@ -249,9 +249,10 @@ def test_an_idle_mesh_gives_way_only_while_others_queue(monkeypatch):
         expected = (gram @ gram).to_numpy()
         time.sleep(0.5)
         assert psutil.pid_exists(pid)
+        worker = psutil.Process(pid)
         with monkeypatch.context() as patch:
             patch.setattr(LocalLauncher, "others_are_queueing", lambda _: True)
-            wait_for_end([psutil.Process(pid)], 60)
+            wait_for_end([worker], 60)
         assert not psutil.pid_exists(pid)
         assert (gram @ gram).to_numpy().tobytes() == expected.tobytes()
         assert mesh.recoveries == 0

@@ -19,6 +19,7 @@ from skerry.driver.data import saving
 from skerry.io.formats.reading import reader_process, timeouts
 from skerry.net import connections
 from skerry.system.watchdog import comes_true
+from tests.support.processes import runs
 
 
 @contextlib.contextmanager
@@ -79,9 +80,7 @@ def test_what_a_function_started_ends_with_the_mesh(agent_is_killed):
         return np.array([model.pid])
 
     def has_ended():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return not model.is_running() or model.status() == psutil.STATUS_ZOMBIE
-        return True
+        return not runs(model)
 
     with sk.Mesh(1) as mesh:
         model = psutil.Process(int(sk.local_map(start, placements=(sk.Shard(0),))[0]))
