@@ -149,3 +149,9 @@ def test_numpys_functions_go_by_their_own_names():
         x = sk.ones((4, 4))
         assert " nanmean " in sk.explain(lambda: np.nanmean(x), show=False).text()
         assert sk.trace(x).shape == ()  # no name of ours may hide one of NumPy's
+
+
+def test_a_mesh_that_failed_to_open_does_not_stop_an_explanation(mesh):
+    with pytest.raises(ValueError) as kept:  # Its traceback holds the half-made mesh.
+        sk.Mesh(1, store="nothing://x")
+    assert "sum" in str(sk.explain(lambda x: x.sum(), sk.ones((6, 6)))) and kept
