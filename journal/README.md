@@ -281,6 +281,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [zarr's new methods went round our wrappers, and two writers of a shard lost a region](bugs/zarrs-new-methods-went-round.md)
+- [Our own HDF5 paths took layouts that they did not know](bugs/hdf5-layouts-we-did-not-know.md)
 - [A dry run's block destroys older files through netCDF4, h5py, Parquet or a thread](bugs/block-destroys-old-files.md)
 - [A copy in S3 that failed under status 200 counted as done](bugs/copy-fails-under-200.md)
 - [Values wrapped as they were stored in a narrow integer type](bugs/encoding-wraps.md)
@@ -355,6 +357,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
+- [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
+- [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
@@ -536,6 +541,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
+- [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
 - [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
 - [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
 - [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
@@ -589,6 +596,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Partly fixed.**
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
@@ -620,7 +628,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A repair clears the last roster, and then takes the store for unmounted](bugs/repair-misses-the-roster-it-cleared.md)
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
-- [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md). **Open.**
+- [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
 - [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**

@@ -32,6 +32,9 @@ SAMPLE = """
     tests/release/test_readme.py tests/test_main_job.py
     tests/io/store/test_round_trips.py tests/io/formats/test_files.py
     tests/api/functions/test_against_numpy.py
+    tests/release/cases_numpy_and_scipy.py tests/release/cases_pythons.py
+    tests/io/formats/cases_other_writers.py tests/io/formats/test_wrapper.py
+    tests/io/formats/test_hdf5_layouts.py
     tests/io/formats/test_stale.py::test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked
 """
 WITH_NO_EXTRAS = """

@@ -1,4 +1,4 @@
-"""The expected failures, the journal and the page of open bugs say the same."""
+"""The expected failures, the journal and the README's known issues say the same."""
 
 import re
 
@@ -26,8 +26,8 @@ def test_each_bug_that_is_not_fixed_has_an_expected_failure():
     assert [entry for entry in sorted(UNFIXED) if not failing_cases_of(entry)] == []
 
 
-def test_one_page_lists_the_bugs_that_are_not_fixed():
-    page = (ROOT / "docs/open-bugs.md").read_text()
+def test_the_readme_lists_the_bugs_that_are_not_fixed():
+    page = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
     assert set(re.findall(r"journal/bugs/([\w-]+\.md)", page)) == UNFIXED
 
 
