@@ -4,6 +4,7 @@ import contextlib
 import time
 from array import array
 from collections import deque
+from typing import Any
 
 from skerry.cluster.messages import Done, Work
 from skerry.net import wire
@@ -26,6 +27,8 @@ class History:
         self.sent = self.finished = self.before
         self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
         self.awaits_verdict = False  # see `Note`
+        # What keeps each saved version that its batches read, by folder; see `saving.hold`.
+        self.pins: dict[str, Any] = {}
         self._works, self._answers = array("q"), array("q")  # where each is in the file
         self._seconds = array("d", [0.0])  # that the workers had taken, by the end of each
         self._begun = deque[float]()  # the earliest that each unfinished batch may have
@@ -71,7 +74,7 @@ class History:
     def close(self) -> None:
         if self._file:
             self._file.close()
-        self._file, self.is_whole = None, False
+        self._file, self.is_whole, self.pins = None, False, {}
 
     def _append(self, message: Work | Done) -> int:
         offset = self._file.size if self._file else 0

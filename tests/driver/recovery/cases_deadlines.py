@@ -17,7 +17,6 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-@known_bug
 @case("promise", seconds=240)
 def successor_fails_when_its_save_was_replaced():
     """K59, P130. An ordinary fault. This is why CI fails now and then.

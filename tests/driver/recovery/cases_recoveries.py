@@ -516,7 +516,6 @@ def damage_to_spill_during_a_sort_fails_the_whole_mesh():
             assert int(other.sum()) == 45
 
 
-@known_bug
 @case("promise", seconds=240)
 def successor_fails_once_its_save_has_been_replaced():
     """K59. A loop saves its state over one name, and a worker is killed. All the workers start

@@ -11,8 +11,9 @@ import zarr
 
 import skerry as sk
 from skerry.driver.data import saving, transfers
-from skerry.driver.recovery import checkpoints, lineage, policy
+from skerry.driver.recovery import baselines, checkpoints, lineage, policy
 from skerry.io.store import places
+from skerry.system.watchdog import comes_true
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -30,24 +31,25 @@ def names(mesh):
         return [version.name for version in catalog.versions()]
 
 
-def step(x, log):
+def step(x, log, ranks=(0,)):
     def counted(comm, shard):
-        if not comm.rank:
+        if comm.rank in ranks:
             with log.open("a") as file:
-                file.write(".")
+                file.write(str(comm.rank))
         return shard * 1.5
 
     return sk.local_map(counted, x, placements=x.placements) + sk.roll(x, 1, axis=0)
 
 
 @pytest.mark.parametrize("on_failure", ["raise", "recover"])
-def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, on_failure):
+def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, monkeypatch, on_failure):
+    monkeypatch.setattr(baselines, "INTERVAL", np.inf)  # so that only the saves spare any work
     data, log, store = np.random.default_rng(0).random((900, 700)), tmp_path / "log", tmp_path / "s"
     with sk.Mesh((3,), machines=3, store=store, on_failure=on_failure) as mesh:
         sk.save(sk.asarray(data), "state")
         x, history = sk.load("state"), []
         for cycle in range(6):
-            x = step(x, log)
+            x = step(x, log, range(3))
             history.append(sk.sum(x, axis=0))  # partials, which are never saved
             if cycle in (1, 3):
                 sk.save(x, "state")
@@ -57,7 +59,29 @@ def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, on_fai
             mesh.recover()
         for y, want in zip((x, sk.exp(-sk.stack(history))), expected, strict=True):
             assert y.to_numpy().tobytes() == want.tobytes()
-        assert len(log.read_text()) == 6 + 2
+        calls = [log.read_text().count(rank) for rank in "012"]
+        kinds = [mesh.recovery_counts[kind] for kind in ("successors", "restarts")]
+        if on_failure == "raise":
+            assert (calls, kinds) == ([6 + 2] * 3, [0, 1])
+        else:
+            assert (calls, kinds) == ([6, 6 + 2, 6], [1, 0])
+
+
+def test_a_successor_reads_a_save_that_was_replaced_while_no_epoch_could_begin(tmp_path):
+    with sk.Mesh(2, machines=2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+        unsaved = sk.arange(9e6).persist()
+        sk.save(sk.arange(1e6), "state")
+        x = (sk.load("state") + 1).persist()
+        sk.save(x, "state")
+        mesh.wait()
+        assert len(mesh._store.pins.replaced()) == 1
+        lose(mesh, 1)
+        assert (float(x.max()), float(unsaved.max())) == (1e6, 9e6 - 1)
+        assert (mesh.recovery_counts["successors"], mesh.recovery_counts["restarts"]) == (1, 0)
+        for _ in range(6):
+            sk.save(x := sk.load("state") + 1, "state")
+        mesh.wait()
+        assert comes_true(lambda: not mesh._store.pins.replaced(), 60, 0.05)
 
 
 def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):

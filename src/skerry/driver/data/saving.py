@@ -10,10 +10,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.cluster.session import Session
 from skerry.driver import dry_run, operations
 from skerry.driver.display import progress
 from skerry.driver.program.graph import Node, Value, ancestors
@@ -155,11 +156,25 @@ def save(
         committed.append(version)
         pin = _pin_if_current(program, version) if pinned else None
         places = ((version, label, x.layout) for label, x in values.items())
-        return [_Stored(partial(_fetch, *x), name=name, pin=pin, place=x) for x in places]
+        return [stored(*x, pin, name) for x in places]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
     program.checkpoints.note_replaced(store.pins.replaced())
     return committed[-1]
+
+
+def stored(
+    version: Version, label: Label, layout: Layout, pin: Pin | None, name: str | None = None
+) -> Source:
+    fetch = partial(_fetch, version, label, layout, pin=pin)
+    return _Stored(fetch, name=name, pin=pin, place=(version, label, layout))
+
+
+def hold(program: Program, version: Version, pin: Pin | None) -> None:
+    """Keep a version until this epoch ends, since a successor would read it again."""
+    session = _session(program)
+    if session and (history := session.successions.history) and version.folder not in history.pins:
+        history.pins[version.folder] = pin or _pin_if_current(program, version)
 
 
 def _pin_if_current(program: Program, version: Version) -> Pin | None:
@@ -196,18 +211,27 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
     return _Stored(partial(_fetch, *place), discard=unpin_and_discard, pin=pin, place=place)
 
 
-def reread(node: Node) -> Callable[[Program], Task] | None:
-    """Makes the step by which each rank, alone, reads its shard from the store, if it can."""
+class Reread(NamedTuple):
+    """Where each rank, alone, can read its shard of a value from the store."""
 
-    def make(version: Version, label: Label, saved_as: Layout, program: Program) -> Task:
+    version: Version
+    label: Label
+    saved_as: Layout
+    pin: Pin | None  # which lasts for as long as anything refers to it
+
+    def task(self, spec: Spec, program: Program) -> Task:
+        version, label, saved_as, _ = self
         source = store_of(program).source(version, label, _machines(program), _check(program))
-        read = partial(chunks.read_alone, source=source, saved_as=saved_as, layout=node.spec.layout)
-        return Task(read, (node.spec,))
+        read = partial(chunks.read_alone, source=source, saved_as=saved_as, layout=spec.layout)
+        return Task(read, (spec,))
 
-    places = [x.place for x in node.sources if isinstance(x, _Stored) and not x.is_doubted]
-    if isinstance(node.renew, _Renewal):
-        places.append((node.renew.pin.version, node.renew.label, node.spec.layout))
-    return next((partial(make, *place) for place in places if place[-1].plain), None)
+
+def reread(node: Node) -> Reread | None:
+    sound = (x for x in node.sources if isinstance(x, _Stored) and not x.is_doubted)
+    places = [Reread(*x.place, None if x.discard else x.pin) for x in sound]
+    if isinstance(load := node.renew, _Renewal):
+        places.append(Reread(load.pin.version, load.label, node.spec.layout, load.pin))
+    return next((place for place in places if place.saved_as.plain), None)
 
 
 def has_room(program: Program, nbytes: int) -> bool:
@@ -275,6 +299,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value
         pin = store.pin(name, check)
         program.checkpoints.note_replaced(store.pins.replaced())
         _go_to_chunks(program, pin.version, choose)
+        hold(program, pin.version, pin)
         return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
@@ -373,6 +398,7 @@ class _Renewal:
     def __call__(self, program: Program) -> Any:
         """The same load, with the disks and the ranks where they are now."""
         source = self.pin.source(self.label, _machines(program), _check(program))
+        hold(program, self.pin.version, self.pin)
 
         def renewed(load: Any) -> Any:
             return replace(load, function=partial(load.function, source=source))
@@ -381,11 +407,14 @@ class _Renewal:
         return replace(step, at_once=renewed(at_once)) if at_once else step
 
 
-def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:
+def _fetch(
+    version: Version, label: Label, layout: Layout, program: Program, pin: Pin | None = None
+) -> Value:
     """An array of a version that was loaded or saved earlier, for a recovery."""
     source = store_of(program).source(version, label, _machines(program), _check(program))
     value = _restore(program, label, source, layout)
     program.ask(CHECK, [value])
+    hold(program, version, pin)
     return value
 
 
@@ -400,13 +429,16 @@ def _check(program: Program) -> Callable[[], None]:
     """The news that the mesh has failed must not wait for a slow store."""
 
     def check() -> None:
-        session = program.session
-        if isinstance(session, Supervisor):  # whose own check would wait for a recovery
-            session = session.newest if session.is_replaying else session.current
-        if session:
+        if session := _session(program):  # A supervisor's own check would wait for a recovery.
             session.check()
 
     return check
+
+
+def _session(program: Program) -> Session | None:
+    if isinstance(session := program.session, Supervisor):
+        return session.newest if session.is_replaying else session.current
+    return session if isinstance(session, Session) else None
 
 
 def _reduced(value: Value) -> Spec:

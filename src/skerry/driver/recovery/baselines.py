@@ -4,16 +4,18 @@ That can be done whenever each rank could fetch all that it holds without the ot
 from their saves or checkpoints, and small ones from the driver.
 """
 
+import logging
 import math
 import pickle
 import time
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from skerry.cluster.session import Payload, Session
+from skerry.driver.data import saving
 from skerry.driver.program import interrupts
-from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError
@@ -24,34 +26,34 @@ from skerry.units import MiB
 from skerry.worker import repeating
 from skerry.worker.shards import CHECK, FIRST_COPIES
 
-# Gives the step by which each rank, alone, reads its shard of a value from the store, if it can.
-Reread = Callable[[Node], Callable[[Program], Task] | None]
-
 INTERVAL = 3.0  # seconds of work between attempts, unless the job has saved meanwhile
 SHARE = 0.01  # of the job's time, at most
 _LONGEST_REST = 120.0  # seconds, since an attempt may have been slow only for a recovery in it
 _MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
+_MOST_REPLACED = 2  # versions of one name, that stay in the store for the sake of a successor
+_log = logging.getLogger("skerry")
 
 
 class Baselines:
-    """One is tried soon after each save, which may have replaced what the old epoch loaded."""
+    """An epoch keeps the saved versions that it has read. So one is tried soon after each save, and
+    at once if that has replaced any of them."""
 
-    def __init__(self, program: Program, supervisor: Supervisor, reread: Reread) -> None:
-        self._program, self._supervisor, self._reread = program, supervisor, reread
+    def __init__(self, program: Program, supervisor: Supervisor) -> None:
+        self._program, self._supervisor = program, supervisor
         self._follow(supervisor.current)
         supervisor.on_work = self._note_work
 
     def _follow(self, session: Session) -> None:
         self._session, self._securings = session, 0  # as of the last attempt
         self._made = self._asked = 0.0  # in that session's seconds of work
-        self._not_before = 0.0
+        self._not_before, self._outlived = 0.0, set[str]()  # what was replaced by the last attempt
 
     def _note_work(self) -> None:
         if (session := self._supervisor.current) is not self._session:
             self._follow(session)
         is_due = session.worked >= self._asked + INTERVAL or session.securings > self._securings
-        may_try = session.keeps_logs and self._may_try()
-        if is_due and may_try and self._errand not in (errands := self._program.before_next):
+        is_due = session.keeps_logs and ((is_due and self._may_try()) or self._is_urgent())
+        if is_due and self._errand not in (errands := self._program.before_next):
             errands.insert(0, self._errand)  # It then comes after any checkpoint.
 
     def _may_try(self) -> bool:
@@ -59,7 +61,16 @@ class Baselines:
 
     def _is_urgent(self) -> bool:
         """Where faults are frequent, one that follows a checkpoint is worth whatever it costs."""
-        return self._supervisor.uptimes.are_known and self._session.securings > self._securings
+        if self._supervisor.uptimes.are_known and self._session.securings > self._securings:
+            return True
+        return not self._outlived.issuperset(self._replaced())
+
+    def _replaced(self) -> dict[str, str]:
+        """The names of the epoch's versions that are no longer current, by their folders."""
+        if not ((history := self._session.successions.history) and (pins := history.pins)):
+            return {}
+        folders = saving.store_of(self._program).pins.replaced()
+        return {x: pin.version.name for x in folders if (pin := pins.get(x))}
 
     def _errand(self) -> None:
         if self._may_try():
@@ -67,6 +78,8 @@ class Baselines:
 
     def _attempt(self) -> None:
         program, session, began = self._program, self._supervisor.current, time.monotonic()
+        if session is not self._session:
+            self._follow(session)
         program.graph.collect()
         budget = min(_MOST_BYTES, 4 * MiB + _RATE * SHARE * (session.worked - self._made))
         budget, self._securings = _MOST_BYTES if self._is_urgent() else budget, session.securings
@@ -80,11 +93,15 @@ class Baselines:
                 raise
             except Exception:  # A value carries an error, which a copy of it would not.
                 pass
+        if max(Counter(self._replaced().values()).values(), default=0) > _MOST_REPLACED:
+            _log.info("skerry: old saves cannot all stay, so for now a fault would cost a restart")
+            session.drop_logs()
+        self._outlived = set(self._replaced())
         self._not_before = (now := time.monotonic()) + min((now - began) / SHARE, _LONGEST_REST)
 
     def _fits(self, budget: float) -> bool:
         for node in self._program.graph.stored:
-            budget -= 0 if self._reread(node) else _copied_bytes(node)
+            budget -= 0 if saving.reread(node) else _copied_bytes(node)
             if budget < 0 or not node.is_array or node.step.borrows:
                 return False
         return True
@@ -93,7 +110,8 @@ class Baselines:
         program = self._program
         values = [Value(program, node) for node in program.graph.stored]
         names = {value.node: value.node.name for value in values}
-        tasks = {x: make(program) for x in names if (make := self._reread(x))}
+        places = {x: place for x in names if (place := saving.reread(x))}
+        tasks = {x: place.task(x.spec, program) for x, place in places.items()}
         small = [value for value in values if value.node not in tasks]
         replicas = tuple(tuple(value.layout.replicas) for value in small)
         payloads = list(_payloads(small, program.ask(FIRST_COPIES, small, replicas)))
@@ -113,10 +131,17 @@ class Baselines:
         spilled = frozenset[Any](node.name for node in tasks if node.on_disk)
         batch = Batch(steps, instructions, ([], []), {}, spilled, program.ledger.limit or 0)
         with interrupts.held_back():
-            if session.begin_epoch(pickle.dumps(batch, 5), payloads):
-                program.graph.drops += [halo.name for halo in program.halos.held.values()]
-                program.forget_workers()  # A successor would lack those halos, and all the steps.
-                self._made = session.worked
+            if not session.begin_epoch(pickle.dumps(batch, 5), payloads):
+                return
+            program.graph.drops += [halo.name for halo in program.halos.held.values()]
+            program.forget_workers()  # A successor would lack those halos, and all the steps.
+            self._made = session.worked
+        for place in places.values():
+            saving.hold(program, place.version, place.pin)
+        unread = [*program.graph.pending, *(x for x in names if x.rereadable)]
+        for node in ancestors(unread, lambda x: x.name is not None and not x.is_loaded):
+            if node.pin:
+                saving.hold(program, node.pin.version, node.pin)
 
 
 def _copied_bytes(node: Node) -> int:

@@ -268,7 +268,9 @@ class Job:
     def _read_record(self, pin: Pin) -> None:
         program, spec = self._program, self._spec_of_record(*pin.version.arrays[_RECORD].shape)
         with program.aside():
-            data = transfers.download(saving._fetch(pin.version, _RECORD, spec.layout, program))
+            data = transfers.download(
+                saving._fetch(pin.version, _RECORD, spec.layout, program, pin)
+            )
         if record := Record.decoded(data, self._root):
             self._earlier, self._earlier_pin, calls = record, pin, record.calls
             self._passed = {calls[k : k + _PREFIX] for k in range(0, len(calls), _PREFIX)}
@@ -339,10 +341,11 @@ class _Flattened(Mapping[Label, Value]):
 
 
 def _in_store(pin: Pin, node: Node) -> Source:
-    fetch = partial(
-        saving._fetch, pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout
+    source = saving.stored(
+        pin.version, node.key.hex(), checkpoints.flat_spec(node.spec).layout, pin
     )
-    return Source(partial(checkpoints.restored, fetch, node.spec), pin=pin)
+    source.fetch = partial(checkpoints.restored, source.fetch, node.spec)
+    return source
 
 
 def _application_of(node: Node) -> Application | None:
