@@ -61,7 +61,7 @@ class Standby:
                     self._tell(Fenced(promoted, self._worker.rank, self._generation, *taken))
 
     def _report_break(self, peer: Endpoint, error: LinkBroke) -> bool:
-        if may_wait := bool(self._transport.log):
+        if may_wait := self._transport.has_log:
             self._tell(self._report(error)._replace(about=(peer.machine, peer.generation)))
         return may_wait
 

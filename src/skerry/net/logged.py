@@ -65,6 +65,11 @@ class LoggedTransport:
         """Whether an earlier worker of this rank may have begun the running batch."""
         return self._batch <= self._endpoints[self._peers.rank].repeats
 
+    @property
+    def has_log(self) -> bool:
+        """One that has given way, or has failed a read, is dropped only at the next message."""
+        return bool((log := self.log) and log.file.is_readable)
+
     def begin_batch(self, number: int, epoch: int) -> None:
         self._batch = number
         if epoch != self._epoch:
@@ -205,7 +210,7 @@ class LoggedTransport:
     ) -> MessageLog | None:
         with self._news:
             while True:
-                log = self.log if epoch == self._epoch else None
+                log = self.log if epoch == self._epoch and self.has_log else None
                 if log.count(peer) > number if log else epoch <= self._newest:
                     return log
                 if not self._news.wait(TICK):

@@ -32,6 +32,7 @@ def give_way(spilled: int) -> None:
         log._room = min(log._room, log._share - spilled)
         if log.size > log._room:
             log._error = OSError(errno.ENOSPC, "its room was needed for spilling")
+            log.is_readable = False
             os.ftruncate(log._fd, 0)
 
 
@@ -45,6 +46,7 @@ class LogFile:
         self._full, self._empty = queue.SimpleQueue[int | None](), queue.SimpleQueue[memoryview]()
         self._began, self._stalled = time.monotonic(), 0.0
         self._error: OSError | None = None
+        self.is_readable = True
         self._share = self._room = 0  # bytes of the disk: its process's, and of those its own
         for _ in range(_FIRST_BLOCKS):
             self._empty.put(_new_block())
@@ -63,7 +65,11 @@ class LogFile:
             self.size, rest = self.size + count, rest[count:]
 
     def read(self, offset: int, size: int) -> bytes:
-        return b"".join(self._pieces(offset, offset + size))
+        try:
+            return b"".join(self._pieces(offset, offset + size))
+        except OSError as error:
+            self.is_readable, self._error = False, OSError(*error.args)
+            raise
 
     def close(self) -> None:
         """The disk is freed once the last reader has let go."""
