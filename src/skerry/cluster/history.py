@@ -26,7 +26,7 @@ class History:
         self.epoch, self.before = epoch, prologue.number if prologue else 0
         self.sent = self.finished = self.before
         self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
-        self.awaits_verdict = False  # see `Note`
+        self.awaits_verdict = self.runs_users_code = False  # see `Note`
         # What keeps each saved version that its batches read, by folder; see `saving.hold`.
         self.pins: dict[str, Any] = {}
         self._works, self._answers = array("q"), array("q")  # where each is in the file
@@ -53,6 +53,7 @@ class History:
             self._begun[0] = now
         self.finished = done.number
         self.awaits_verdict = any(note.awaits_verdict for note in notes)
+        self.runs_users_code |= any(note.runs_users_code for note in notes)
         self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
 
     def work(self, number: int) -> Work:

@@ -65,7 +65,7 @@ class _Case:
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
     calls: list[Channel | OSError] | None = None  # to those, set by another thread
     is_told: bool = False  # the user has been warned of the cause
-    is_held: bool = False  # the next batch runs a `local_map` again, so it awaits the promotion
+    is_held: bool = False  # the next batch runs users' code again, so it awaits the promotion
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
     handover: Handover | None = None  # while it is being gathered from those
@@ -194,7 +194,7 @@ class Successions:
             if agent.key not in self._cases and self._is_possible(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
                 self._begin(agent)
-        if self._cases or not self.history:
+        if self._cases or not self.history or self.history.runs_users_code:
             self._laggards.forget()
         elif (slow := self._laggards.look(self.agents, news.readings)) and self._is_possible(slow):
             _log.info("skerry: %s is slow, so a successor is trying its work", describe(slow))
@@ -352,7 +352,7 @@ class Successions:
         while case.fed < min(last, window) and not case.is_held and self._is_behind(case):
             work = history.work(case.fed + 1)
             notes = (work.notes or {}).values()
-            if case.repeats is None and any(b"" in note.transcripts.values() for note in notes):
+            if case.repeats is None and any(note.runs_users_code for note in notes):
                 case.is_held = True
                 return
             for child in case.successors:

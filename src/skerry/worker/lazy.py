@@ -83,17 +83,19 @@ class Unfailing(Lazy):
     """An operand of a collective, which must go on to its end for the sake of the other ranks.
     If the operand cannot be computed, the error is noted, and zeros are sent in its place."""
 
-    def __init__(self, shard: Lazy, errors: list[Exception]) -> None:
-        self.shape, self.dtype, self._shard, self._errors = shard.shape, shard.dtype, shard, errors
+    def __init__(self, shard: Lazy, note: Callable[[Exception], None]) -> None:
+        self.shape, self.dtype, self._shard, self._note = shard.shape, shard.dtype, shard, note
+        self._has_failed = False
 
     def read(self, box: Box) -> np.ndarray:
         try:
-            if not self._errors:
+            if not self._has_failed:
                 return self._shard.read(box)
         except (MeshError, MemoryError):
             raise
         except Exception as error:
-            self._errors.append(error)
+            self._has_failed = True
+            self._note(error)
         return np.zeros(extent(box), self.dtype)
 
 

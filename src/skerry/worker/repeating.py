@@ -39,6 +39,8 @@ class Note(NamedTuple):
     choices: dict[int, bytes] = {}  # noqa: RUF012  See `Worker.declare`.
     awaits_verdict: bool = False  # on evidence that a successor would not have
     has_lost_log: bool = False
+    faults: tuple[int, ...] = ()  # the sequences of those that its results carried
+    runs_users_code: bool = False  # so it is only for a worker that holds its rank
 
 
 BLANK = Note()
@@ -57,12 +59,14 @@ class Repeater:
         self._mark, self._transcripts, self._choices = 0, dict[int, bytes](), dict[int, bytes]()
         self.heard: dict[int, bytes] = {}  # what peers know of choices in unfinished batches
         self._unsure: set[int] = set()  # the names of lazy values that `may_differ`
-        self._awaits_verdict = False
+        self._awaits_verdict = self.runs_users_code = False
+        self._faults: set[int] = set()
         # An earlier worker may have made other values, in batches that left no note.
         self.may_have_differed = False
 
     def begin(self, earlier: Note | None) -> None:
         self._earlier, self._mark, self._transcripts, self._choices = earlier, 0, {}, {}
+        self._faults, self.runs_users_code = set(), False
 
     def end(self, held: Collection[int]) -> Note:
         """Raises if this batch has been repeated, and has gone otherwise."""
@@ -70,14 +74,15 @@ class Repeater:
         self._transport.end_batch()
         if self._earlier and self._earlier.mark != self._mark:
             raise MeshError("a function, a file or a disk gave a successor other results")
-        if type(reply) is Fault:
-            self._check_fault(reply)
+        if type(reply) is Fault and not self._earlier:
+            self.check_fault(reply)
         self._unsure = {name for name in self._unsure if name in held}
         has_shown = self._awaits_verdict or bool(self._transcripts) or reply is not None
         self._awaits_verdict = has_shown and bool(docket.evidence)
-        has_lost_log = not self._transport.log
+        has_lost_log = not self._transport.has_log
         return Note(
-            self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log
+            *(self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log),
+            *(tuple(self._faults), self.runs_users_code or b"" in self._transcripts.values()),
         )
 
     def observe(
@@ -87,7 +92,7 @@ class Repeater:
         results, faults = outcome
         for name, fault in zip(names, faults):
             if fault:
-                self._check_fault(fault)
+                self.check_fault(fault)
                 self._add_to_mark(np.array([name, fault.sequence]))
         if is_unsure or not self._unsure.isdisjoint(operands):
             self.may_have_differed |= self._transport.is_repeating and not self._earlier
@@ -140,9 +145,15 @@ class Repeater:
                 )
         return results, faults
 
-    def _check_fault(self, fault: Fault) -> None:
-        """The loss of a machine may be what caused it, and a restart knows what to do then."""
-        if self._transport.is_repeating and not self._earlier and isinstance(fault.error, OSError):
+    def check_fault(self, fault: Fault) -> None:
+        """Raises if the earlier worker may not have had it. Its peers would never hear of it, and
+        the loss of a machine may be what caused it. A restart knows what to do then."""
+        self._faults.add(fault.sequence)
+        if self._earlier:
+            is_new = fault.sequence not in self._earlier.faults
+        else:
+            is_new = self._transport.is_repeating and isinstance(fault.error, OSError)
+        if is_new:
             raise MeshError(f"a successor could not read or write: {fault.error}")
 
     def _add_to_mark(self, array: np.ndarray) -> None:

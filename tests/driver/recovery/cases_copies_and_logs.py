@@ -120,7 +120,6 @@ def release_relies_on_a_save_that_has_no_pin():
         assert np.array_equal(state.to_numpy(), start + 1)
 
 
-@known_bug
 @case("lost")
 def damaged_source_has_a_function_overwrite_its_files_with_wrong_values():
     """A function exports each block of an anomaly. One chunk of the source is cut short, and the
@@ -159,7 +158,6 @@ def damaged_source_has_a_function_overwrite_its_files_with_wrong_values():
     assert files and not spoilt, f"{spoilt} of {len(files)} files have other values"
 
 
-@known_bug
 @case("hang", seconds=150)
 def recovery_never_ends_once_a_log_has_given_way_to_spill():
     """A job under "recover" spills enough for its logs to give way. A worker is then killed, and

@@ -33,7 +33,6 @@ def damage_the_drivers_copy(mapped_before, nbytes):
                 file.write(b"damaged!")
 
 
-@known_bug
 @case("lost")
 def trial_of_a_slow_machine_rolls_back_a_functions_files():
     """A function writes a restart file for its chunk in each of 12 turns. Nothing fails, and yet at
@@ -139,7 +138,6 @@ def release_ends_the_workers_though_a_checkpoint_had_no_memory():
         del state
 
 
-@known_bug
 @case("lost")
 def recovery_runs_a_function_on_zeros_and_so_overwrites_its_files():
     """A function has exported each chunk to a file. After a lost worker it is called again with
@@ -306,7 +304,6 @@ def to_device_does_not_notice_that_its_mesh_has_failed():
         assert (late := time.monotonic() - began - 2) < 30, f"it raised after {late:.0f} s"
 
 
-@known_bug
 @case("promise")
 def changed_file_behind_a_function_costs_a_recovery_all_other_arrays():
     """One live array is a function of a source that has since changed. A worker is lost, and the

@@ -49,6 +49,7 @@ class Node:
     is_loaded = False  # it comes from the store or a file
     refused = False  # the program has been told that it does not fit
     is_array = True  # if not, it cannot be copied out of the workers
+    is_local = False  # no collective is behind it, so each rank knows if its own shard is sound
     is_cut = False  # its lineage has been forgotten
     came_from_files = False  # that lineage read files, and no copy has taken its place
     lacks_source = False  # a recovery has left it out, since a file has changed or gone

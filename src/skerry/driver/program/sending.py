@@ -19,6 +19,7 @@ from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step, checksummed
 from skerry.units import format_bytes
+from skerry.worker.fault_votes import VOTE, runs_users_code
 
 if TYPE_CHECKING:
     from skerry.driver.program.program import Program
@@ -118,6 +119,12 @@ def _encoded(
     if len(program.step_keys) > _MOST_STEPS:
         program.step_keys = {}
     known, keys, instructions = program.step_keys, dict[Step, int](), list[Instruction]()
+    mixed = {slot for k, slot in planned.held if not nodes[k].is_local}
+
+    def key_of(step: Step) -> int:
+        key = known.get(step)
+        return keys.setdefault(step, len(known) + len(keys)) if key is None else key
+
     for step, calls, operands, results, donated, drops, _ in (
         planned.instructions if program.session else ()
     ):
@@ -131,11 +138,15 @@ def _encoded(
             step, arguments = node.step.template, Offset(node.step.offset)
         else:
             step, arguments = node.step, node.arguments
-        if (key := known.get(step)) is None:
-            key = keys.setdefault(step, len(known) + len(keys))
+        if not (step.alone and mixed.isdisjoint(operands)):
+            if is_voted := runs_users_code(step):
+                given = [names[slot] for slot in operands]
+                instructions.append((key_of(VOTE), given, [], (), node.site, (), []))
+            if not (is_voted and step.alone):
+                mixed.update(results)
         instructions.append(
             (
-                key,
+                key_of(step),
                 [names[slot] for slot in operands],
                 [names[slot] for slot in results],
                 arguments,
@@ -144,4 +155,6 @@ def _encoded(
                 [names[slot] for slot in drops],
             )
         )
+    for k, slot in planned.kept:
+        nodes[k].is_local = slot not in mixed
     return keys, {key: cloudpickle.dumps(step) for step, key in keys.items()}, instructions
