@@ -139,7 +139,6 @@ def s3_server():
         yield
 
 
-@known_bug
 @case("lost", seconds=90)
 def reading_back_from_a_zip_store_does_not_empty_it():
     """P191, P85. Plain use: make an array in `ZipStore(path, mode="w")`, and read it on a mesh
@@ -185,7 +184,6 @@ def a_shard_that_arrives_empty_is_not_read_as_the_fill_value():
             assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_netcdf_file_that_is_copied_over_and_opened_again_gives_its_new_values():
     """P1, P53. Plain use: read a NetCDF 4 file, `cp` a newer one over it, and open it again.
@@ -340,7 +338,6 @@ def a_short_answer_for_a_remote_netcdf_file_is_not_read_as_data():
             assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def bounds_that_are_left_undecoded_keep_their_own_files_units():
     """P193. Rare: `decode_times={"time_bnds": False}`, for eight files or more that each count from
@@ -364,7 +361,6 @@ def bounds_that_are_left_undecoded_keep_their_own_files_units():
     assert np.array_equal(got, expected), f"{expected[-1, 0]} was read as {got[-1, 0]}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def preprocess_changes_each_files_attributes_once():
     """P193, P41. Plain use, if uncommon: `preprocess=` changes an attribute that is an array, in
@@ -395,7 +391,6 @@ def preprocess_changes_each_files_attributes_once():
     assert np.array_equal(got, expected), f"{np.isnan(got).sum()} of {got.size} values became NaN"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def an_unchanging_store_that_workers_cannot_see_is_not_read_as_the_fill_value():
     """P1, P191. Plain use: `unchanging=True`, which is true here, for a store in fsspec's memory.
@@ -416,7 +411,6 @@ def an_unchanging_store_that_workers_cannot_see_is_not_read_as_the_fill_value():
         assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("hang", seconds=150)
 def a_loop_over_remote_netcdf_files_does_not_deadlock():
     """P7. Plain use: open one remote NetCDF file after another, as docs/packages.md says to, and
@@ -493,7 +487,6 @@ def a_script_ends_after_it_has_given_up_on_a_silent_web_server():
             assert script.returncode == 0, "the script is still there, 35 s after its last line"
 
 
-@known_bug
 @case("crash", seconds=120)
 def a_netcdf_3_file_that_is_rewritten_as_it_is_read_spares_the_mesh():
     """P53, P196. An ordinary fault: a file that was opened with `engine="scipy"` is copied over
@@ -794,7 +787,6 @@ def a_second_change_within_one_tick_of_a_server_is_seen():
                 assert first == second, f"one array has rows of {first} and of {second}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_cache_store_on_a_shared_disk_gives_no_old_chunks():
     """K24. P201, P115. Plain use of zarr's `CacheStore`, with its cache in a folder: one row is

@@ -123,7 +123,6 @@ def assert_gives_up(opener):
         silent.clear()
 
 
-@known_bug
 @case("wrong")
 def virtual_source_that_workers_may_not_open_is_read_as_zeros():
     """One source of a virtual dataset can be read by the script, and not by the workers' account.
@@ -186,7 +185,6 @@ def write_to_a_variable_with_unfiltered_edge_chunks_stores_garbage():
         assert not (count := np.sum(file["sst"][...] != written)), f"{count} elements differ"
 
 
-@known_bug
 @case("wrong")
 def relative_link_in_hdf5_gives_the_values_of_an_earlier_folder():
     """P1, P194: "a relative path keeps its meaning", and P195. It is rare: a script goes from one

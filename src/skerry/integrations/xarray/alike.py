@@ -11,6 +11,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
+from copy import deepcopy
 from typing import Any, NamedTuple
 
 from xarray import Dataset, IndexVariable, Variable, conventions
@@ -92,7 +93,7 @@ class Opening:
         if not header or question != self._asking[0] or file.survey().item() != header.version:
             return
         if all(_is_understood(opened, name, header) for name in header.variables):
-            self._models.setdefault(header.kind, _Model(opened.copy(), header, self._files))
+            self._models.setdefault(header.kind, _Model(_apart(opened), header, self._files))
 
 
 current: ContextVar[Opening | None] = ContextVar("opening", default=None)
@@ -106,12 +107,23 @@ def _on_mesh(dataset: Dataset) -> set[Any]:
     return {name for name, x in dataset.variables.items() if isinstance(x._data, Array)}
 
 
+def _apart(dataset: Dataset) -> Dataset:
+    """A copy that shares nothing which `preprocess` could change in place."""
+    copy = dataset.copy()
+    for x in (copy, *copy.variables.values()):
+        x.attrs, x.encoding = deepcopy(x.attrs), deepcopy(x.encoding)
+    for name in copy.variables.keys() - _on_mesh(copy) - copy.xindexes.keys():
+        copy.variables[name]._data = copy.variables[name].values.copy()
+    return copy
+
+
 def _is_understood(opened: Dataset, name: str, header: Header) -> bool:
     """Whether we know of all that this variable's attributes have done to the dataset."""
     stored = entry_in(header.variables[name]).attributes.keys()
     if name not in opened.variables:  # It was dropped, but its bounds would still take its units.
         return "bounds" not in stored
-    return stored <= _TELLING | opened.variables[name].attrs.keys()
+    shown = opened.variables[name].attrs.keys()
+    return shown <= stored <= _TELLING | shown  # Bounds may show the units of their dates.
 
 
 def _copy_of(model: _Model, header: Header, path: str, options: Mapping[str, Any]) -> Any:
@@ -121,7 +133,7 @@ def _copy_of(model: _Model, header: Header, path: str, options: Mapping[str, Any
     arrays = _arrays(model, header, path, options.get("from_array_kwargs") or {})
     variables, indexes = {}, dict(model.dataset._indexes)
     for name, like in given.items():
-        attributes, encoding = like.attrs, like.encoding | {"source": path}
+        attributes, encoding = deepcopy((like.attrs, like.encoding | {"source": path}))
         data: Any = arrays.get(name, like._data)
         if name in decoded:
             own = decoded[name]
@@ -136,14 +148,14 @@ def _copy_of(model: _Model, header: Header, path: str, options: Mapping[str, Any
             indexes[name] = PandasIndex(data.array, name, data.dtype)
             variables |= indexes[name].create_variables({name: variables[name]})
     attributes = _updated(model.dataset.attrs, values.decode(header.attributes))
-    encoding = model.dataset.encoding | {"source": path}
+    encoding = deepcopy(model.dataset.encoding) | {"source": path}
     copy = model.dataset._replace(variables, attrs=attributes, indexes=indexes, encoding=encoding)
     copy.set_close(bool)  # It has no file open, but `open_mfdataset` will call this.
     return copy
 
 
 def _updated(old: Mapping[Any, Any], new: Mapping[Any, Any]) -> dict[Any, Any]:
-    return {name: new.get(name, x) for name, x in old.items()}
+    return {name: deepcopy(new.get(name, x)) for name, x in old.items()}
 
 
 def _decoded(

@@ -4,10 +4,12 @@ The usual layers are turned into our own decoders, so that workers need not impo
 stack is sent to them as it is.
 """
 
+import contextlib
 import itertools
 import math
 import pickle
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
 import cloudpickle
@@ -23,8 +25,9 @@ from skerry.integrations.xarray.layers import (
     unscrambled,
 )
 from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
+from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf.reader import NetcdfFile
-from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading import handles, reader_process
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.formats.reading.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
@@ -45,7 +48,7 @@ class Wrapped(Sliced):
     Raises `NoVersion` if they could not be checked, unless the source is `unchanging`.
     """
 
-    has_index = False  # of chunks, in a local file of HDF5's
+    may_crash = False  # its reader, if the file is damaged or is cut short meanwhile
     _number = 0  # of its copy in the sandbox
 
     def __init__(
@@ -58,20 +61,30 @@ class Wrapped(Sliced):
         if source and source.locations:
             self.locations, self.paths = source.locations, source.paths
         self._source = source and Watched(source, unchanging)
+        if isinstance(source, ZarrFile):  # The script's own store may not be fit to send.
+            self.array = xarray_layers.layers_over(type(innermost(array))(source.array), array)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
 
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[Any]:
+        """It gives the layers to read from, for a block that `verify` will follow."""
+        source, backend = self._source and self._source.file, innermost(self.array)
+        if isinstance(source, ZarrFile):
+            backend._array = source.guarded  # in this worker's own copy
+        elif isinstance(source, NetcdfFile):
+            _note_handle(backend, self.paths)
+        with hdf5_sources.within_reach(self.paths[1:]):
+            yield unscrambled(self.array)
+
     def read(self, key: Key) -> np.ndarray:
-        if self._source and isinstance(source := self._source.file, ZarrFile):
-            innermost(self.array)._array = source.guarded  # in this worker's own copy
         try:
-            if self.has_index:
-                return self._read_in_sandbox(key)
-            return numbers_of(unscrambled(self.array), key)
+            with self.reading() as array:
+                return self._read_in_sandbox(key) if self.may_crash else numbers_of(array, key)
         finally:
             self.verify([np.arange(side.start, side.stop, side.step) for side in key])
 
     def _read_in_sandbox(self, key: Key) -> np.ndarray:
-        """A damaged index of chunks can crash HDF5. An answer must fit in one message."""
+        """An answer must fit in one message."""
         self._number = self._number or next(_numbers)
         pickled, sides = (
             cloudpickle.dumps(self.array),
@@ -80,7 +93,7 @@ class Wrapped(Sliced):
         out = np.empty(tuple(map(len, sides)), self.dtype)
         for box in tiles(out.shape, _MOST_AT_ONCE // out.itemsize):
             part = tuple(span(positions[side]) for positions, side in zip(sides, box, strict=True))
-            out[box] = reader_process.call(_read_there, self._number, pickled, part)
+            out[box] = reader_process.call(_read_there, self._number, pickled, self.paths, part)
         return out
 
     def close(self) -> None:
@@ -113,9 +126,16 @@ class _Remote(File):
         return stores.version_of_url(self._fs, self.name)
 
 
-def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
+def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
+    """xarray is about to read these files, which it opens if need be."""
+    if not handles.is_open(manager := xarray_layers.handle_of(backend)):
+        handles.opened(paths, lambda: manager)
+
+
+def _read_there(number: int, pickled: bytes, paths: tuple[str, ...], key: Key) -> np.ndarray:
     if number not in _in_sandbox:
         _in_sandbox[number] = pickle.loads(pickled)
+    _note_handle(innermost(_in_sandbox[number]), paths)
     return numbers_of(unscrambled(_in_sandbox[number]), key)
 
 
@@ -176,7 +196,9 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
     wrapped = Wrapped(data, grain, source, unchanging)
     if data.shape and isinstance(source, NetcdfFile) and source.has_index:
         # If a chunk would take most of the sandbox's memory, the worker must take its chance.
-        wrapped.has_index = math.prod(source.grain) * backend.dtype.itemsize <= _MOST_AT_ONCE
+        wrapped.may_crash = math.prod(source.grain) * backend.dtype.itemsize <= _MOST_AT_ONCE
+    elif data.shape and isinstance(source, NetcdfFile):
+        wrapped.may_crash = type(backend).__name__ == "ScipyArrayWrapper"  # It maps the file.
     return wrapped, ...
 
 

@@ -40,11 +40,18 @@ class _Checked(layers.Guarded):
         self._backend, self._watcher = backend, watcher
         self.shape, self.dtype = backend.shape, backend.dtype
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Only this process reads through the script's own handle."""
+        return vars(self) | {"_backend": None}
+
     def __getitem__(self, key: Any) -> Any:
         if isinstance(self._watcher, str):
             raise StoreError(self._watcher)
         try:
-            return layers.unscrambled(self._backend)[key]
+            if self._backend is not None:
+                return layers.unscrambled(self._backend)[key]
+            with self._watcher.reading() as array:
+                return array[key]
         finally:
             self._watcher.verify(list(map(layers.positions_of, self.shape, key.tuple)))
 
@@ -110,12 +117,12 @@ class Reducer:
         records.attach(layers.handle_of(twin), records.record_of(x))
         self._watched[id(twin)] = twin
         if reason := self._proofs.get(id(x)):
-            return _Checked, (twin, reason)
+            return _as_checked(twin, reason)
         try:
             with records.checking(is_proved=id(x) in self._proofs):
                 return self._stand_in_for(twin)
         except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
-            return _Checked, (twin, _reason_for(error))
+            return _as_checked(twin, _reason_for(error))
 
     def _stand_in_for(self, x: Any) -> Any:
         try:
@@ -128,7 +135,7 @@ class Reducer:
         if (elements := self._read(_Checked(x, watcher), most)) is not None:
             return _Read, (elements, x.dtype)
         files.held_by_functions.update(watcher.locations)
-        return _Checked, (x, watcher)
+        return _as_checked(x, watcher)
 
     def _read(self, x: Any, most: int) -> np.ndarray | None:
         if self._taken + x.size * x.dtype.itemsize > most:
@@ -142,6 +149,10 @@ class Reducer:
             return None
         self._taken += elements.nbytes
         return elements if elements.shape == x.shape else None
+
+
+def _as_checked(backend: Any, watcher: xarray_files.Wrapped | str) -> Any:
+    return copy.copy, (_Checked(backend, watcher),)
 
 
 def _is_xarrays_backend(x: Any) -> bool:

@@ -8,6 +8,7 @@ import copy
 import itertools
 import os
 import sys
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
@@ -30,8 +31,25 @@ from skerry.io.formats.zarr import stores
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 _NETCDF = NetCDF4ArrayWrapper, H5NetCDFArrayWrapper, ScipyArrayWrapper
-# This holds the `xarray_records.Scope` of the call that is opening or chunking, if one is.
-recorder: ContextVar[Any] = ContextVar("recorder", default=None)
+
+
+class _WeakVariable:
+    """A context variable that keeps nothing alive. asyncio copies the context into each request,
+    and a file that fsspec's own thread let go of would wait there for h5py's lock."""
+
+    def __init__(self, name: str) -> None:
+        self._variable = ContextVar[Any](name, default=None)
+        self.reset = self._variable.reset
+
+    def get(self) -> Any:
+        return (reference := self._variable.get()) and reference()
+
+    def set(self, value: Any) -> Any:
+        return self._variable.set(value and weakref.ref(value))
+
+
+# This has the `records.Scope` of the call that is opening or chunking, if one is.
+recorder: Any = _WeakVariable("recorder")
 
 
 class Guarded(BackendArray):

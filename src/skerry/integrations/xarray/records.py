@@ -10,7 +10,6 @@ import contextlib
 import copy
 import hashlib
 import itertools
-import os
 import pickle
 import threading
 import warnings
@@ -385,7 +384,7 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
     try:
         asked = current_folder.pickled(store), list(before), reads
         if isinstance(layers.opened_by(store), str):
-            *found, count = reader_process.call(_open_again_in, os.getcwd(), *asked)
+            *found, count = reader_process.call(_open_again, *asked)
         else:
             *found, count = _open_again(*asked)
     except Exception:  # Its successor may lack a variable, or be no NetCDF file at all.
@@ -398,11 +397,6 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
         return False
     has_grown = count > len(before) or any(old.shape != new.shape for old, new in pairs)
     return has_grown or (not must_have_grown and all(old == new for old, new in pairs))
-
-
-def _open_again_in(folder: str, *asked: Any) -> tuple[list[Any], list[Any], int]:
-    with contextlib.chdir(folder):
-        return _open_again(*asked)
 
 
 def _open_again(pickled: bytes, places: list[Any], reads: Any) -> tuple[list[Any], list[Any], int]:

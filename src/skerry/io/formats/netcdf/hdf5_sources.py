@@ -1,16 +1,19 @@
 """The other files that an HDF5 file takes values from, by virtual datasets, links or raw storage.
 
-HDF5 gives the fill value for a virtual dataset whose source is absent, and does not say so.
+HDF5 gives the fill value for a virtual dataset whose source it cannot open, and does not say so.
 """
 
+import contextlib
+import fcntl
 import functools
 import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import versions
+from skerry.io.formats.base import opening
 from skerry.io.formats.reading import reader_process
 
 # Each kind of reference is known by the environment variable that lists folders to seek it in.
@@ -40,6 +43,26 @@ def sources_of(path: str) -> tuple[str, ...]:
     return tuple(x for x in paths if x != path)
 
 
+@contextlib.contextmanager
+def within_reach(sources: Sequence[str]) -> Iterator[None]:
+    """For a block in which HDF5 reads. It raises if a source is there, but could not be opened."""
+    _try_to_open(sources)
+    yield
+    _try_to_open(sources)
+
+
+def _try_to_open(sources: Sequence[str]) -> None:
+    for path in sources:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError), open(path, "rb") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                if os.environ.get("HDF5_USE_FILE_LOCKING") not in ("FALSE", "0"):
+                    raise StoreError(f"{path} cannot be read while it is being written") from None
+            except OSError:  # HDF5 does without locks where a file system has none.
+                pass
+
+
 def _candidates(kind: str, name: str, parent: str) -> list[str]:
     """The paths that HDF5 tries, in its order."""
     if name == ".":
@@ -64,25 +87,22 @@ def has_signature(path: str) -> bool:
 
 @functools.lru_cache(4096)
 def _references(path: str, version: int) -> list[_Reference]:
-    try:
-        return reader_process.call(list_references, path) if has_signature(path) else []
-    except (OSError, RuntimeError):  # It is damaged or has gone, which its reader will report.
-        return []
+    with opening(path):  # A failure is no answer, and so is not remembered.
+        is_hdf5 = version and has_signature(path)
+        return reader_process.call(list_references, path) if is_hdf5 else []
 
 
 @functools.lru_cache(4096)
 def _has(path: str, version: int, place: str) -> bool:
-    return reader_process.call(_contains, path, place)
+    with opening(path):
+        return reader_process.call(_contains, path, place)
 
 
 def _contains(path: str, place: str) -> bool:
     import h5py
 
-    try:
-        with h5py.File(path) as file:
-            return place in file
-    except OSError:
-        return False
+    with h5py.File(path) as file:
+        return place in file
 
 
 def list_references(path: str) -> list[_Reference]:

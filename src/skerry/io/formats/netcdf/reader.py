@@ -22,7 +22,7 @@ from skerry.io.formats.base import (
     opening,
 )
 from skerry.io.formats.netcdf import classic, hdf5_chunks, hdf5_sources
-from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading import handles, reader_process
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
 from skerry.layout.tiles import extent
 from skerry.units import KiB, MiB
@@ -136,16 +136,19 @@ class NetcdfFile(File):
         return None
 
     def _by_library(self, key: Key) -> np.ndarray:
+        with hdf5_sources.within_reach(self._sources):
+            return self._elements(key)
+
+    def _elements(self, key: Key) -> np.ndarray:
         """A damaged index of chunks can crash the library, so those are read in the sandbox."""
         nbytes = math.prod(map(_length, key)) * max(8, self.dtype.itemsize)
         if self.has_index and max(nbytes, self._chunk_bytes) <= _MOST_IN_SANDBOX:
             self._number = self._number or next(_numbers)
-            where = self._number, self.path, self.variable, self._chunk_bytes
+            where = self._number, self.paths, self.variable, self._chunk_bytes
             return np.require(reader_process.call(_read, *where, key), requirements="W")
-        if self._dataset is None:
-            # Every chunk is asked for once. But with no cache at all, the library does not notice
-            # that its index gives a chunk the wrong size, and reads other bytes.
-            self._dataset = open_raw(self.path, cache=self._chunk_bytes)
+        # Every chunk is asked for once. But with no cache at all, the library does not notice that
+        # its index gives a chunk the wrong size, and reads other bytes.
+        self._dataset = _kept_open(self._dataset, self.paths, self._chunk_bytes)
         return elements(self._dataset[self.variable], key)
 
     def rehearse(self) -> None:
@@ -170,9 +173,7 @@ class NetcdfFile(File):
         if self._number:
             reader_process.tell(_close, self._number)
             self._number = None
-        if self._dataset is not None:
-            self._dataset.close()
-            self._dataset = None
+        handles.close(self._dataset)
 
 
 def _version_of(path: str, sources: tuple[str, ...]) -> int:
@@ -192,9 +193,14 @@ def _length(side: Any) -> int:
     return len(_positions(side))
 
 
-def _read(number: int, path: str, variable: str, cache: int, key: Key) -> np.ndarray:
-    if number not in _handles:
-        _handles[number] = open_raw(path, cache)
+def _kept_open(dataset: Any, paths: tuple[str, ...], cache: int) -> Any:
+    if handles.is_open(dataset):
+        return dataset
+    return handles.opened(paths, lambda: open_raw(paths[0], cache))
+
+
+def _read(number: int, paths: tuple[str, ...], variable: str, cache: int, key: Key) -> np.ndarray:
+    _handles[number] = _kept_open(_handles.get(number), paths, cache)
     return elements(_handles[number][variable], key)
 
 
@@ -264,8 +270,7 @@ def _variables_in(dataset: Any) -> list[Any]:
 
 
 def _close(number: int) -> None:
-    if (dataset := _handles.pop(number, None)) is not None:
-        dataset.close()
+    handles.close(_handles.pop(number, None))
 
 
 def open_netcdf(

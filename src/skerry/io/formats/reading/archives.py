@@ -16,7 +16,7 @@ import numpy as np
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import File, Key, opening, oriented, span
 from skerry.io.formats.reading import working_folder
-from skerry.io.formats.versions import EMPTY
+from skerry.io.formats.versions import EMPTY, NoVersion
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.shipping import current_folder
@@ -71,11 +71,15 @@ class Watched(Archive):
     def __init__(self, file: File, unchanging: bool = False) -> None:
         with opening(file.name):
             file.check()
+        if not (file.can_be_sent or (file.stays_on_driver and unchanging)):
+            raise NoVersion(f"{file.name} can be read only by this process")
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
         self._paths = list(map(os.path.abspath, file.paths))
         self._is_checked = file.is_checked = file.is_local or not unchanging
         self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
+        if not file.can_be_sent:
+            self.file = file
         try:
             self._pickled = current_folder.pickled(file)
         except Exception:

@@ -24,6 +24,7 @@ class ZarrFile(File):
         self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
         self.locations = (stores.location(array.store_path),)
         self.is_relative = stores.is_relative(self.array.store)
+        self.can_be_sent = stores.can_be_sent(self.array.store)
         self.is_local = stores.local_root(array.store) is not None
         self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
         if (inner := Stamps(array.store)).kind == "ZipStore":
@@ -74,7 +75,7 @@ class ZarrFile(File):
         """It reads no chunk, and takes one listing if the store allows that."""
         grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
         stamps, store = np.zeros(grid, np.uint32), Stamps(self.array.store)
-        if not store.has_versions:
+        if not (self.can_be_sent and store.has_versions):
             raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
         if not grid:
             return super().survey()

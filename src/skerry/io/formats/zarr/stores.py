@@ -182,7 +182,7 @@ def open_zarr(
 
     if isinstance(where, (str, os.PathLike)):
         nfs.revalidate(os.path.join(os.path.expanduser(where), variable or ""))
-    store = store_at(where, options, read_only=True)
+    store = _harmless(store_at(where, options, read_only=True))
     store = portable_store(store) if is_cached_by_fsspec(store) else store  # as workers read it
     with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
@@ -218,7 +218,7 @@ class Stored:
 
     def __init__(self, store: Any) -> None:
         self._given, self._beneath = store, _beneath_caches(store)
-        self._store = store if self._beneath is None else self._beneath
+        self._store = _harmless(store) if self._beneath is None else self._beneath
         self._groups: dict[str, Any] = {}  # those with consolidated metadata, or else None
         self._lock = threading.Lock()
 
@@ -345,7 +345,7 @@ def _beneath_caches(store: Any) -> Any:
     kinds = [type(wrapper) for wrapper in wrappers_of(store)]
     are_zarrs = all(kind.__module__.startswith("zarr.") for kind in kinds)
     if are_zarrs and any(kind.__name__ == "CacheStore" for kind in kinds):
-        return portable_store(_unwrapped(store))
+        return _harmless(portable_store(_unwrapped(store)))
     return portable_store(store) if is_cached_by_fsspec(store) else None
 
 
@@ -399,10 +399,59 @@ def client_like(client: Any, **changes: Any) -> Any:
 
 
 def portable(array: Any) -> Any:
-    """The same array, reached in a way that depends on no working directory or cache."""
+    """The same array, to be read in a way that depends on no working directory or cache."""
     from zarr.storage import StorePath
 
-    return placed_at(array, StorePath(portable_store(array.store), array.path))
+    store = _harmless(portable_store(_without_zarrs_caches(array.store)))
+    return placed_at(array, StorePath(store, array.path))
+
+
+def _without_zarrs_caches(store: Any) -> Any:
+    """A subclass of `CacheStore` is left in place, as it may do more than cache."""
+    cache = getattr(sys.modules.get("zarr.experimental.cache_store"), "CacheStore", None)
+    kept = [x for x in wrappers_of(store) if type(x) is not cache]
+    return store if len(kept) == len(wrappers_of(store)) else wrapped_in(kept, _unwrapped(store))
+
+
+def wrapped_in(wrappers: list[Any], store: Any) -> Any:
+    """Copies of these wrappers, from the outermost inwards, round another store."""
+    for outer in reversed(wrappers):
+        old = _layers(outer)[1]
+        store = altered(outer, **{name: store for name, x in vars(outer).items() if x is old})
+    return store
+
+
+def altered(original: Any, **attributes: Any) -> Any:
+    """A shallow copy. `copy.copy` would open a store again, or give back the same file system."""
+    twin = object.__new__(type(original))
+    vars(twin).update(vars(original) | attributes)
+    return twin
+
+
+def _harmless(store: Any) -> Any:
+    """A `ZipStore` opens its file anew as it is unpickled, or is read after it was closed. In the
+    mode "w", that empties the file."""
+    inner = _unwrapped(store)
+    if _kind(store) != "ZipStore" or inner._zmode == "r" or _is_unfinished_zip(inner):
+        return store
+    reader = altered(inner, _zmode="r", _read_only=True)
+    return wrapped_in(wrappers_of(store), copy.copy(reader))
+
+
+def _is_unfinished_zip(store: Any) -> bool:
+    """Its list of members is written only as it is closed."""
+    archive = getattr(store, "_zf", None)
+    return bool(archive and archive.fp and getattr(archive, "_didModify", archive.mode != "r"))
+
+
+def can_be_sent(store: Any) -> bool:
+    """False if we know that another process's copy of it would not have its contents."""
+    inner, kind = _unwrapped(store), _kind(store)
+    if kind == "FsspecStore":
+        fs = getattr(inner.fs, "sync_fs", inner.fs)
+        protocols = np.ravel(fs.protocol)
+        return "memory" not in protocols and not ("zip" in protocols and fs.mode != "r")
+    return is_shared(store) if kind == "ObjectStore" else not _is_unfinished_zip(inner)
 
 
 def portable_store(store: Any) -> Any:
