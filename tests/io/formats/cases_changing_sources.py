@@ -162,7 +162,6 @@ def reading_back_from_a_zip_store_does_not_empty_it():
     assert np.array_equal(again[...], data)
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_shard_that_arrives_empty_is_not_read_as_the_fill_value():
     """P8, P75. An ordinary fault: a server or proxy that ends its answers by closing the connection
@@ -224,7 +223,6 @@ def a_netcdf_file_that_is_copied_over_and_opened_again_gives_its_new_values():
             assert mean == 2, f"the file has only twos, and their mean is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def references_that_are_made_anew_do_not_give_new_values_the_old_dates():
     """P53, P115. Plain use: a dataset is opened from a file of Kerchunk's references, and that file
@@ -260,7 +258,6 @@ def references_that_are_made_anew_do_not_give_new_values_the_old_dates():
             assert np.array_equal(days, levels), f"days {days} have the values of days {levels}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_remote_netcdf_file_that_was_opened_with_a_token_is_watched():
     """P53, P115. Plain use: `fs.open(url, headers={"Authorization": ...})` is given to xarray, and
@@ -291,7 +288,6 @@ def a_remote_netcdf_file_that_was_opened_with_a_token_is_watched():
             assert np.array_equal(days, levels), f"days {days} have the values of days {levels}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_chunk_that_changes_behind_a_web_cache_is_not_mixed_with_old_ones():
     """P53. Plain use: Zarr from a web server behind a cache or a CDN, which is written anew after
@@ -317,7 +313,6 @@ def a_chunk_that_changes_behind_a_web_cache_is_not_mixed_with_old_ones():
             assert first == second, f"one array has rows of {first} and of {second}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_short_answer_for_a_remote_netcdf_file_is_not_read_as_data():
     """P8, P1. Rare: a server gives less than the range that was asked for, and says so in its
@@ -450,7 +445,6 @@ def a_loop_over_remote_netcdf_files_does_not_deadlock():
     assert last == "end", f"the script stood still for 35 s, or failed, at file {last}"
 
 
-@known_bug
 @case("hang", seconds=120)
 def a_script_ends_after_it_has_given_up_on_a_silent_web_server():
     """P7, P75. An ordinary fault: a server that sends no ETag or date stops answering, while the
@@ -552,7 +546,6 @@ def one_silent_file_among_many_spares_the_mesh():
         assert other.sum().item() == 45
 
 
-@known_bug
 @case("promise", seconds=90)
 def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
     """P191 ("a bucket, listable or not"). Plain use: `sk.open_zarr` of a bucket with no listing.
@@ -576,7 +569,6 @@ def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
         assert np.array_equal(sst.to_numpy(), data)
 
 
-@known_bug
 @case("promise", seconds=90)
 def the_scripts_aws_keys_reach_the_workers_through_xarray_too():
     """P191, and docs/data.md: "the driver's `AWS_*` variables ... are passed on to the workers".
@@ -627,7 +619,6 @@ def opening_many_files_with_long_coordinates_keeps_to_the_memory_limit():
         assert (added := peak() - before) < 64e6 + 24 * 2**20, f"it grew by {added / 1e6:.0f} MB"
 
 
-@known_bug
 @case("promise", seconds=90)
 def shards_are_read_from_a_server_that_ignores_ranges():
     """P191. Plain use: a sharded array behind a server that answers a range with the whole file, as
@@ -649,7 +640,6 @@ def shards_are_read_from_a_server_that_ignores_ranges():
             assert "range" in str(error).split("caused by")[0].lower(), error
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_busy_web_server_is_not_taken_to_say_that_a_chunk_is_absent():
     """P53, P191. An ordinary fault for a false error, and rare for wrong values: a web server
@@ -756,7 +746,6 @@ def the_next_writer_deletes_no_stranger_that_a_killed_one_swapped_away():
     assert any("one.tex" in files for _, _, files in os.walk(".")), "the other folder was deleted"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_second_change_within_one_tick_of_a_server_is_seen():
     """K23. P53. Rare: a chunk is written, the array is opened, and the chunk is written again at

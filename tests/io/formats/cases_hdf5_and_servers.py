@@ -211,7 +211,6 @@ def relative_link_in_hdf5_gives_the_values_of_an_earlier_folder():
             assert mean == run, f"run {run} has the mean {mean}"
 
 
-@known_bug
 @case("hang", seconds=150)
 def silent_server_of_a_netcdf_file_is_not_given_up():
     """P75: "a file silent for 22 s" raises, and P7. It takes an ordinary fault: a web server stops
@@ -244,7 +243,6 @@ def snapshot_by_hard_links_fails_the_jobs_that_are_reading():
         assert np.array_equal(x.to_numpy(), sst)
 
 
-@known_bug
 @case("promise", seconds=200)
 def silent_server_fails_later_reads_from_a_sound_one():
     """P75, P85. It takes an ordinary fault: a server with no ETags falls silent as the script reads

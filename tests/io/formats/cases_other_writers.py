@@ -150,7 +150,6 @@ def members_of_a_partly_written_netcdf_file_are_not_mixed_up():
     assert np.array_equal(got, expected), f"the mean is {got.mean()}, and not {expected.mean()}"
 
 
-@known_bug
 @case("promise")
 def a_missing_chunk_raises_if_zarr_has_been_told_that_it_must():
     """P8, P41. An ordinary fault: a copy of a store lacks a chunk. The script guards against that
@@ -208,7 +207,6 @@ def a_dataset_is_written_under_the_fused_pipeline_of_zarr():
     assert stored.time.values.tolist() == [1, 2] and (stored.sst == 1).all()
 
 
-@known_bug
 @case("promise")
 def zarr_with_chunks_of_several_lengths_opens():
     """P191, "any chunks that zarr reads". Rare: a rectilinear grid, such as a chunk for each month,

@@ -9,12 +9,11 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 
 warnings.simplefilter("ignore")
 
 
-@known_bug
 @case("wrong")
 def values_keep_their_labels_if_kerchunks_index_is_written_again():
     """P53, P115, P8. An ordinary fault, if an uncommon one: a file of Kerchunk's references is
@@ -70,7 +69,6 @@ def values_keep_their_labels_if_kerchunks_index_is_written_again():
             assert np.array_equal(got, day), f"days {day[:3]} have the values of days {got[:3]}"
 
 
-@known_bug
 @case("wrong")
 def a_file_behind_icechunks_virtual_chunks_is_not_read_in_two_versions():
     """P53, P115. Rare: an Icechunk repository whose virtual chunks were given no checksum, which is

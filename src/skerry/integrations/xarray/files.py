@@ -24,10 +24,11 @@ from skerry.integrations.xarray.layers import (
     path_behind,
     unscrambled,
 )
+from skerry.io.formats import versions
 from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf.reader import NetcdfFile
-from skerry.io.formats.reading import handles, reader_process
+from skerry.io.formats.reading import handles, reader_process, web
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.formats.reading.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
@@ -73,7 +74,10 @@ class Wrapped(Sliced):
             backend._array = source.guarded  # in this worker's own copy
         elif isinstance(source, NetcdfFile):
             _note_handle(backend, self.paths)
-        with hdf5_sources.within_reach(self.paths[1:]):
+        opened = xarray_layers.opened_by(getattr(backend, "datastore", None))
+        with hdf5_sources.within_reach(self.paths[1:]), web.heard(opened) as found:
+            if isinstance(source, _Remote):
+                source.answered = found
             yield unscrambled(self.array)
 
     def read(self, key: Key) -> np.ndarray:
@@ -117,13 +121,16 @@ class _Remote(File):
     def __init__(self, opened: Any, backend: Any) -> None:
         self._fs, self.name = opened.fs, opened.path
         self.shape, self.dtype = backend.shape, backend.dtype
-        self.grain = self.part_shape
+        self.grain, self._options = self.part_shape, xarray_layers.options_of(opened)
+        self.answered = set[int]()  # the versions that came with the latest read
 
     def read(self, key: Key) -> np.ndarray:
         raise NotImplementedError
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        return stores.version_of_url(self._fs, self.name)
+        """A read may also have used blocks that the file object had from before."""
+        now = stores.version_of_url(self._fs, self.name, **self._options)
+        return versions.of_answers({now, *self.answered})
 
 
 def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
@@ -159,7 +166,7 @@ def source_of(data: Any, unchanging: bool) -> File | None:
     if not (remote := xarray_layers.remote_file_of(backend.datastore)) or unchanging:
         return None
     if (manager := backend.datastore._manager) not in _has_version:
-        _has_version[manager] = xarray_layers.remote_version(backend) is not None
+        _has_version[manager] = bool(xarray_layers.remote_version(backend))
     return _Remote(remote, backend) if _has_version[manager] else None
 
 

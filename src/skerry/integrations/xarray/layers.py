@@ -26,7 +26,7 @@ from xarray.core import indexing
 from skerry.io.formats import versions
 from skerry.io.formats.base import Decoder
 from skerry.io.formats.netcdf import reader as netcdf
-from skerry.io.formats.reading import packing
+from skerry.io.formats.reading import packing, web
 from skerry.io.formats.zarr import stores
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
@@ -175,9 +175,15 @@ def remote_version(backend: Any) -> int | None:
     """None if its server tells none, or tells another each time, as mirrors may."""
     if remote := remote_file_of(backend.datastore):
         with contextlib.suppress(versions.NoVersion):
-            first, second = (stores.version_of_url(remote.fs, remote.path) for _ in range(2))
-            return first if first == second else None
+            ask = partial(stores.version_of_url, remote.fs, remote.path, **options_of(remote))
+            return first if (first := ask()) == ask() != versions.UNKNOWN else None
     return None
+
+
+def options_of(remote: Any) -> dict[str, Any]:
+    """Those that a file on the web was opened with, such as a token, if its client lacks them."""
+    is_own = web.is_client(remote.fs) and remote.kwargs != remote.fs.kwargs
+    return dict(remote.kwargs) if is_own else {}
 
 
 def can_reopen(backend: Any) -> bool:

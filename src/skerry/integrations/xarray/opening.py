@@ -23,6 +23,7 @@ from skerry.integrations.xarray import alike, layers, records
 from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import reader as netcdf
+from skerry.io.formats.reading import web
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.system import nfs
 
@@ -58,7 +59,7 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
         note = partial(_noted, filename_or_obj, tries_coordinates=True)
         scope = records.Scope(unchanging, True, unless_silent("the file", note, lambda: None))
         with contextlib.ExitStack() as on_error:
-            with scope.checked():
+            with scope.checked(), web.heard(filename_or_obj):
                 for group in _groups_of(opened := call()):
                     on_error.callback(group.close)
                     keep_scalars(group)

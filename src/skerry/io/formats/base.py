@@ -83,6 +83,9 @@ class File(ABC):
     def check_is_current(self) -> None:  # noqa: B027
         """Raise `StoreError` if what is stored now has to be decoded in another way."""
 
+    def check_is_there(self) -> None:  # noqa: B027
+        """For a read that is not checked. Raise if what it took for absent was out of its sight."""
+
     def close(self) -> None:  # noqa: B027
         """Let go of whatever reading has opened."""
 

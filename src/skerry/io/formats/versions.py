@@ -1,14 +1,16 @@
 """File versions. A version is a number that changes when its file does, and is 0 if that is absent.
 
 A source is read lazily only if it has a version, so that each later read can be checked against it.
+Only a clear "not found" means absent. Any other failure to tell raises, or gives `UNKNOWN`.
 """
 
 import contextlib
 import email.utils
 import os
+import sys
 import time
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import Any, TypeVar
@@ -20,6 +22,8 @@ from skerry.system.linux import has_lasting_inodes
 _T = TypeVar("_T")
 
 EMPTY = 1  # the version of a file that is there, but has no bytes
+UNKNOWN = 2  # that of a file about which its server will not tell. No read of it passes
+HEADERS = "ETag", "Last-Modified", "Content-MD5", "Digest"  # of HTTP's, that may give one
 REPLACED = "{} has been replaced since it was opened; open it again"
 _COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
 _SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
@@ -44,7 +48,7 @@ class NoVersion(StoreError):
 
 
 def version_of(size: int | None, mark: object) -> int:
-    return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
+    return EMPTY if size == 0 else max(UNKNOWN + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
 def of_path(path: str, revalidated: set[str] | None = None) -> int:
@@ -63,13 +67,50 @@ def of_path(path: str, revalidated: set[str] | None = None) -> int:
 
 
 def of_entry(entry: Mapping[str, Any]) -> int:
+    """`in_entry`, once a further change would show. A web server's ETag may be only its date."""
+    if date := email.utils.parsedate_tz(entry.get("Last-Modified") or ""):
+        let_second_pass(email.utils.mktime_tz(date))
+    return in_entry(entry)
+
+
+def in_entry(entry: Mapping[str, Any]) -> int:
     """The version in what a file system of fsspec's says about a file. A size alone is none."""
     name = next((name for name in _MARKS if entry.get(name) not in (None, "")), None)
     if name is None:
         raise NoVersion(f"the server of {entry.get('name')} gives it no ETag or date")
-    if name == "Last-Modified" and (date := email.utils.parsedate_tz(entry[name])):
-        _let_tick_pass(email.utils.mktime_tz(date) * _SECOND)
-    return version_of(entry["size"], str(entry[name]).strip('"'))
+    return version_of(entry["size"], str(entry[name]).removeprefix("W/").strip('"'))
+
+
+def of_answers(found: Collection[int]) -> int:
+    """The version of a file that came in several answers. If they differ, it is none of theirs."""
+    return min(found) if len(found) == 1 else version_of(None, sorted(found))
+
+
+def asked_for(request: Callable[[], int]) -> int:
+    """The version that a request to a server gives. fsspec's client for HTTP calls every failure
+    "not found", and keeps the real one as its cause."""
+    for pause in _PAUSES:
+        time.sleep(pause)
+        try:
+            return request()
+        except FileNotFoundError as error:
+            name, cause = str(error), error.__cause__
+        except Exception as error:
+            if isinstance(error, PermissionError) or _is_obstores_refusal(error):
+                return UNKNOWN
+            raise
+        failures = OSError, getattr(sys.modules.get("aiohttp"), "ClientError", OSError)
+        is_failure = isinstance(cause, failures) and not isinstance(cause, FileNotFoundError)
+        if not is_failure or (status := getattr(cause, "status", None)) in (404, 410):
+            return 0
+        if status in (401, 403):
+            return UNKNOWN
+    raise StoreError(f"the server of {name} does not say whether it has that: {cause}") from cause
+
+
+def _is_obstores_refusal(error: Exception) -> bool:
+    errors = getattr(sys.modules.get("obstore"), "exceptions", None)
+    return isinstance(error, getattr(errors, "PermissionDeniedError", ()))
 
 
 def _let_tick_pass(changed: int) -> None:
@@ -80,6 +121,10 @@ def _let_tick_pass(changed: int) -> None:
     tick = 1 if changed % _SECOND else _SECOND
     while 0 < (left := changed + tick - time.clock_gettime_ns(_COARSE_CLOCK)) <= tick + _JIFFIES:
         time.sleep(max(left / _SECOND, 0.001))
+
+
+def let_second_pass(date: int) -> None:
+    _let_tick_pass(date * _SECOND)
 
 
 def until_steady(attempt: Callable[[], _T]) -> _T:

@@ -16,7 +16,7 @@ import numpy as np
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import File, Key, opening, oriented, span
 from skerry.io.formats.reading import working_folder
-from skerry.io.formats.versions import EMPTY, NoVersion
+from skerry.io.formats.versions import EMPTY, UNKNOWN, NoVersion
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.shipping import current_folder
@@ -131,12 +131,17 @@ class Watched(Archive):
 
     def verify(self, window: Window) -> None:
         if not self._is_checked:
+            if file := vars(self).get("file"):
+                with self._in_its_folder():
+                    file.check_is_there()
             return
         file, touched = self.file, map(chunks.touched, window, self._part_shape)
         for part in itertools.product(*(numbers.tolist() for numbers in touched)):
             expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
             with self._in_its_folder():
                 stamp = file.stamp(part)
+            if UNKNOWN in (stamp, expected):
+                raise StoreError(f"{file.name} cannot be read: its server forbids its file {part}")
             if stamp != expected:
                 what = "has changed since it was opened" if stamp else "is gone, in whole or part,"
                 raise StoreError(f"{file.name} {what} as this worker sees it; open it again")

@@ -27,7 +27,7 @@ def is_open(handle: Any) -> bool:
 
 def close(handle: Any) -> None:
     """The netCDF library reuses its numbers, so to close a handle twice might close another."""
-    if is_open(handle) and _opened_at.pop(handle, None):
+    if is_open(handle) and _opened_at.pop(handle, {}):
         handle.close()
 
 

@@ -7,9 +7,11 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
+from skerry.io.formats import versions
 from skerry.io.formats.base import File, Key
 from skerry.io.formats.versions import Changed, NoVersion
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import references, stores
 from skerry.io.formats.zarr.stores import Stamps
 
 _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
@@ -17,6 +19,8 @@ _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
 
 class ZarrFile(File):
     """It keeps the metadata that it was opened with, so only the chunks can change under it."""
+
+    _is_in_sight = False
 
     def __init__(self, array: Any) -> None:
         self.array = stores.portable(array)
@@ -26,7 +30,7 @@ class ZarrFile(File):
         self.is_relative = stores.is_relative(self.array.store)
         self.can_be_sent = stores.can_be_sent(self.array.store)
         self.is_local = stores.local_root(array.store) is not None
-        self._missed: set[str] = set()  # the keys that reads have not found, until they are checked
+        self._answered: dict[str, set[int]] = {}  # versions by key, until they are checked
         if (inner := Stamps(array.store)).kind == "ZipStore":
             self.paths = (str(inner.store.path),)
 
@@ -45,31 +49,44 @@ class ZarrFile(File):
     def read(self, key: Key) -> np.ndarray:
         return np.asarray(self.guarded[key])
 
+    def check_is_there(self) -> None:
+        if self._answered:
+            self.check_is_in_sight()
+            self._answered.clear()
+
+    def check_is_in_sight(self) -> None:
+        """With no versions, only its metadata tells an array that has no chunks from no array."""
+        if not (self.is_checked or self._is_in_sight):
+            root, own = type(self.array.store_path)(self.array.store), self.array.store_path
+            places = own / "zarr.json", own / ".zarray", root / "zarr.json", root / ".zmetadata"
+            if all(stores.sync(place.get()) is None for place in places):
+                raise StoreError(f"{self.name} is gone, or this worker cannot see it")
+            self._is_in_sight = True
+
     @functools.cached_property
     def guarded(self) -> Any:
         """Made by each worker, since it would not survive pickling."""
         import zarr
 
-        from skerry.io.formats.zarr.chunk_headers import NotingMisses, guarded
+        from skerry.io.formats.zarr.answers import Answers
+        from skerry.io.formats.zarr.chunk_headers import guarded
         from skerry.io.formats.zarr.revalidating import RevalidatingStore
 
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
         store = RevalidatingStore(array.store, self.revalidated)
-        place = zarr.storage.StorePath(NotingMisses(store, self._missed), array.path)
+        place = zarr.storage.StorePath(
+            Answers(store, functools.partial(_note, self._answered, self.is_checked)), array.path
+        )
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:
         if not self.is_checked:
             return 0
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
-        if place.path in self._missed:  # it was read as the fill value, even if it is back by now
-            self._missed.discard(place.path)
-            return 0
-        try:
-            return Stamps(place.store).of(place.path, self.revalidated)
-        except FileNotFoundError:
-            return 0
+        if found := self._answered.pop(place.path, None):
+            return versions.of_answers(found)
+        return Stamps(place.store).of(place.path, self.revalidated)
 
     def survey(self) -> np.ndarray:
         """It reads no chunk, and takes one listing if the store allows that."""
@@ -77,8 +94,16 @@ class ZarrFile(File):
         stamps, store = np.zeros(grid, np.uint32), Stamps(self.array.store)
         if not (self.can_be_sent and store.has_versions):
             raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
+        if references.is_icechunks(store.store) and stores.sync(
+            references.has_virtual_chunks(store.store, self.array.path)
+        ):
+            raise NoVersion(f"{self.name} has virtual chunks, whose files are in no snapshot")
         if not grid:
             return super().survey()
+        if references.are_in(store.store):
+            names = map(self.array.metadata.encode_chunk_key, np.ndindex(*grid))
+            keys = [f"{self.array.path}/{name}".lstrip("/") for name in names]
+            return np.array(store.of_references(keys), np.uint32).reshape(grid)
         if store.is_on_the_web:
             return self._ask_for_each(stamps)
         try:
@@ -104,6 +129,11 @@ class ZarrFile(File):
 
     def check_is_current(self) -> None:
         stores.check_is_current(self.array)
+
+
+def _note(answered: dict[str, set[int]], is_checked: bool, key: str, version: int) -> None:
+    if is_checked or not version:
+        answered.setdefault(key, set()).add(version)
 
 
 class Snapshot:

@@ -13,7 +13,6 @@ import numcodecs.compat
 from zarr.abc.codec import BytesBytesCodec
 from zarr.codecs import ShardingCodec
 
-from skerry.io.formats.zarr.wrapper import Wrapper
 from skerry.units import KiB
 
 _WIDER = 17  # a filter may store wider elements, and a shard has an index
@@ -86,16 +85,3 @@ class _Guarded(numcodecs.abc.Codec):  # type: ignore[misc]
 
     def encode(self, buf: Any) -> Any:
         return self._compressor.encode(buf)
-
-
-class NotingMisses(Wrapper):
-    """zarr gives the fill value for a chunk that it does not find, and does not say so."""
-
-    def __init__(self, store: Any, missed: set[str]) -> None:
-        super().__init__(store)
-        self._missed = missed
-
-    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
-        if (stored := await self._store.get(key, prototype, byte_range)) is None:
-            self._missed.add(key)
-        return stored

@@ -7,7 +7,7 @@ import math
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any
 
 from skerry.io.formats import versions
@@ -18,6 +18,7 @@ from skerry.io.formats.zarr.encodings import ABSENT, Encoding
 from skerry.io.store.format.shards import Bytes
 from skerry.net import rooms
 from skerry.system import nfs
+from skerry.system.pool import Pool
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 
@@ -101,6 +102,7 @@ class _Requests(Fetcher):
 
     def __init__(self, file: ZarrFile, encoding: Encoding) -> None:
         super().__init__(file, encoding)
+        self._threads = Pool(_AT_ONCE)  # its own, so that a silent server holds up no other
         self._chunks: dict[tuple[Part, Part], Future[tuple[Bytes | None, int]]] = {}
         self._indices: dict[Part, Future[tuple[Any, int, int]]] = {}
 
@@ -108,11 +110,11 @@ class _Requests(Fetcher):
         for place in (x for x in places if (part, x) not in self._chunks):
             # The index is ahead of its chunks in the queue, so they cannot keep it from a thread.
             if place and part not in self._indices:
-                self._indices[part] = _threads().submit(self._index, part)
+                self._indices[part] = self._threads.submit(self._index, part)
                 if len(self._indices) > _MOST_INDICES:
                     del self._indices[next(iter(self._indices))]
             index = self._indices.get(part)
-            self._chunks[part, place] = _threads().submit(self._chunk, part, place, index)
+            self._chunks[part, place] = self._threads.submit(self._chunk, part, place, index)
 
     def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
         for k, place in enumerate(places):
@@ -149,21 +151,30 @@ class _Requests(Fetcher):
 
     def _piece(self, part: Part, span: tuple[int, int], version: int) -> Bytes:
         piece, found = self._get(part, range=span)
-        if piece is None or found != version:
+        if piece is None or found != version or len(piece) != span[1] - span[0]:
             raise ValueError("the shard has changed")
         return piece
 
     def _get(self, part: Part, **options: Any) -> tuple[Bytes | None, int]:
         file = self._file
         if not _is_zarrs(file.array, "ObjectStore"):
-            stored = stores.sync((file.guarded.store_path / self._name(part)).get())
-            return None if stored is None else stored.as_numpy_array(), ZarrFile.stamp(file, part)
+            return self._get_by_zarr(self._key(part))
         try:
             answer = file.array.store.store.get(self._key(part), options=options)
         except FileNotFoundError:
             return None, 0
         version = self._version(answer.meta)
         return memoryview(answer.bytes()), version
+
+    def _get_by_zarr(self, key: str) -> tuple[Bytes | None, int]:
+        from zarr.buffer import default_buffer_prototype
+
+        file, prototype = self._file, default_buffer_prototype()
+        stored, found = stores.sync(file.guarded.store.with_versions(key, prototype))
+        if not found:
+            stamps = stores.Stamps(file.array.store)
+            found = {stamps.of(key, file.revalidated) if file.is_checked else 0}
+        return None if stored is None else stored.as_numpy_array(), versions.of_answers(found)
 
     def _version(self, entry: Any) -> int:
         return stores.object_stamp(entry) if self._file.is_checked else 0
@@ -187,8 +198,3 @@ def _span_in(index: Any, place: Part, size: int) -> tuple[int, int] | None:
     if not start < start + length <= size:
         raise ValueError("the shard's index makes no sense")
     return start, start + length
-
-
-@functools.cache
-def _threads() -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(_AT_ONCE, "skerry-fetch")

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, Part, chunks_in, span
-from skerry.io.formats.zarr import fetching
+from skerry.io.formats.zarr import fetching, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import Encoding, encoding_of
 from skerry.layout.tiles import Box, intersect, relative, whole
@@ -65,6 +65,9 @@ class PlainZarr(ZarrFile):
                 self._stamps[part] = version
             into = out[relative(common, key)]
             if stored is None:
+                if not getattr(self.array.config, "read_missing_chunks", True):
+                    raise ValueError("zarr has been told that a chunk must not be absent")
+                self.check_is_in_sight()
                 into[...] = fill
             else:
                 codecs.decode_part(pipeline, stored, fill.dtype, box, common, into)
@@ -93,6 +96,7 @@ class PlainZarr(ZarrFile):
 
 
 def file_of(array: Any) -> ZarrFile:
+    stores.check_is_regular(array)
     encoding = encoding_of(array)
     is_plain = encoding and fetching.can_fetch(array, encoding)
     return PlainZarr(array, encoding) if encoding and is_plain else ZarrFile(array)

@@ -29,6 +29,7 @@ from skerry.io.formats.base import File, NoSuchVariable, opening
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
 from skerry.io.formats.versions import REPLACED, Changed
 from skerry.io.formats.writing.folders import NEW, OLD, PATIENCE, now
+from skerry.io.formats.zarr import references
 from skerry.system import nfs
 from skerry.system.threads import in_parallel
 from skerry.system.watchdog import Watchdog
@@ -57,8 +58,7 @@ class Stamps:
     @property
     def has_versions(self) -> bool:
         """A worker's copy of an Icechunk session stays at its snapshot, so it needs no others."""
-        icechunk = sys.modules.get("icechunk")
-        return bool(self.kind or (icechunk and isinstance(self.store, icechunk.IcechunkStore)))
+        return bool(self.kind) or references.is_icechunks(self.store)
 
     @property
     def is_on_the_web(self) -> bool:
@@ -69,21 +69,26 @@ class Stamps:
         """The local file that a key is read from, if that is opened by its name for each read."""
         if root := local_root(self.store):
             return os.path.join(root, key).rstrip("/")
-        url = ""
-        if self.kind == "FsspecStore":
-            url = self._target_of(posixpath.join(self.store.path.rstrip("/"), key))
+        url = self._target_of(key)
         return path if (path := url.removeprefix("file://")) and "://" not in path else None
 
     def of(self, key: str, revalidated: set[str] | None = None) -> int:
         store = self.store
         if self._root:
             return versions.of_path(os.path.join(self._root, key), revalidated)
+        if references.are_in(store):
+            reference = references.at(store, key)
+            return references.version_of(
+                reference, self._of_target(references.target_of(reference))
+            )
         if self.kind == "ObjectStore":
-            return object_stamp(store.store.head(key))
+            return versions.asked_for(lambda: self._of_object(store.store.head(key)))
         if self.kind == "FsspecStore":
             path = posixpath.join(store.path.rstrip("/"), key)
             fresh = {} if self.is_on_the_web else {"refresh": True}  # That client has no cache.
-            return self._of_entry(path, sync(store.fs._info(path, **fresh)))
+            return versions.asked_for(
+                lambda: versions.of_entry(sync(store.fs._info(path, **fresh)))
+            )
         if self.kind == "ZipStore":
             return versions.of_path(store.path) if sync(store.exists(key)) else 0
         return 0
@@ -100,16 +105,17 @@ class Stamps:
             if self.kind == "ObjectStore":
                 return versions.is_entry_older_than_process(store.store.head(key))
             if self.kind == "FsspecStore":
-                return self._is_old(posixpath.join(store.path.rstrip("/"), key))
+                return self._is_old(key)
         except FileNotFoundError:
-            return True
+            return not self.of(key)
         return not self.kind and self.has_versions and store.read_only  # Icechunk's snapshot
 
-    def _is_old(self, url: str) -> bool:
+    def _is_old(self, key: str) -> bool:
         from fsspec.core import split_protocol
 
-        if "reference" in np.ravel((fs := self.store.fs).protocol):
-            if not (url := self._target_of(url)):
+        fs, url = self.store.fs, posixpath.join(self.store.path.rstrip("/"), key)
+        if references.are_in(self.store):
+            if not (url := self._target_of(key)):
                 return True
             fs = fs.fss[split_protocol(url)[0]]
         if "file" in np.ravel((fs := getattr(fs, "sync_fs", fs)).protocol):
@@ -127,33 +133,32 @@ class Stamps:
                 yield from ((path[len(top) :], versions.of_path(path, done)) for path in paths)
         elif self.kind == "ObjectStore":
             for page in store.store.list(prefix or None, chunk_size=1000):
-                yield from ((entry["path"][skip:], object_stamp(entry)) for entry in page)
+                yield from ((entry["path"][skip:], self._of_object(entry)) for entry in page)
         elif self.kind == "FsspecStore":
             top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
             top = top.rstrip("/")
-            entries = sync(store.fs._find(top, detail=True))
-            with ThreadPoolExecutor(_AT_ONCE) as threads:
-                list(threads.map(self._of_target, set(map(self._target_of, entries))))
-            for path, entry in entries.items():
-                yield path[len(top) :].lstrip("/"), self._of_entry(path, entry)
+            store.fs.invalidate_cache()
+            for path, entry in sync(store.fs._find(top, detail=True)).items():
+                yield path[len(top) :].lstrip("/"), versions.of_entry(entry)
         elif self.kind == "ZipStore":
             with zipfile.ZipFile(store.path) as archive:
                 keys = [key for key in archive.namelist() if key.startswith(prefix)]
             yield from ((key[skip:], versions.of_path(store.path)) for key in keys)
 
-    def _of_entry(self, path: str, entry: Mapping[str, Any]) -> int:
-        """A chunk that the references hold themselves has no stamp, and may not even be listed."""
-        if "reference" not in np.ravel(self.store.fs.protocol):
-            return versions.of_entry(entry)
-        return self._of_target(self._target_of(path))
+    def of_references(self, keys: list[str]) -> list[int]:
+        """It asks only once about each file that they lead to."""
+        ask_together(self._of_target, set(map(self._target_of, keys)))
+        return list(map(self.of, keys))
 
-    def _target_of(self, path: str) -> str:
+    def _of_object(self, entry: Mapping[str, Any]) -> int:
+        if type(self.store.store).__name__ == "HTTPStore":  # Its ETag may be only its date.
+            versions.let_second_pass(int(entry["last_modified"].timestamp()))
+        return object_stamp(entry)
+
+    def _target_of(self, key: str) -> str:
         """The file that holds a chunk, if the store is only references, as Kerchunk makes."""
-        if "reference" not in np.ravel((fs := self.store.fs).protocol):
-            return ""
-        reference = fs.references.get(fs._strip_protocol(path))
-        url = (reference[0] or fs.target) if isinstance(reference, (list, tuple)) else ""
-        return url if isinstance(url, str) else ""  # An absent chunk's may be NaN, in Parquet.
+        is_virtual = references.are_in(self.store)
+        return references.target_of(references.at(self.store, key)) if is_virtual else ""
 
     def _of_target(self, url: str) -> int:
         from fsspec.core import split_protocol
@@ -187,7 +192,7 @@ def open_zarr(
     with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
         if not isinstance(where, (zarr.Array, zarr.Group)):
-            node = zarr.open(store, mode="r")
+            node = _root_of(store)
         if variable is not None:
             names = isinstance(node, zarr.Group)
             if not names or variable not in node:
@@ -197,6 +202,20 @@ def open_zarr(
         if isinstance(node, zarr.Array):
             return describe(node)
         return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+def _root_of(store: Any) -> Any:
+    """zarr asks for the metadata of both its formats. A bucket that allows no listing forbids what
+    it lacks, and Zarr 3 needs only one file, which zarr would have preferred anyway."""
+    import zarr
+
+    try:
+        return zarr.open(store, mode="r")
+    except Exception:
+        with contextlib.suppress(Exception):
+            if Stamps(store).of(".zarray") == versions.UNKNOWN:
+                return zarr.open(store, mode="r", zarr_format=3)
+        raise
 
 
 @contextlib.contextmanager
@@ -465,10 +484,30 @@ def portable_store(store: Any) -> Any:
         beneath = cache.fs.get_mapper(store.path)
         direct = type(store).from_mapper(beneath, store.read_only, store.allowed_exceptions)
         return decompressing_as(cache, portable_store(direct))
-    if is_cached_by_fsspec(store) and "_store" in vars(store):
-        (outer := copy.copy(store))._store = portable_store(store._store)
-        return outer
+    if wrappers := wrappers_of(store):
+        inner = portable_store(_unwrapped(store)) if _kind(store) == "FsspecStore" else None
+        return store if inner is None or inner is _unwrapped(store) else wrapped_in(wrappers, inner)
+    if _kind(store) == "FsspecStore" and (options := _options_to_send(store)):
+        return altered(store, fs=altered(store.fs, storage_options=options))
     return store
+
+
+def _options_to_send(store: Any) -> dict[str, Any] | None:
+    """fsspec pickles a file system as its options. These are for one that takes more than those."""
+    if references.are_in(store):
+        return references.options_of(store.fs)
+    if type(store.fs) is not getattr(sys.modules.get("s3fs"), "S3FileSystem", None):
+        return None
+    given, found = store.fs.storage_options, _with_environment("s3://", None)
+    client = dict(given.get("client_kwargs") or {})
+    names = {} if client.get("endpoint_url") else {"endpoint_url": "endpoint"}
+    own = "anon", "key", "username", "profile", "session", "aws_access_key_id"
+    if not any(map((given | client).get, own)):
+        names |= {"key": "access_key_id", "secret": "secret_access_key", "token": "session_token"}
+    added = {name: found[x] for name, x in names.items() if x in found and not given.get(name)}
+    if "default_region" in found:
+        added["client_kwargs"] = {"region_name": found["default_region"]} | client
+    return given | added if added else None
 
 
 def is_cached_by_fsspec(store: Any) -> bool:
@@ -489,6 +528,16 @@ def placed_at(array: Any, place: Any) -> Any:
     import zarr
 
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
+
+
+def check_is_regular(array: Any) -> None:
+    try:
+        _ = array.chunks, array.shards
+    except NotImplementedError:
+        raise StoreError(
+            f"{array.store_path} has chunks of several lengths, which Skerry does not read. Load "
+            f"it with zarr or xarray alone, or write it again with chunks of one shape"
+        ) from None
 
 
 def dimensions_of(array: Any) -> Any:
@@ -664,17 +713,20 @@ def object_stamp(entry: Mapping[str, Any]) -> int:
     return versions.of_entry({**entry, **dated})
 
 
-def version_of_url(fs: Any, url: str) -> int:
+def version_of_url(fs: Any, url: str, **options: Any) -> int:
     if "file" in np.ravel(fs.protocol):
         return versions.of_path(fs._strip_protocol(url))
-    try:
-        return versions.of_entry(_entry_of(fs, url))
-    except FileNotFoundError:
-        return 0
+    return versions.asked_for(lambda: versions.of_entry(_entry_of(fs, url, **options)))
 
 
-def _entry_of(fs: Any, url: str) -> Any:
+def _entry_of(fs: Any, url: str, **options: Any) -> Any:
+    """`options` are for the client of HTTP, which refuses one that it has already."""
     fs.invalidate_cache(url)
+    if options:
+        from fsspec.asyn import sync as on_its_loop
+
+        on_its_loop(fs.loop, fs.set_session)
+        return on_its_loop(fs.loop, altered(fs, kwargs=options)._info, url)
     return sync(fs._info(url)) if fs.async_impl and fs.asynchronous else fs.info(url)
 
 

@@ -1,0 +1,110 @@
+"""What a web server says with each of its answers, which fsspec throws away.
+
+A second request may be answered by another cache or mirror. So a version is taken from the answer
+that has the bytes, which must also be the ones that were asked for.
+"""
+
+import contextlib
+import functools
+import re
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from skerry.errors import StoreError
+from skerry.io.formats import versions
+from skerry.io.formats.reading import timeouts
+
+_WHOLE, _PART = 200, 206
+
+
+def is_client(fs: Any) -> bool:
+    """Whether one of fsspec's file systems is its client for HTTP."""
+    return "http" in np.ravel(fs.protocol) and hasattr(fs, "set_session")
+
+
+def listening(options: Mapping[str, Any], note: Callable[[int], object]) -> dict[str, Any]:
+    """These options for aiohttp, with others that check each answer and `note` its version."""
+
+    async def hear(answer: Any) -> None:
+        if answer.status in (_WHOLE, _PART):
+            if (size := await _size_of_file(answer)) is not None:
+                marks = {name: answer.headers.get(name) for name in versions.HEADERS}
+                with contextlib.suppress(versions.NoVersion):
+                    note(versions.in_entry({"size": size, **marks}))
+        elif answer.ok:
+            raise StoreError(f"{_name(answer)} was answered with status {answer.status}")
+
+    # fsspec asks about a file in this encoding, and a cache has another version for each.
+    headers = {**options.get("headers", {}), "Accept-Encoding": "identity"}
+    return {**options, "headers": headers, "raise_for_status": hear}
+
+
+async def _size_of_file(answer: Any) -> int | None:
+    """None if the answer does not tell. Raises unless it has the range that was asked for."""
+    asked = re.fullmatch(r"bytes=(\d+)-(\d*)", answer.request_info.headers.get("Range", ""))
+    given = re.fullmatch(r"bytes (\d+)-\d+/(\d+)", answer.headers.get("Content-Range", ""))
+    if not asked:
+        is_plain = answer.headers.get("Content-Encoding", "") in ("", "identity")
+        return answer.content_length if is_plain and answer.status == _WHOLE else None
+    start, end = int(asked[1]), int(asked[2]) + 1 if asked[2] else np.inf
+    if given:
+        length = min(end, size := int(given[2])) - start
+        if int(given[1]) != start or len(await answer.read()) != length:
+            raise StoreError(f"the server of {_name(answer)} gave another range than was asked for")
+        return size
+    if answer.status == _WHOLE and start and (answer.content_length or np.inf) > end - start:
+        raise StoreError(
+            f"the server of {_name(answer)} ignores requests for a range of a file; copy the data "
+            f"from there, or serve it by one that does not"
+        )
+    return None
+
+
+def _name(answer: Any) -> str:
+    return str(answer.url.with_query(None).with_user(None))  # Either may be a secret.
+
+
+@contextlib.contextmanager
+def heard(file: Any) -> Iterator[set[int]]:
+    """For a block that reads a file object. If that is a remote one of fsspec's, the length of each
+    answer is checked, which h5py does not do. The set gains the versions that come with them."""
+    found, spec = set[int](), sys.modules.get("fsspec.spec")
+    is_remote = spec and isinstance(file, spec.AbstractBufferedFile)
+    cache: Any = getattr(file, "cache", None) if is_remote else None
+    if not getattr(cache, "fetcher", None):
+        yield found
+        return
+    own = cache.fetcher
+    fetch = _fetcher_of(file, found.add) if hasattr(file, "async_fetch_range") else own
+
+    def checked(start: int, end: int) -> Any:
+        try:
+            stored = fetch(start, end)
+        except TimeoutError as error:
+            raise StoreError(f"{file.path} has not answered in time") from error
+        if file.size and len(stored) < min(end, file.size) - start:
+            raise versions.Changed(f"{file.path} is cut short, or has changed since it was opened")
+        return stored
+
+    cache.fetcher = checked
+    try:
+        yield found
+    finally:
+        cache.fetcher = own
+
+
+def _fetcher_of(file: Any, note: Callable[[int], object]) -> Callable[[int, int], Any]:
+    """A thread that waits within h5py has its lock, and cannot be left behind. So the request
+    itself is given up, unless the script has chosen a limit."""
+    import aiohttp
+    from fsspec.asyn import sync
+
+    options = listening(file.kwargs, note)
+    if "timeout" not in options | file.fs.client_kwargs:
+        patience = timeouts.PATIENCE
+        options["timeout"] = aiohttp.ClientTimeout(sock_connect=patience, sock_read=patience)
+    twin = type(file)(file.fs, file.url, file.session, size=file.size, cache_type="none", **options)
+    return functools.partial(sync, file.loop, twin.async_fetch_range)
