@@ -9,7 +9,6 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-@known_bug
 @case("promise")
 def damaged_chunk_that_is_never_asked_for_fails_sound_rows():
     """P58, P75. An ordinary fault: one chunk of a Zarr array is damaged, and a loop reads rows of

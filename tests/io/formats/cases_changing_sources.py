@@ -3,9 +3,7 @@
 import base64
 import contextlib
 import ctypes
-import email.utils
 import glob
-import http.server
 import json
 import os
 import re
@@ -27,8 +25,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
-from tests.support.scenes.remote_files import DIMS, SKERRY, noise
+from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.scenes.remote_files import DIMS, SKERRY, noise, web_server
 
 warnings.simplefilter("ignore")
 
@@ -51,71 +49,6 @@ def program(code, *before, **variables):
             yield process
         finally:
             process.kill()
-
-
-@contextlib.contextmanager
-def web_server(
-    status_of=lambda path: None,
-    is_cut=lambda path: False,
-    absent=404,
-    longest_range=2**40,
-    tag=lambda about: about.st_mtime_ns,
-    token=None,
-    cache=None,
-):
-    """It serves the working folder on the loopback, and allows no listing. It gives its URL."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def answer(self, status, body=b"", headers=()):
-            self.send_response(status)
-            for header in ("Content-Length", len(body)), *headers:
-                self.send_header(*header)
-            self.end_headers()
-            if self.command == "GET":
-                self.wfile.write(body)
-
-        def do_GET(self):
-            if token and self.headers["Authorization"] != token:
-                return self.answer(401)
-            if status := 403 if "list-type" in self.path else status_of(self.path):
-                return self.answer(status)
-            if not (file := Path(self.path.lstrip("/"))).is_file():
-                return self.answer(absent)
-            if self.command == "GET" and is_cut(self.path):
-                self.send_response(200)
-                self.send_header("Connection", "close")
-                return self.end_headers()
-            body, about = file.read_bytes(), file.stat()
-            if cache is not None:  # as in front of a server that says "Vary: Accept-Encoding"
-                entry = file, self.headers["Accept-Encoding"]
-                body, about = cache.setdefault(entry, (body, about))
-            date = email.utils.formatdate(about.st_mtime, usegmt=True)
-            headers = [("ETag", f'"{tag(about)}"'), ("Last-Modified", date)] if tag else []
-            asked = re.match(r"bytes=(\d*)-(\d*)", self.headers.get("Range", ""))
-            if not (asked and longest_range):
-                return self.answer(200, body, headers)
-            start = int(asked[1]) if asked[1] else max(0, len(body) - int(asked[2]))
-            part = body[start : int(asked[2]) + 1 if asked[1] and asked[2] else None]
-            part = part[:longest_range]
-            headers.append(("Content-Range", f"bytes {start}-{start + len(part) - 1}/{len(body)}"))
-            return self.answer(206, part, headers)
-
-        do_HEAD = do_GET
-
-        def log_message(self, *_):
-            pass
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 256
-
-    server = Server(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-    try:
-        yield f"http://127.0.0.1:{server.server_port}"
-    finally:
-        server.shutdown()
 
 
 @contextlib.contextmanager
@@ -518,7 +451,6 @@ def a_netcdf_3_file_that_is_rewritten_as_it_is_read_spares_the_mesh():
         assert other.sum().item() == 45
 
 
-@known_bug
 @case("crash", seconds=120)
 def one_silent_file_among_many_spares_the_mesh():
     """P75. An ordinary fault: one file of an archive gives nothing, as if it were on tape, while
@@ -591,7 +523,6 @@ def the_scripts_aws_keys_reach_the_workers_through_xarray_too():
             assert np.array_equal(xr.open_zarr("s3://ocean/a.zarr", **SKERRY).sst.values, data)
 
 
-@known_bug
 @case("promise", seconds=120)
 def opening_many_files_with_long_coordinates_keeps_to_the_memory_limit():
     """P17, P192. Plain use: `open_mfdataset` of 30 days of a record at 10 Hz, with `memory_limit`.
@@ -666,7 +597,6 @@ def a_busy_web_server_is_not_taken_to_say_that_a_chunk_is_absent():
             assert (got := x.to_numpy()).all(), f"an array of ones was read as {got[:, 0]}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off():
     """K8. P122, P72. Rare: a model has the file open, with `HDF5_USE_FILE_LOCKING=FALSE`, as many
@@ -706,7 +636,6 @@ def a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off():
     assert (xr.load_dataset("run.nc").sst == 1).all(), "what the model wrote is not in the file"
 
 
-@known_bug
 @case("lost", seconds=120)
 def the_next_writer_deletes_no_stranger_that_a_killed_one_swapped_away():
     """K9. P77. Rare: somebody gives another folder the store's name just before a write exchanges
@@ -804,7 +733,6 @@ def a_cache_store_on_a_shared_disk_gives_no_old_chunks():
             assert (rows == 2).all(), f"the store has only twos, and was read as {rows}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached():
     """S13. P115, P194. Plain use: open a Zarr store without chunks, look at a scalar coordinate,
@@ -836,7 +764,6 @@ def new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached():
             assert run == mean, f"the values of run {mean:g} are labelled as run {run}"
 
 
-@known_bug
 @case("wrong", seconds=120)
 def a_write_through_a_cache_gives_its_other_readers_no_blanks():
     """S9. P197, P8. Plain use: two programs share the folder of a `simplecache::`. One reads a
@@ -873,7 +800,6 @@ def a_write_through_a_cache_gives_its_other_readers_no_blanks():
     assert lowest == "1", f"a variable of ones, which nobody wrote, was read with {lowest} in it"
 
 
-@known_bug
 @case("promise", seconds=150)
 def a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so():
     """K78. P56. Rare: one script writes into a group of a store in S3 while another is replacing

@@ -76,6 +76,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
         backend = layers.backend_of(variable)
         if isinstance(backend, BackendArray) and not layers.is_known(backend):
             scope.describe_foreign(backend)
+    for group in _groups_of(opened):
+        records.note_labels(group)
     return opened
 
 
@@ -133,7 +135,10 @@ def _describe(original: Function, self: Any) -> Any:
     always=True,
 )
 def _read(original: Function, self: Any, key: Any) -> Any:
-    return layers.reported_read(self, key, partial(original, self))
+    elements = layers.reported_read(self, key, partial(original, self))
+    if not records.current.get():
+        records.note_look(self, key, elements)
+    return elements
 
 
 @wraps(

@@ -67,6 +67,8 @@ class Record:
     version: int | None = None  # of the file, if that is known to be the one that was described
     nodes: dict[Any, Any] = field(default_factory=dict)  # zarr's nodes or outlines, by their places
     reads: list[_Read] = field(default_factory=list)
+    labels: set[Any] = field(default_factory=set)  # the places of its coordinates and scalars
+    looks: dict[Any, _Read] = field(default_factory=dict)  # the script's own reads of those
 
 
 class _Use(NamedTuple):
@@ -121,7 +123,9 @@ class Scope:
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)
-        use = self.uses.setdefault(id(record), _Use(record, {}, list(record.reads)))
+        use = self.uses.setdefault(
+            id(record), _Use(record, {}, [*record.reads, *record.looks.copy().values()])
+        )
         use.backends[layers.place_of(backend)] = backend
         return use
 
@@ -230,6 +234,22 @@ class Scope:
 
 
 current: ContextVar[Scope | None] = layers.recorder
+
+
+def note_labels(group: Any) -> None:
+    """Of a dataset, or a tree's node, that has just been opened."""
+    for name, variable in group.variables.items():
+        backend = layers.backend_of(variable)
+        if (name in group.coords or not variable.dims) and layers.is_known(backend):
+            record_of(backend).labels.add(layers.place_of(backend))
+
+
+def note_look(backend: Any, key: Any, elements: Any) -> None:
+    """The script has read from a dataset. xarray may keep a label, and give it to later values."""
+    record = _records.get(id(layers.handle_of(backend)))
+    if record and (place := layers.place_of(backend)) in record.labels:
+        read = _Read(place, _bounded(key, backend.shape), _digest(elements))
+        record.looks[place, repr(key), read.digest] = read
 
 
 def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractContextManager[None]:

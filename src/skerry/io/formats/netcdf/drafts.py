@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from skerry.errors import StoreError
+from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import OLD_FILE, closing
@@ -432,6 +433,11 @@ def _refuse_if_written(old: int, path: Any) -> None:
         is_written = _is_written_by("[0-9]*" if os.pread(old, 3, 0) == b"CDF" else "self", final)
     if is_written or folders.try_lock(old, fcntl.LOCK_SH) is False:
         raise InUse(f"{path} is open for writing elsewhere; close it, and write again")
+    if not can_tell and hdf5_sources.is_marked_as_open(old):
+        raise InUse(
+            f"{path} is open for writing elsewhere; close it, and write again. If its writer was "
+            f'killed, open it once with netCDF4.Dataset(path, "a") and close it'
+        )
 
 
 def _refuse_if_writers_are_hidden(old: int, path: Any, final: str) -> None:

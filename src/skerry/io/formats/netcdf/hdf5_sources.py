@@ -18,6 +18,7 @@ from skerry.io.formats.reading import reader_process
 
 # Each kind of reference is known by the environment variable that lists folders to seek it in.
 _VIRTUAL, _LINK, _RAW = "HDF5_VDS_PREFIX", "HDF5_EXT_PREFIX", "HDF5_EXTFILE_PREFIX"
+_HEAD = 24  # bytes of a superblock
 _Reference = tuple[str, str, str]  # the kind, the file's name, and the place within that file
 
 
@@ -78,11 +79,22 @@ def _candidates(kind: str, name: str, parent: str) -> list[str]:
 
 
 def has_signature(path: str) -> bool:
-    """Whether it is an HDF5 file. A block of the user's, of 512 bytes doubled, may come first."""
+    """Whether it is an HDF5 file."""
     with open(path, "rb", buffering=0) as file:
-        starts = itertools.chain([0], (512 << k for k in itertools.count()))
-        found = (os.pread(file.fileno(), 8, start) for start in starts)
-        return b"\x89HDF\r\n\x1a\n" in itertools.takewhile(bool, found)
+        return bool(_superblock(file.fileno()))
+
+
+def is_marked_as_open(file: int) -> bool:
+    """HDF5 notes in a file that it has it open for writing, whether or not it takes a lock."""
+    block = _superblock(file).ljust(_HEAD, b"\0")
+    return bool(block[20 if block[8] < 2 else 11] & 1)  # The flags' place depends on the version.
+
+
+def _superblock(file: int) -> bytes:
+    """Its start, if it has one. A block of the user's, of 512 bytes doubled, may come first."""
+    starts = itertools.chain([0], (512 << k for k in itertools.count()))
+    found = itertools.takewhile(bool, (os.pread(file, _HEAD, start) for start in starts))
+    return next((x for x in found if x.startswith(b"\x89HDF\r\n\x1a\n")), b"")
 
 
 @functools.lru_cache(4096)

@@ -8,19 +8,23 @@ import contextlib
 import hashlib
 import math
 from collections.abc import Collection, Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import classic, hdf5_sources, reader
-from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading import reader_process, timeouts
 from skerry.net import values
 from skerry.plan.steps import Task, acting
+from skerry.units import MiB
 from skerry.worker.context import Worker
 
 _MOST_VALUES = 2**20  # of one variable
+_LONGEST_REPLY = 4 * MiB  # A worker reads no more files once it has this much.
 
 
 class Question(NamedTuple):
@@ -52,18 +56,35 @@ def entry_in(encoded: bytes) -> Entry:
 @acting
 def _read_share(worker: Worker, _: object, paths: Sequence[str], question: Question) -> None:
     """A file that is unusual in any way is left out, for the driver to open as it would alone."""
-    numbers, headers = dict[bytes, int](), {}
+    numbers, headers, nbytes = dict[bytes, int](), {}, 0
     for path in paths[worker.rank :: math.prod(worker.mesh)]:
         worker.cancellation_point()
         worker.note_work()
-        with contextlib.suppress(Exception):
-            version = versions.of_path(path)
-            found = reader_process.call(_read, path, question)
-            if found and version == versions.of_path(path):
-                kind, attributes, variables = found
-                brief = {name: numbers.setdefault(x, len(numbers)) for name, x in variables.items()}
-                headers[path] = version, kind, attributes, brief
+        try:
+            found = timeouts.unless_silent(
+                path, partial(_steadily, path, question), worker.note_work
+            )
+        except StoreError as silence:
+            worker.reply = str(silence)
+            return
+        if found:
+            version, kind, attributes, variables = found
+            nbytes += len(attributes) + sum(len(x) for x in variables.values() if x not in numbers)
+            if nbytes > _LONGEST_REPLY:
+                break
+            brief = {name: numbers.setdefault(x, len(numbers)) for name, x in variables.items()}
+            headers[path] = version, kind, attributes, brief
     worker.reply = list(numbers), headers
+
+
+def _steadily(path: str, question: Question) -> tuple[int, bytes, bytes, dict[str, bytes]] | None:
+    with contextlib.suppress(Exception):
+        version = versions.of_path(path)
+        if (found := reader_process.call(_read, path, question)) and version == versions.of_path(
+            path
+        ):
+            return version, *found
+    return None
 
 
 READ = Task(_read_share, replies=True, alone=True)
@@ -81,6 +102,8 @@ def look_at(paths: Sequence[str]) -> dict[str, tuple[int, str]]:
 
 def headers_in(replies: Collection[Any], seen: dict[str, tuple[int, str]]) -> dict[str, Header]:
     """Of the files that were the same for a worker as for `look_at`."""
+    if silence := next((x for x in replies if isinstance(x, str)), None):
+        raise StoreError(silence)
     return {
         path: Header(*seen[path], kind, attributes, {name: table[k] for name, k in brief.items()})
         for table, headers in replies

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import secrets
+import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -104,11 +105,29 @@ def open_folder(name: str, parent: int, *, make: bool = False, follows: bool = T
     if make:
         with contextlib.suppress(FileExistsError):
             os.mkdir(name, dir_fd=parent)
+            _share_as_above(name, parent)
     with contextlib.suppress(*[NotADirectoryError] * follows):
         return os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=parent)
     with _cursor_at(os.readlink(f"/proc/self/fd/{parent}")) as cursor:
         cursor.follow(Path(name))
         return os.open(".", _FOLDER, dir_fd=cursor.fd)
+
+
+def _share_as_above(name: str, parent: int) -> None:
+    """Workers may have another account than the script, and each moves files in the other's
+    folders. So a group that has a folder to work in, and may read our new one, may write there."""
+    above = os.fstat(parent)
+    is_ours = above.st_gid in (os.getegid(), *os.getgroups())  # or it would lose its setgid bit
+    if not (is_ours and rights.is_shared(above) and above.st_mode & stat.S_ISGID):
+        return
+    with (
+        contextlib.suppress(OSError),
+        closing(os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=parent)) as new,
+    ):
+        own, group = os.fstat(new), rights.Person(group=above.st_gid)
+        is_new = (own.st_uid, own.st_gid) == (os.geteuid(), above.st_gid)
+        if is_new and own.st_mode & stat.S_IRGRP and group.may_use(path_of(parent), os.W_OK):
+            os.chmod(path_of(new), stat.S_IMODE(own.st_mode) | stat.S_IWGRP)
 
 
 def sync(descriptor: int) -> None:

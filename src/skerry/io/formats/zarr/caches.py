@@ -5,20 +5,26 @@ give it old lengths and old chunks, and has the cache forget what it holds. We c
 anybody else's cache; see `Tree.refuse_a_cache`.
 """
 
+import asyncio
 import contextlib
 import copy
 import operator
-import os
+import secrets
+import shutil
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
+from zarr.buffer import default_buffer_prototype
 from zarr.storage import MemoryStore
 
 from skerry.errors import StoreError
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.cache_reads import Decompressing
 from skerry.io.formats.zarr.wrapper import Wrapper
+
+_AT_ONCE = 8  # entries that are being fetched anew
 
 
 class _Bypass(Wrapper):
@@ -66,7 +72,7 @@ class _FsspecBypass(Wrapper):
 
     def __init__(self, cached: Any) -> None:
         super().__init__(stores.portable_store(cached))
-        self._cached = cached
+        self._cached, self._held = cached, list[str]()
         if any(isinstance(x, Decompressing) for x in stores.wrappers_of(self._store)):
             raise StoreError(
                 f"nothing was written to {self}, since a cache with compression= can only read"
@@ -83,27 +89,52 @@ class _FsspecBypass(Wrapper):
 
     async def set(self, key: str, value: Any) -> None:
         await self._store.set(key, value)
-        self._forget(key)
+        await self._renew(key)
+
+    async def note_entries(self) -> None:
+        """They are named by hashes, so each key of the store is looked for."""
+        with contextlib.suppress(FileNotFoundError):
+            self._held += [key async for key in self._store.list() if self._entry_of(key)]
 
     async def empty_cache(self) -> None:
-        """Its entries are named by hashes, so each key of the store is looked for."""
-        with contextlib.suppress(FileNotFoundError):
-            async for key in self._store.list():
-                self._forget(key)
+        await self.note_entries()
+        keys = iter(dict.fromkeys(self._held))
 
-    def _forget(self, key: str) -> None:
+        async def renew_some() -> None:
+            for key in keys:
+                await self._renew(key)
+
+        await asyncio.gather(*(renew_some() for _ in range(_AT_ONCE)))
+
+    async def _renew(self, key: str) -> None:
+        """An entry is deleted only as a last resort. To another program that had just found it,
+        that would be an absent chunk."""
+        if not (entry := self._entry_of(key)):
+            return
+        new = entry.with_name(f".skerry-{secrets.token_hex(8)}")
+        with contextlib.suppress(Exception):
+            if (stored := await self._store.get(key, default_buffer_prototype())) is not None:
+                new.touch(0o600)
+                new.write_bytes(stored.to_bytes())
+                shutil.copymode(entry, new)
+                new.replace(entry)
+                return
+        for path in entry, new:
+            path.unlink(missing_ok=True)
+
+    def _entry_of(self, key: str) -> Path | None:
         cache = stores.fsspecs_cache(self._cached)
         if "blockcache" in type(cache).protocol:
-            return  # It would still list the file's blocks as held, and give zeros for them.
+            return None  # It keeps a list of each file's blocks, which we cannot mend.
         path = cache._strip_protocol(f"{self._cached.path}/{key}")
-        with contextlib.suppress(FileNotFoundError):
-            os.remove(os.path.join(cache.storage[-1], cache.hash_name(path)))
+        entry = Path(cache.storage[-1], cache.hash_name(path))
+        return entry if entry.exists() else None
 
 
 @contextlib.contextmanager
 def bypassed(store: Any) -> Iterator[Any]:
-    """The store for the block to write to. Caches are emptied before it too, while the store still
-    has the keys that it will delete."""
+    """The store for the block to write to. Caches are looked at before it too, while the store
+    still has the keys that it will delete."""
     store = _with_bypasses(store)
 
     def empty_caches() -> None:
@@ -111,7 +142,11 @@ def bypassed(store: Any) -> Iterator[Any]:
             if isinstance(wrapper, (_Bypass, _FsspecBypass)):
                 stores.sync(wrapper.empty_cache())
 
-    empty_caches()
+    for wrapper in stores.wrappers_of(store):
+        if isinstance(wrapper, _FsspecBypass):
+            stores.sync(wrapper.note_entries())
+        elif isinstance(wrapper, _Bypass):
+            stores.sync(wrapper.empty_cache())
     try:
         yield store
     except BaseException:

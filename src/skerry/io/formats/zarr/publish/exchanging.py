@@ -2,7 +2,8 @@
 
 A folder cannot be exchanged with one within it. So the draft first moves to a *lobby*, a closed
 folder beside its place, where the old folder then takes its turn. The place is whole at every
-moment, so what is in a lobby is always litter.
+moment, so either of those two is litter there. A lobby's name ends in their inodes, since somebody
+may put a third folder in the place just before the exchange.
 """
 
 import contextlib
@@ -29,10 +30,11 @@ def is_lobby(name: str) -> bool:
 class Lobby:
     """For the folder `place` in `parent`. It must be made under the claim on that folder."""
 
-    def __init__(self, parent: int, place: str) -> None:
+    def __init__(self, parent: int, place: str, *guests: os.stat_result) -> None:
         prefix = f"{_LOBBY}{zlib.crc32(os.fsencode(place)):08x}-"
         self._earlier = [name for name in os.listdir(parent) if name.startswith(prefix)]
         self._parent, self._place, self._name = parent, place, prefix + secrets.token_hex(4)
+        self._name += "".join(f"-{_number_of(guest)}" for guest in guests)
         os.mkdir(self._name, 0o700, dir_fd=parent)
         self._folder = os.open(self._name, _FOLDER, dir_fd=parent)
         self._pair: tuple[os.stat_result, ...] = ()  # what is in the place, and what is here
@@ -78,29 +80,33 @@ class Lobby:
         folders.sync(self._parent)
         folders.sync(self._folder)
 
-    def _turn_away_stranger(self) -> None:
-        """A colleague can change what is in the place between an exchange and its undoing."""
+    def _turn_away_stranger(self, lobby: int, name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
-            guest = os.lstat(_GUEST, dir_fd=self._folder)
-            if self._pair and not any(os.path.samestat(guest, own) for own in self._pair):
-                name = f"{self._place[:50]} (moved {secrets.token_hex(4)})"
-                os.rename(_GUEST, name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+            if _number_of(os.lstat(_GUEST, dir_fd=lobby)) not in name.split("-"):
+                moved = f"{self._place[:50]} (moved {secrets.token_hex(4)})"
+                os.rename(_GUEST, moved, src_dir_fd=lobby, dst_dir_fd=self._parent)
 
     def clear(self, tree: Tree, has_replaced: bool) -> None:
         """Remove it, and those that killed writers have left for the same place."""
         assert isinstance(tree, Disk)
         with closing(self._parent) as parent:
             with closing(self._folder):
-                self._turn_away_stranger()
+                self._turn_away_stranger(self._folder, self._name)
             for name in self._name, *(self._earlier if has_replaced else ()):
                 with contextlib.suppress(OSError):
                     with closing(os.open(name, _FOLDER, dir_fd=parent)) as lobby:
+                        if _is_private(lobby):
+                            self._turn_away_stranger(lobby, name)
                         if _is_private(lobby) and _GUEST in os.listdir(lobby):
                             tree.remove_within(lobby, _GUEST, has_replaced, is_top=True)
                     os.rmdir(name, dir_fd=parent)
 
 
-def lobby_beside(top: int) -> Lobby | None:
+def _number_of(folder: os.stat_result) -> str:
+    return f"i{folder.st_ino:x}"
+
+
+def lobby_beside(top: int, draft: str) -> Lobby | None:
     """None if the folder had better stay: we work in it, or could not give a new one its owner."""
     status = os.fstat(top)
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
@@ -109,7 +115,7 @@ def lobby_beside(top: int) -> Lobby | None:
         parent = stack.enter_context(closing(os.open("..", _FOLDER, dir_fd=top)))
         name = os.path.basename(os.readlink(f"/proc/self/fd/{top}"))
         if os.fstat(parent).st_dev == status.st_dev:
-            lobby = Lobby(parent, name)
+            lobby = Lobby(parent, name, status, os.lstat(draft, dir_fd=top))
             stack.pop_all()
             return lobby
     return None

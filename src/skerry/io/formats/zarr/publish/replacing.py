@@ -166,7 +166,7 @@ class Replacement:
     def _exchange(self, top: int, draft: str, finish: Callable[[], None]) -> bool:
         """Whether the file system could. The groups above do not list the node meanwhile, as they
         would describe the new chunks with the old metadata."""
-        if (lobby := exchanging.lobby_beside(top)) is None:
+        if (lobby := exchanging.lobby_beside(top, draft)) is None:
             return False
         self.lobby, is_in_place = lobby, False
         with contextlib.ExitStack() as stack:
@@ -295,9 +295,20 @@ def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
             for name in litter:
                 with contextlib.suppress(OSError):
                     tree.remove(join(folder, name))
+    if place.path and not isinstance(tree, Disk) and _may_be_unlisted(tree, place.path):
+        claim = trees.claimed(tree, [place.path], groups.outside(place.store))
+        with claim, contextlib.suppress(Exception):  # they may not all be ours to change
+            _refresh([StorePath(place.store, x) for x in chain_to(place.path)[-2::-1]], place)
     if transaction.has_cut_off_append(tree, place.path):
         with trees.claimed(tree, [place.path], groups.outside(place.store)):
             transaction.undo_cut_off_append(tree, place.path)
+
+
+def _may_be_unlisted(tree: Tree, folder: str) -> bool:
+    """A node that is copied from its draft opens before the groups above it list it again."""
+    drafts = [x for x in tree.names(folder) if x.startswith(NEW)]
+    are_whole = (groups.has_metadata(tree.names(join(folder, x))) for x in drafts)
+    return any(are_whole) and groups.has_metadata(tree.names(folder))
 
 
 def check_is_one_array(place: Any) -> None:
