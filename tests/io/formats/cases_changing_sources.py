@@ -3,9 +3,7 @@
 import base64
 import contextlib
 import ctypes
-import email.utils
 import glob
-import http.server
 import json
 import os
 import re
@@ -27,8 +25,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
-from tests.support.scenes.remote_files import DIMS, SKERRY, noise
+from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.scenes.remote_files import DIMS, SKERRY, noise, web_server
 
 warnings.simplefilter("ignore")
 
@@ -54,71 +52,6 @@ def program(code, *before, **variables):
 
 
 @contextlib.contextmanager
-def web_server(
-    status_of=lambda path: None,
-    is_cut=lambda path: False,
-    absent=404,
-    longest_range=2**40,
-    tag=lambda about: about.st_mtime_ns,
-    token=None,
-    cache=None,
-):
-    """It serves the working folder on the loopback, and allows no listing. It gives its URL."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def answer(self, status, body=b"", headers=()):
-            self.send_response(status)
-            for header in ("Content-Length", len(body)), *headers:
-                self.send_header(*header)
-            self.end_headers()
-            if self.command == "GET":
-                self.wfile.write(body)
-
-        def do_GET(self):
-            if token and self.headers["Authorization"] != token:
-                return self.answer(401)
-            if status := 403 if "list-type" in self.path else status_of(self.path):
-                return self.answer(status)
-            if not (file := Path(self.path.lstrip("/"))).is_file():
-                return self.answer(absent)
-            if self.command == "GET" and is_cut(self.path):
-                self.send_response(200)
-                self.send_header("Connection", "close")
-                return self.end_headers()
-            body, about = file.read_bytes(), file.stat()
-            if cache is not None:  # as in front of a server that says "Vary: Accept-Encoding"
-                entry = file, self.headers["Accept-Encoding"]
-                body, about = cache.setdefault(entry, (body, about))
-            date = email.utils.formatdate(about.st_mtime, usegmt=True)
-            headers = [("ETag", f'"{tag(about)}"'), ("Last-Modified", date)] if tag else []
-            asked = re.match(r"bytes=(\d*)-(\d*)", self.headers.get("Range", ""))
-            if not (asked and longest_range):
-                return self.answer(200, body, headers)
-            start = int(asked[1]) if asked[1] else max(0, len(body) - int(asked[2]))
-            part = body[start : int(asked[2]) + 1 if asked[1] and asked[2] else None]
-            part = part[:longest_range]
-            headers.append(("Content-Range", f"bytes {start}-{start + len(part) - 1}/{len(body)}"))
-            return self.answer(206, part, headers)
-
-        do_HEAD = do_GET
-
-        def log_message(self, *_):
-            pass
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 256
-
-    server = Server(("127.0.0.1", 0), Handler)
-    threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-    try:
-        yield f"http://127.0.0.1:{server.server_port}"
-    finally:
-        server.shutdown()
-
-
-@contextlib.contextmanager
 def s3_server():
     """An imitation of S3 on the loopback, with a bucket "ocean"."""
     code = """
@@ -139,7 +72,6 @@ def s3_server():
         yield
 
 
-@known_bug
 @case("lost", seconds=90)
 def reading_back_from_a_zip_store_does_not_empty_it():
     """P191, P85. Plain use: make an array in `ZipStore(path, mode="w")`, and read it on a mesh
@@ -163,7 +95,6 @@ def reading_back_from_a_zip_store_does_not_empty_it():
     assert np.array_equal(again[...], data)
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_shard_that_arrives_empty_is_not_read_as_the_fill_value():
     """P8, P75. An ordinary fault: a server or proxy that ends its answers by closing the connection
@@ -185,7 +116,6 @@ def a_shard_that_arrives_empty_is_not_read_as_the_fill_value():
             assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_netcdf_file_that_is_copied_over_and_opened_again_gives_its_new_values():
     """P1, P53. Plain use: read a NetCDF 4 file, `cp` a newer one over it, and open it again.
@@ -226,7 +156,6 @@ def a_netcdf_file_that_is_copied_over_and_opened_again_gives_its_new_values():
             assert mean == 2, f"the file has only twos, and their mean is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def references_that_are_made_anew_do_not_give_new_values_the_old_dates():
     """P53, P115. Plain use: a dataset is opened from a file of Kerchunk's references, and that file
@@ -262,7 +191,6 @@ def references_that_are_made_anew_do_not_give_new_values_the_old_dates():
             assert np.array_equal(days, levels), f"days {days} have the values of days {levels}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_remote_netcdf_file_that_was_opened_with_a_token_is_watched():
     """P53, P115. Plain use: `fs.open(url, headers={"Authorization": ...})` is given to xarray, and
@@ -293,7 +221,6 @@ def a_remote_netcdf_file_that_was_opened_with_a_token_is_watched():
             assert np.array_equal(days, levels), f"days {days} have the values of days {levels}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_chunk_that_changes_behind_a_web_cache_is_not_mixed_with_old_ones():
     """P53. Plain use: Zarr from a web server behind a cache or a CDN, which is written anew after
@@ -319,7 +246,6 @@ def a_chunk_that_changes_behind_a_web_cache_is_not_mixed_with_old_ones():
             assert first == second, f"one array has rows of {first} and of {second}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_short_answer_for_a_remote_netcdf_file_is_not_read_as_data():
     """P8, P1. Rare: a server gives less than the range that was asked for, and says so in its
@@ -340,7 +266,6 @@ def a_short_answer_for_a_remote_netcdf_file_is_not_read_as_data():
             assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def bounds_that_are_left_undecoded_keep_their_own_files_units():
     """P193. Rare: `decode_times={"time_bnds": False}`, for eight files or more that each count from
@@ -364,7 +289,6 @@ def bounds_that_are_left_undecoded_keep_their_own_files_units():
     assert np.array_equal(got, expected), f"{expected[-1, 0]} was read as {got[-1, 0]}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def preprocess_changes_each_files_attributes_once():
     """P193, P41. Plain use, if uncommon: `preprocess=` changes an attribute that is an array, in
@@ -395,7 +319,6 @@ def preprocess_changes_each_files_attributes_once():
     assert np.array_equal(got, expected), f"{np.isnan(got).sum()} of {got.size} values became NaN"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def an_unchanging_store_that_workers_cannot_see_is_not_read_as_the_fill_value():
     """P1, P191. Plain use: `unchanging=True`, which is true here, for a store in fsspec's memory.
@@ -416,7 +339,6 @@ def an_unchanging_store_that_workers_cannot_see_is_not_read_as_the_fill_value():
         assert mean == 1, f"the mean of an array of ones is {mean}"
 
 
-@known_bug
 @case("hang", seconds=150)
 def a_loop_over_remote_netcdf_files_does_not_deadlock():
     """P7. Plain use: open one remote NetCDF file after another, as docs/packages.md says to, and
@@ -456,7 +378,6 @@ def a_loop_over_remote_netcdf_files_does_not_deadlock():
     assert last == "end", f"the script stood still for 35 s, or failed, at file {last}"
 
 
-@known_bug
 @case("hang", seconds=120)
 def a_script_ends_after_it_has_given_up_on_a_silent_web_server():
     """P7, P75. An ordinary fault: a server that sends no ETag or date stops answering, while the
@@ -493,7 +414,6 @@ def a_script_ends_after_it_has_given_up_on_a_silent_web_server():
             assert script.returncode == 0, "the script is still there, 35 s after its last line"
 
 
-@known_bug
 @case("crash", seconds=120)
 def a_netcdf_3_file_that_is_rewritten_as_it_is_read_spares_the_mesh():
     """P53, P196. An ordinary fault: a file that was opened with `engine="scipy"` is copied over
@@ -531,7 +451,6 @@ def a_netcdf_3_file_that_is_rewritten_as_it_is_read_spares_the_mesh():
         assert other.sum().item() == 45
 
 
-@known_bug
 @case("crash", seconds=120)
 def one_silent_file_among_many_spares_the_mesh():
     """P75. An ordinary fault: one file of an archive gives nothing, as if it were on tape, while
@@ -559,7 +478,6 @@ def one_silent_file_among_many_spares_the_mesh():
         assert other.sum().item() == 45
 
 
-@known_bug
 @case("promise", seconds=90)
 def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
     """P191 ("a bucket, listable or not"). Plain use: `sk.open_zarr` of a bucket with no listing.
@@ -583,7 +501,6 @@ def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
         assert np.array_equal(sst.to_numpy(), data)
 
 
-@known_bug
 @case("promise", seconds=90)
 def the_scripts_aws_keys_reach_the_workers_through_xarray_too():
     """P191, and docs/data.md: "the driver's `AWS_*` variables ... are passed on to the workers".
@@ -606,7 +523,6 @@ def the_scripts_aws_keys_reach_the_workers_through_xarray_too():
             assert np.array_equal(xr.open_zarr("s3://ocean/a.zarr", **SKERRY).sst.values, data)
 
 
-@known_bug
 @case("promise", seconds=120)
 def opening_many_files_with_long_coordinates_keeps_to_the_memory_limit():
     """P17, P192. Plain use: `open_mfdataset` of 30 days of a record at 10 Hz, with `memory_limit`.
@@ -634,7 +550,6 @@ def opening_many_files_with_long_coordinates_keeps_to_the_memory_limit():
         assert (added := peak() - before) < 64e6 + 24 * 2**20, f"it grew by {added / 1e6:.0f} MB"
 
 
-@known_bug
 @case("promise", seconds=90)
 def shards_are_read_from_a_server_that_ignores_ranges():
     """P191. Plain use: a sharded array behind a server that answers a range with the whole file, as
@@ -656,7 +571,6 @@ def shards_are_read_from_a_server_that_ignores_ranges():
             assert "range" in str(error).split("caused by")[0].lower(), error
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_busy_web_server_is_not_taken_to_say_that_a_chunk_is_absent():
     """P53, P191. An ordinary fault for a false error, and rare for wrong values: a web server
@@ -683,7 +597,6 @@ def a_busy_web_server_is_not_taken_to_say_that_a_chunk_is_absent():
             assert (got := x.to_numpy()).all(), f"an array of ones was read as {got[:, 0]}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off():
     """K8. P122, P72. Rare: a model has the file open, with `HDF5_USE_FILE_LOCKING=FALSE`, as many
@@ -723,7 +636,6 @@ def a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off():
     assert (xr.load_dataset("run.nc").sst == 1).all(), "what the model wrote is not in the file"
 
 
-@known_bug
 @case("lost", seconds=120)
 def the_next_writer_deletes_no_stranger_that_a_killed_one_swapped_away():
     """K9. P77. Rare: somebody gives another folder the store's name just before a write exchanges
@@ -763,7 +675,6 @@ def the_next_writer_deletes_no_stranger_that_a_killed_one_swapped_away():
     assert any("one.tex" in files for _, _, files in os.walk(".")), "the other folder was deleted"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_second_change_within_one_tick_of_a_server_is_seen():
     """K23. P53. Rare: a chunk is written, the array is opened, and the chunk is written again at
@@ -794,7 +705,6 @@ def a_second_change_within_one_tick_of_a_server_is_seen():
                 assert first == second, f"one array has rows of {first} and of {second}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_cache_store_on_a_shared_disk_gives_no_old_chunks():
     """K24. P201, P115. Plain use of zarr's `CacheStore`, with its cache in a folder: one row is
@@ -823,7 +733,6 @@ def a_cache_store_on_a_shared_disk_gives_no_old_chunks():
             assert (rows == 2).all(), f"the store has only twos, and was read as {rows}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached():
     """S13. P115, P194. Plain use: open a Zarr store without chunks, look at a scalar coordinate,
@@ -855,7 +764,6 @@ def new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached():
             assert run == mean, f"the values of run {mean:g} are labelled as run {run}"
 
 
-@known_bug
 @case("wrong", seconds=120)
 def a_write_through_a_cache_gives_its_other_readers_no_blanks():
     """S9. P197, P8. Plain use: two programs share the folder of a `simplecache::`. One reads a
@@ -892,7 +800,6 @@ def a_write_through_a_cache_gives_its_other_readers_no_blanks():
     assert lowest == "1", f"a variable of ones, which nobody wrote, was read with {lowest} in it"
 
 
-@known_bug
 @case("promise", seconds=150)
 def a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so():
     """K78. P56. Rare: one script writes into a group of a store in S3 while another is replacing

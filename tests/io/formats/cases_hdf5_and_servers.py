@@ -123,7 +123,6 @@ def assert_gives_up(opener):
         silent.clear()
 
 
-@known_bug
 @case("wrong")
 def virtual_source_that_workers_may_not_open_is_read_as_zeros():
     """One source of a virtual dataset can be read by the script, and not by the workers' account.
@@ -184,7 +183,6 @@ def write_to_a_variable_with_unfiltered_edge_chunks_stores_garbage():
         assert not (count := np.sum(file["sst"][...] != written)), f"{count} elements differ"
 
 
-@known_bug
 @case("wrong")
 def relative_link_in_hdf5_gives_the_values_of_an_earlier_folder():
     """P1, P194: "a relative path keeps its meaning", and P195. It is rare: a script goes from one
@@ -211,7 +209,6 @@ def relative_link_in_hdf5_gives_the_values_of_an_earlier_folder():
             assert mean == run, f"run {run} has the mean {mean}"
 
 
-@known_bug
 @case("hang", seconds=150)
 def silent_server_of_a_netcdf_file_is_not_given_up():
     """P75: "a file silent for 22 s" raises, and P7. It takes an ordinary fault: a web server stops
@@ -244,7 +241,6 @@ def snapshot_by_hard_links_fails_the_jobs_that_are_reading():
         assert np.array_equal(x.to_numpy(), sst)
 
 
-@known_bug
 @case("promise", seconds=200)
 def silent_server_fails_later_reads_from_a_sound_one():
     """P75, P85. It takes an ordinary fault: a server with no ETags falls silent as the script reads

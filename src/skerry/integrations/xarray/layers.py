@@ -8,6 +8,7 @@ import copy
 import itertools
 import os
 import sys
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
@@ -25,13 +26,30 @@ from xarray.core import indexing
 from skerry.io.formats import versions
 from skerry.io.formats.base import Decoder
 from skerry.io.formats.netcdf import reader as netcdf
-from skerry.io.formats.reading import packing
+from skerry.io.formats.reading import packing, web
 from skerry.io.formats.zarr import stores
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 _NETCDF = NetCDF4ArrayWrapper, H5NetCDFArrayWrapper, ScipyArrayWrapper
-# This holds the `xarray_records.Scope` of the call that is opening or chunking, if one is.
-recorder: ContextVar[Any] = ContextVar("recorder", default=None)
+
+
+class _WeakVariable:
+    """A context variable that keeps nothing alive. asyncio copies the context into each request,
+    and a file that fsspec's own thread let go of would wait there for h5py's lock."""
+
+    def __init__(self, name: str) -> None:
+        self._variable = ContextVar[Any](name, default=None)
+        self.reset = self._variable.reset
+
+    def get(self) -> Any:
+        return (reference := self._variable.get()) and reference()
+
+    def set(self, value: Any) -> Any:
+        return self._variable.set(value and weakref.ref(value))
+
+
+# This has the `records.Scope` of the call that is opening or chunking, if one is.
+recorder: Any = _WeakVariable("recorder")
 
 
 class Guarded(BackendArray):
@@ -157,9 +175,15 @@ def remote_version(backend: Any) -> int | None:
     """None if its server tells none, or tells another each time, as mirrors may."""
     if remote := remote_file_of(backend.datastore):
         with contextlib.suppress(versions.NoVersion):
-            first, second = (stores.version_of_url(remote.fs, remote.path) for _ in range(2))
-            return first if first == second else None
+            ask = partial(stores.version_of_url, remote.fs, remote.path, **options_of(remote))
+            return first if (first := ask()) == ask() != versions.UNKNOWN else None
     return None
+
+
+def options_of(remote: Any) -> dict[str, Any]:
+    """Those that a file on the web was opened with, such as a token, if its client lacks them."""
+    is_own = web.is_client(remote.fs) and remote.kwargs != remote.fs.kwargs
+    return dict(remote.kwargs) if is_own else {}
 
 
 def can_reopen(backend: Any) -> bool:

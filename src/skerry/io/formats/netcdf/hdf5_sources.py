@@ -1,20 +1,24 @@
 """The other files that an HDF5 file takes values from, by virtual datasets, links or raw storage.
 
-HDF5 gives the fill value for a virtual dataset whose source is absent, and does not say so.
+HDF5 gives the fill value for a virtual dataset whose source it cannot open, and does not say so.
 """
 
+import contextlib
+import fcntl
 import functools
 import itertools
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import versions
+from skerry.io.formats.base import opening
 from skerry.io.formats.reading import reader_process
 
 # Each kind of reference is known by the environment variable that lists folders to seek it in.
 _VIRTUAL, _LINK, _RAW = "HDF5_VDS_PREFIX", "HDF5_EXT_PREFIX", "HDF5_EXTFILE_PREFIX"
+_HEAD = 24  # bytes of a superblock
 _Reference = tuple[str, str, str]  # the kind, the file's name, and the place within that file
 
 
@@ -40,6 +44,26 @@ def sources_of(path: str) -> tuple[str, ...]:
     return tuple(x for x in paths if x != path)
 
 
+@contextlib.contextmanager
+def within_reach(sources: Sequence[str]) -> Iterator[None]:
+    """For a block in which HDF5 reads. It raises if a source is there, but could not be opened."""
+    _try_to_open(sources)
+    yield
+    _try_to_open(sources)
+
+
+def _try_to_open(sources: Sequence[str]) -> None:
+    for path in sources:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError), open(path, "rb") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                if os.environ.get("HDF5_USE_FILE_LOCKING") not in ("FALSE", "0"):
+                    raise StoreError(f"{path} cannot be read while it is being written") from None
+            except OSError:  # HDF5 does without locks where a file system has none.
+                pass
+
+
 def _candidates(kind: str, name: str, parent: str) -> list[str]:
     """The paths that HDF5 tries, in its order."""
     if name == ".":
@@ -55,34 +79,42 @@ def _candidates(kind: str, name: str, parent: str) -> list[str]:
 
 
 def has_signature(path: str) -> bool:
-    """Whether it is an HDF5 file. A block of the user's, of 512 bytes doubled, may come first."""
+    """Whether it is an HDF5 file."""
     with open(path, "rb", buffering=0) as file:
-        starts = itertools.chain([0], (512 << k for k in itertools.count()))
-        found = (os.pread(file.fileno(), 8, start) for start in starts)
-        return b"\x89HDF\r\n\x1a\n" in itertools.takewhile(bool, found)
+        return bool(_superblock(file.fileno()))
+
+
+def is_marked_as_open(file: int) -> bool:
+    """HDF5 notes in a file that it has it open for writing, whether or not it takes a lock."""
+    block = _superblock(file).ljust(_HEAD, b"\0")
+    return bool(block[20 if block[8] < 2 else 11] & 1)  # The flags' place depends on the version.
+
+
+def _superblock(file: int) -> bytes:
+    """Its start, if it has one. A block of the user's, of 512 bytes doubled, may come first."""
+    starts = itertools.chain([0], (512 << k for k in itertools.count()))
+    found = itertools.takewhile(bool, (os.pread(file, _HEAD, start) for start in starts))
+    return next((x for x in found if x.startswith(b"\x89HDF\r\n\x1a\n")), b"")
 
 
 @functools.lru_cache(4096)
 def _references(path: str, version: int) -> list[_Reference]:
-    try:
-        return reader_process.call(list_references, path) if has_signature(path) else []
-    except (OSError, RuntimeError):  # It is damaged or has gone, which its reader will report.
-        return []
+    with opening(path):  # A failure is no answer, and so is not remembered.
+        is_hdf5 = version and has_signature(path)
+        return reader_process.call(list_references, path) if is_hdf5 else []
 
 
 @functools.lru_cache(4096)
 def _has(path: str, version: int, place: str) -> bool:
-    return reader_process.call(_contains, path, place)
+    with opening(path):
+        return reader_process.call(_contains, path, place)
 
 
 def _contains(path: str, place: str) -> bool:
     import h5py
 
-    try:
-        with h5py.File(path) as file:
-            return place in file
-    except OSError:
-        return False
+    with h5py.File(path) as file:
+        return place in file
 
 
 def list_references(path: str) -> list[_Reference]:
