@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 is_worker = False  # whether this process is a rank of some mesh
+_ROOT = str(Path(__file__).parents[1])
 
 
 def python_command(module: str, *arguments: str) -> list[str]:
@@ -20,4 +21,8 @@ def python_command(module: str, *arguments: str) -> list[str]:
         f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; "
         "gc.freeze(); gc.enable(); main()"
     )
-    return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]
+    return [sys.executable, "-P", "-c", boot, _ROOT, *arguments]
+
+
+def is_python_command(words: list[object]) -> bool:
+    return words[:3] + words[4:5] == [sys.executable, "-P", "-c", _ROOT]

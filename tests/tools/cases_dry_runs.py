@@ -18,7 +18,6 @@ from tests.support.scenes.sites import (
 )
 
 
-@known_bug
 @case("lost", seconds=60)
 def dry_runs_block_destroys_older_parquet_files():
     """P42 and P117: a block refuses to overwrite or remove an older file through pandas or Arrow's
@@ -188,7 +187,6 @@ def explaining_a_job_uses_up_its_piped_input():
     assert said == "3", f"the real job got {said} of its 3 lines"
 
 
-@known_bug
 @case("lost", seconds=60)
 def program_started_in_a_dry_runs_block_removes_the_old_result():
     """K10. P42 and P117. Plain use; docs/explain.md admits it as a limit.

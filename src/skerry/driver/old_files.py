@@ -1,17 +1,19 @@
 """Refusing Python's own removals and overwrites in a dry run that has no sandbox.
 
 A job often clears its last output first, and a dry run would then stop before it made another.
-Python's audit events do not show what C libraries and other programs do.
+Python's audit events do not show what C libraries do. Nor do they show what another program does, so
+none may be started.
 """
 
 import os
 from pathlib import PurePath
 from typing import Any
 
+from skerry.booting import is_python_command
 from skerry.errors import PlanError
 
 # For each audit event, which of its arguments are a path that it changes and that path's folder.
-EVENTS: dict[str, tuple[int, int | None]] = {
+_CHANGES: dict[str, tuple[int, int | None]] = {
     "open": (0, None),
     "os.link": (1, 3),
     "os.mkdir": (0, 2),
@@ -22,6 +24,8 @@ EVENTS: dict[str, tuple[int, int | None]] = {
     "os.truncate": (0, None),
     "shutil.rmtree": (0, 1),
 }
+_STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"
+EVENTS = frozenset((*_CHANGES, *_STARTS))
 
 
 class OldFileError(PlanError, PermissionError):
@@ -38,13 +42,21 @@ class OldFiles:
         return path in self.made or any(str(x) in self.made for x in PurePath(path).parents)
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _STARTS:
+            if event != "os.system" and is_python_command(list(arguments[1])):
+                return  # It is one of our own, such as the reader of NetCDF files.
+            raise OldFileError(
+                f"this would really run {arguments[0]!r} during a dry run, which could change any "
+                f"file. Do it before or after the block. To plan a job that does it, use "
+                f"sk.explain(job)"
+            )
         only_adds = event in ("os.link", "os.mkdir", "os.symlink")
         if event == "open":
             name, _, flags = arguments
             if isinstance(name, int) or not flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC):
                 return
             only_adds = flags & os.O_EXCL or (flags & os.O_APPEND and not flags & os.O_TRUNC)
-        name, folder = (None if k is None else arguments[k] for k in EVENTS[event])
+        name, folder = (None if k is None else arguments[k] for k in _CHANGES[event])
         path = _resolved(name, folder)
         if event in ("open", "os.truncate"):
             if os.path.exists(path) and not (os.path.isfile(path) and os.path.getsize(path)):

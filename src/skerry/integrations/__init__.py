@@ -35,6 +35,7 @@ for_old_files = Switch(
         "h5py": ("for_h5py",),
         "netCDF4": ("for_netcdf4",),
         "pandas": ("pandas.dry_writing",),
+        "pyarrow": ("for_arrow",),
         "pyarrow.parquet": ("for_parquet",),
         "threading": ("for_threading",),
     },

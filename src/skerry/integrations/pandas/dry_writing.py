@@ -2,6 +2,7 @@
 
 import os
 from typing import Any
+from urllib.parse import unquote, urlsplit
 
 from skerry.integrations.wrapping import Function, report_opening, wraps
 
@@ -9,5 +10,7 @@ from skerry.integrations.wrapping import Function, report_opening, wraps
 @wraps("pandas:DataFrame.to_parquet", always=True)
 def _to_parquet(original: Function, self: Any, path: Any = None, *args: Any, **kwargs: Any) -> Any:
     if isinstance(path, (str, os.PathLike)):
-        report_opening(os.path.expanduser(path), writes=True)
+        name = os.fsdecode(path)
+        name = unquote(urlsplit(name).path) if name.startswith("file:") else name
+        report_opening(os.path.expanduser(name), writes=True)
     return original(self, path, *args, **kwargs)
