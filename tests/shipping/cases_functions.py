@@ -19,7 +19,6 @@ from tests.support.scenes.sites import (
 )
 
 
-@known_bug
 @case("wrong", seconds=60)
 def made_up_data_of_the_trial_ends_up_in_the_result():
     """P1 and P40: a function runs with the values that it had when it was applied. Plain use.
@@ -174,7 +173,6 @@ def install_tides(folder, version, datum):
     return path_with(packages)
 
 
-@known_bug
 @case("wrong", seconds=150)
 @isolated
 def other_version_of_a_package_goes_unseen_unless_it_is_a_plain_attribute():
@@ -205,7 +203,6 @@ def other_version_of_a_package_goes_unseen_unless_it_is_a_plain_attribute():
     assert said in ("[0.75]", "refused" * TRIGGER), f"every height is 0.75, and it gives {said}"
 
 
-@known_bug
 @case("security", seconds=120)
 @isolated
 def function_that_holds_environ_takes_every_credential_to_the_cluster():
@@ -358,7 +355,6 @@ def other_table_of_the_same_size_and_date_is_mixed_into_a_result():
     assert_of_one_table(lambda classes: np.load("current.npy")[classes], publish)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def large_integers_are_rounded_to_a_guessed_float():
     """P186: "A result that would lose values in the guessed dtype raises". Rare: integers over
@@ -419,7 +415,6 @@ def reading_a_slice_of_a_formula_decodes_it_again_for_every_tile():
     assert read <= 3 * got.nbytes, f"it decoded {read >> 20} MiB, to give {got.nbytes >> 20}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def successor_imports_a_constant_that_was_edited_while_the_job_ran():
     """P14, P40 and P130: a recovery ends with the same bits. An ordinary fault, after the analyst
@@ -452,7 +447,6 @@ def successor_imports_a_constant_that_was_edited_while_the_job_ran():
     assert said in ("[2.]", "refused" * TRIGGER), f"the gain is 2, and the result has {said}"
 
 
-@known_bug
 @case("wrong", seconds=120)
 @isolated
 def analysts_variable_is_taken_for_the_machines_and_left_behind():
@@ -513,7 +507,6 @@ def with_resolver(body):
     assert said in ("1000", "refused" * TRIGGER), f"the largest is 1000, and it gives {said}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def resolver_of_pyyaml_does_not_reach_the_workers():
     """K14. P40 and P111. Plain use, if the setting matters to few elements.
@@ -550,7 +543,6 @@ def default_audit_passes_any_function_that_adds_a_little_noise():
     """)
 
 
-@known_bug
 @case("wrong", seconds=120)
 def element_of_a_ufunc_in_c_changes_between_two_reads():
     """K26. P113. Rare: a compiled ufunc that reads something which then changes.
@@ -588,7 +580,6 @@ def element_of_a_ufunc_in_c_changes_between_two_reads():
     assert said in ("2.0 2.0", "refused" * TRIGGER), f"two reads of one element give {said}"
 
 
-@known_bug
 @case("hang", seconds=90)
 @isolated
 def tracing_a_function_that_starts_a_program_leaves_a_stuck_process():

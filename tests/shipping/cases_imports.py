@@ -5,10 +5,9 @@ import os
 import sys
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-@known_bug
 @case("promise")
 def a_failed_import_has_every_later_function_refused():
     """P40, P15. Plain use: the script has tried an optional package, whose import failed after it

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,7 @@ from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
-from skerry.api.functions.applying import apply_gufunc, trial
+from skerry.api.functions.applying import apply_gufunc, captured_for, trial
 from skerry.api.functions.creation import arange, asarray
 from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
@@ -24,7 +25,7 @@ from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.layout import Shard
 from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
-from skerry.shipping.capture import Casting, WithConstants
+from skerry.shipping.capture import Casting, WithConstants, name_of
 
 _LONGEST_INDEX = 2**20  # that is made on the driver
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
@@ -165,8 +166,13 @@ def _dtype_of(
         return np.dtype(meta.dtype if dtype is None else dtype), "stated"
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
     look = arrays[0]._program.look_for_failure if arrays else bool
-    (tried,) = trial(lambda *blocks: call({}, *blocks)[0], dtypes, shapes, 1, "dtype", look)
+    first = captured_for(arrays[0] if arrays else None, functools.partial(_first_result, call))
+    (tried,) = trial(replace(first, name=name_of(call)), dtypes, shapes, 1, "dtype", look)
     return tried.dtype, "same values"
+
+
+def _first_result(call: Positioned, *blocks: np.ndarray) -> Any:
+    return call({}, *blocks)[0]
 
 
 def shared_chunks(operands: Sequence[tuple[Any, Names]]) -> dict[Any, Lengths]:

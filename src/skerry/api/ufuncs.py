@@ -23,6 +23,7 @@ from skerry.driver import operations
 from skerry.layout import MONOID_OF, MONOIDS
 from skerry.ops.elementwise import Output
 from skerry.shipping.capture import Captured
+from skerry.shipping.pickling.pickler import is_tested_ufunc
 
 _PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
     np.matmul: products.matmul,
@@ -93,7 +94,7 @@ def _portable(ufunc: np.ufunc) -> Any:
     if getattr(np, ufunc.__name__, None) is ufunc:
         return ufunc
     # It is captured at each call, as its package's settings may have changed.
-    return Captured.of(ufunc, kind="ufunc in C" if type(ufunc) is np.ufunc else "user's")
+    return Captured.of(ufunc, kind="ufunc in C" if is_tested_ufunc(ufunc) else "user's")
 
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:

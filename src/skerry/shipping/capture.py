@@ -40,7 +40,7 @@ class Captured:
 
     name: str
     blob: bytes = field(repr=False)
-    # Skerry's own code is not checked. A ufunc in C is audited, but its cells get no checksums.
+    # Skerry's own code is not checked. A tested package's ufunc is audited, but has no checksums.
     kind: Kind = "user's"
 
     @property
@@ -72,6 +72,13 @@ class Captured:
                 return snapshot.function(*operands)
             with snapshot.entered():
                 return snapshot.function(*operands)
+
+    def on_trial(self, *operands: Any, **keywords: Any) -> Any:
+        """On the driver, just after the capture: call a copy, so that nothing which the function
+        remembers of made-up operands reaches the script or a worker."""
+        snapshot = Snapshot(self.blob, is_on_trial=True)
+        with _FailingAlone(self.name), snapshot.entered():
+            return snapshot.function(*operands, **keywords)
 
     def __reduce__(self) -> Any:
         original = _is_recapturing.get() and self._original
@@ -249,6 +256,9 @@ def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:
     if is_time != (result.dtype.kind in "mM") or not np.can_cast(result.dtype, dtype, "same_kind"):
         return False
     if not is_time and np.can_cast(result.dtype, dtype):
+        if casting == "same values" and result.dtype.kind in "iu" and dtype.kind in "fc":
+            with np.errstate(invalid="ignore"):  # NumPy calls it safe, though it rounds past 2**53.
+                return np.array_equal(result.astype(dtype).real.astype(result.dtype), result)
         return True
     if casting == "safe":
         return False

@@ -82,8 +82,9 @@ class _Unpickler(pickle.Unpickler):
 
 
 class Snapshot:
-    def __init__(self, blob: bytes) -> None:
-        file = io.BytesIO(blob)
+    def __init__(self, blob: bytes, is_on_trial: bool = False) -> None:
+        """One that `is_on_trial` has just been taken in this process, so its state is in place."""
+        file, self._is_on_trial = io.BytesIO(blob), is_on_trial
         imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
         self._surroundings = opening.surroundings
@@ -159,6 +160,10 @@ class Snapshot:
             raise PlanError(refusal)
 
     def _enter(self, undo: contextlib.ExitStack) -> None:
+        if self._is_on_trial:
+            undo.callback(is_beside_threads.set, is_beside_threads.get())
+            is_beside_threads.set(True)
+            return
         _use_filters(self._filters, undo)
         if is_beside_threads.get():
             if not self._is_in_place():

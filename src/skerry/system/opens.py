@@ -82,7 +82,8 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
             try:
                 end_with_parent()
                 _share_no_file(but=theirs.fileno())
-                socket.send_fds(theirs, [b"."], [_hold_opens(_SYSCALLS)])
+                socket.send_fds(theirs, [b"."], [listener := _hold_opens(_SYSCALLS)])
+                os.close(listener)  # or a program that the call starts would wait on it for ever
                 # OpenMP's threads are gone, and it makes new ones only for a new thread.
                 (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
                 thread.join()

@@ -14,9 +14,10 @@ from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
 from skerry.api.files import is_unread
+from skerry.api.functions.applying import captured_for
 from skerry.driver import foreign
 from skerry.errors import MeshError
-from skerry.integrations.wrapping import mesh_of, sk, wraps
+from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
 from skerry.ops.arguments import own_copy
 from skerry.ops.per_block import Grid, Result
@@ -163,9 +164,10 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
         }
         return parts.assembled(variables, parts.indexes_within(dict.fromkeys(x.dims, slice(0))))
 
+    captured = captured_for(array_in(given), func)
     try:
         args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
-        call = functools.partial(func, *args, **own_copy(dict(kwargs)))
+        call = functools.partial(captured.on_trial, *args, **own_copy(dict(kwargs)))
         result = foreign.watched(call, mesh_of(given)._program.look_for_failure)
     except MeshError:
         raise

@@ -31,7 +31,7 @@ HOLDERS = (
     *(f"{x}.options:OPTIONS" for x in ("xarray.core", "xclim.core", "flox", "cf_xarray")),
     *("pint:application_registry", "cf_xarray.units:units", "xclim.core.units:units"),
     *("climpred.options:OPTIONS", "pandas:options", "statsmodels.formula:options"),
-    "netCDF4:default_fillvals",
+    *("netCDF4:default_fillvals", "os:environ", "os:environb", "posix:environ"),
 )
 UNSET = object()
 _libc = ctypes.CDLL(None)
@@ -300,6 +300,27 @@ def _set_locale(_: Any, options: Options) -> None:
                 refuse(f"the script has set the locale {value}. Install it on the workers too")
 
 
+def _yamls(yaml: Any) -> Options:
+    """What each loader and dumper has in its tables, beyond what it inherits."""
+    classes = {k: x for k, x in vars(yaml).items() if k.endswith(("Loader", "Dumper"))}
+    return {
+        (name, table, key): x
+        for name, cls in classes.items()
+        for table, entries in vars(cls).items()
+        if table.startswith("yaml_")
+        for key, x in entries.items()
+        if x != getattr(super(cls, cls), table).get(key)
+    }
+
+
+def _set_yamls(yaml: Any, options: Options) -> None:
+    for (name, table, key), value in options.items():
+        entries = dict(getattr(cls := getattr(yaml, name), table))
+        inherited = getattr(super(cls, cls), table).get(key, UNSET)
+        _update(entries, {key: inherited if value is UNSET else value})
+        setattr(cls, table, {k: list(x) if type(x) is list else x for k, x in entries.items()})
+
+
 def _together(**parts: _Access) -> _Access:
     """The settings of one module, under keys that begin with the name of their part."""
 
@@ -415,6 +436,7 @@ TABLE = {
     "numba": _attributes(lambda x: x.config, "DISABLE_JIT", "BOUNDSCHECK"),
     "h5py": _attributes(lambda x: x.get_config(), "complex_names", "bool_names", "track_order"),
     "netCDF4": _entries(lambda x: x.default_fillvals),
+    "yaml": _Access(_yamls, _set_yamls),
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _together(
         limit=_pair("field_size_limit", "field_size_limit"),

@@ -29,7 +29,9 @@ _PINNED = re.compile(
 )
 # These describe a machine, its software or its place in a job.
 _MACHINES_OWN = re.compile(
-    r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|SSH|LD|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
+    r"(SLURMD?(?!_ARRAY)|SRUN|RAY|PMIX?|OMPI|UCX|XDG|CONDA)_.*|PYTHON.*|PATH|VIRTUAL_ENV"
+    r"|SSH_(AUTH_.*|AGENT_.*|ASKPASS.*|CLIENT|CONNECTION|ORIGINAL_COMMAND|TTY|TUNNEL|USER_AUTH)"
+    r"|LD_(LIBRARY_PATH.*|RUN_PATH|PRELOAD|AUDIT|BIND_NO[WT]|DEBUG.*|PROFILE.*)"
     r"|HOST(NAME)?|TE?MP(DIR)?|DISPLAY|CUDA_VISIBLE_DEVICES"
 )
 # OpenMP, MPI and readline note in these what they have found or done in one process.
@@ -43,6 +45,7 @@ class Surroundings(NamedTuple):
     path: tuple[str, ...]
     argv: tuple[str, ...]
     variables: dict[str, str | None]  # of the environment. None is for one that has been removed
+    fallbacks: dict[str, str]  # named ones that may be a machine's own, for a worker that has none
     unlisted: dict[str, str]  # those that only C and other programs see, as after `os.putenv`
     zone: str | None  # the machine's time zone
     decimals: decimal.Context
@@ -61,6 +64,7 @@ class Surroundings(NamedTuple):
             path,
             argv,
             _variables(words),
+            _fallbacks(words),
             _unlisted(),
             _machines_zone(),
             decimals,
@@ -85,6 +89,9 @@ class Surroundings(NamedTuple):
         is_elsewhere = self.zone != _machines_zone() and not self.variables.get("TZ")
         variables = self.variables | {"TZ": self.zone} if is_elsewhere else self.variables
         changes = {name: x for name, x in variables.items() if os.environ.get(name) != x}
+        for name, x in self.fallbacks.items():
+            if name not in os.environ and (os.path.exists(x) or not os.path.isabs(x)):
+                changes[name] = x
         if not os.path.isdir(changes.get("HOME") or "/"):  # Packages keep their caches there.
             del changes["HOME"]
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
@@ -142,6 +149,12 @@ def _variables(words: Collection[str]) -> dict[str, str | None]:
         if not (is_as_at_boot and (is_withheld or _MACHINES_OWN.fullmatch(name))):
             variables[name] = value
     return variables
+
+
+def _fallbacks(words: Collection[str]) -> dict[str, str]:
+    """Their names do not tell: `TEMP` may be a folder, or a temperature."""
+    own = (x for x in sorted(os.environ) if _MACHINES_OWN.fullmatch(x) or _PINNED.fullmatch(x))
+    return {name: os.environ[name] for name in own if name in words}
 
 
 def _unlisted() -> dict[str, str]:

@@ -3,6 +3,7 @@
 A pickle will not do, as its bytes depend on which equal objects happen to be one and the same.
 """
 
+import ast
 import contextlib
 import ctypes
 import functools
@@ -13,7 +14,9 @@ import pickle
 import random
 import re
 import sys
+import warnings
 from collections.abc import Collection
+from pathlib import Path
 from types import (
     CodeType,
     FunctionType,
@@ -27,7 +30,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from skerry.shipping.pickling.owners import attributes_of, is_users, package_of
+from skerry.shipping.pickling.owners import attributes_of, installed_version, is_users, package_of
 
 SCALARS = (type(None), bool, int, float, complex, str, bytes)
 RANDOM_STATES = (np.random.BitGenerator, np.random.SeedSequence, random.Random)
@@ -48,6 +51,7 @@ _HOLDERS = (
 )
 _HELD = "__func__", "__self__", "__wrapped__", "fget", "fset", "func", "args", "keywords"
 _MOST_ITEMS, _DEEPEST = 2000, 4  # of plain data
+_sources: dict[str, tuple[Any, bytes]] = {}  # each module's spec, and the digest of its file
 
 
 def is_plain(x: Any, mutable: bool = True, depth: int = _DEEPEST) -> bool:
@@ -61,17 +65,36 @@ def is_plain(x: Any, mutable: bool = True, depth: int = _DEEPEST) -> bool:
 
 
 def version_of(module: str) -> str | None:
-    """In words. A module of the user's is known by the code of its functions and methods."""
-    attributes = attributes_of(module)
+    """In words. A module of the user's is known by the code of its functions and methods, and by
+    that of its file."""
+    file = (attributes := attributes_of(module)).get("__file__")
     if not is_users(module):
-        version = attributes.get("__version__")
+        # One that works its `__version__` out on demand has that only once it has been asked.
+        version = None if "__getattr__" in attributes else attributes.get("__version__")
+        if version is None and isinstance(file, str):
+            version = installed_version(module, file) or attributes.get("__version__")
         return f"version {version}" if version is not None and is_plain(version) else None
     held = list(attributes.values())
     held += [y for x in held if issubclass(type(x), type) for y in vars(x).values()]
     functions = (python_function_of(x) or x for x in held)
     codes = {x.__code__ for x in functions if type(x) is FunctionType}
-    own = (x for x in codes if x.co_filename == attributes.get("__file__"))
-    return f"the code {_hashed(sorted(map(Digester(()).digest, own))).hex()[:12]}"
+    own = (x for x in codes if x.co_filename == file)
+    # Its constants may since have been changed in memory, so the file must tell. It is read once
+    # for each import or reload, as it may then be edited for the next run.
+    spec = attributes.get("__spec__")
+    if module not in _sources or _sources[module][0] is not spec:
+        _sources[module] = spec, _digest_of_source(file)
+    digests = *sorted(map(Digester(()).digest, own)), _sources[module][1]
+    return f"the code {_hashed(digests).hex()[:12]}"
+
+
+def _digest_of_source(file: Any) -> bytes:
+    """Comments and layout do not count."""
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Its import has shown them.
+            return _hashed(ast.dump(ast.parse(Path(file).read_bytes())))
+    except (OSError, SyntaxError, TypeError, ValueError, RecursionError):
+        return b""
 
 
 def is_drawn_from(x: Any) -> bool:

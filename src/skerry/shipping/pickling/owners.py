@@ -31,11 +31,20 @@ def attributes_of(module: Any) -> dict[str, Any]:
         return {}
 
 
+def folders_of(package: Any) -> list[str]:
+    """Where it finds its modules. A namespace package asks its parent, which a failed import may
+    have taken away."""
+    try:
+        return list(attributes_of(package).get("__path__") or ())
+    except (KeyError, AttributeError):
+        return []
+
+
 def is_users(name: Any) -> bool:
     """Whether this names a module of the user's own, written in Python, that has been imported."""
     attributes = attributes_of(name)
     if not (file := attributes.get("__file__")):  # A namespace package has no file.
-        file = next((f"{folder}/__init__.py" for folder in attributes.get("__path__", ())), "")
+        file = next((f"{folder}/__init__.py" for folder in folders_of(name)), "")
     return isinstance(file, str) and is_users_file(name, file)
 
 
@@ -43,8 +52,13 @@ def is_users(name: Any) -> bool:
 def is_users_file(name: str, file: str) -> bool:
     if not file.endswith(".py") or is_installed(file) or package_of(name) in ("skerry", "numpy"):
         return False
-    root = file.rsplit("/", 1 + name.count(".") + file.endswith("/__init__.py"))[0]
-    return package_of(name) not in _installed_in(root)
+    return installed_version(name, file) is None
+
+
+def installed_version(name: str, file: str) -> str | None:
+    """By the metadata that lies beside this module's package."""
+    root = file.rsplit("/", 1 + name.count(".") + ("/__init__." in file))[0]
+    return _installed_in(root).get(package_of(name))
 
 
 def users_modules() -> list[str]:
@@ -58,10 +72,15 @@ def users_modules() -> list[str]:
 
 
 @functools.cache
-def _installed_in(folder: str) -> frozenset[str]:
-    """The packages that were put in a folder of any name, as by `pip install --target`."""
-    records = (path.read_text().splitlines() for path in Path(folder).glob("*.dist-info/RECORD"))
-    return frozenset(package_of(line.partition("/")[0]) for lines in records for line in lines)
+def _installed_in(folder: str) -> dict[str, str]:
+    """The versions of the packages that were put in a folder of any name, as by `pip install
+    --target`. `importlib.metadata` takes ten times as long to tell which files are whose."""
+    return {
+        package: path.parent.stem.partition("-")[2]
+        for path in sorted(Path(folder).glob("*.dist-info/RECORD"))
+        if os.access(path, os.R_OK)
+        for package in set(re.findall(r"\n(\w+)", "\n" + path.read_text(errors="replace")))
+    }
 
 
 def package_of(module: Any) -> str:

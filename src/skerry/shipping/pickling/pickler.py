@@ -56,6 +56,7 @@ from skerry.shipping.pickling.owners import (
     ANY_GLOBAL,
     SHARED,
     attributes_of,
+    folders_of,
     is_ordinary,
     is_users,
     mentions_of,
@@ -196,6 +197,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._numbers: dict[int, tuple[Any, bytes]] = {}  # A pickle's memo has none of these.
         self.has_locks = False
         self._names, self._words = {"__version__", "__getattr__"}, set[str]()  # that code mentions
+        self._held_words = set[str]()  # that it has in a global, a closure or a default
         self._compared, self._terms = set[str](), set[str]()  # see `Mentions`
         self._modules: dict[ModuleType, _Module] = {}  # the user's that have stand-ins
         self._referred: dict[ModuleType, None] = {}  # those of them that code holds or imports
@@ -247,8 +249,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _dump_all(self, function: Any) -> bytes:
         self.dump(function)
         plain = function.func if type(function) is functools.partial else function
-        is_tested = type(plain) is np.ufunc and package_of(_home_of_ufunc(plain)) in TESTED
-        self._is_in_c = is_tested and not self._has_users_code
+        self._is_in_c = is_tested_ufunc(plain) and not self._has_users_code
         float_errors: dict[str, Any] = dict(np.geterr())
         if {"call", "log"} & {*float_errors.values()}:
             float_errors["call"] = np.geterrcall()
@@ -293,7 +294,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._imports_own,
         )
         self.dump(closing)
-        opening = Opening(Surroundings.of_driver(self._words), early)
+        opening = Opening(Surroundings.of_driver(self._words | self._held_words), early)
         return pickle.dumps(self._imports(), 5) + pickle.dumps(opening, 5) + self._file.getvalue()
 
     def _imports(self) -> Imports:
@@ -523,7 +524,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if module not in self._modules:
             attributes = vars(module)
             basics = {x: attributes[x] for x in _BASICS if is_plain(attributes.get(x, module))}
-            basics |= {"__path__": list(module.__path__)} if "__path__" in attributes else {}
+            basics |= {"__path__": folders_of(module.__name__)} if "__path__" in attributes else {}
             names = [x for x in attributes if is_ordinary(x) and x != "__getattr__"]
             call = _Call(namespaces.stand_in, module.__name__, names, basics)
             self._modules[module] = _Module(call, set())
@@ -569,6 +570,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         names = mentions_of(function.__code__).globals & function.__globals__.keys()
         held = {name: function.__globals__[name] for name in sorted(names)} | closure_of(function)
         self._note_arrays([*held.values(), function.__defaults__, function.__kwdefaults__])
+        defaults = *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
+        self._held_words |= {x for x in (*held.values(), *defaults) if type(x) is str}
 
     def _note_member(self, definition: Any) -> None:
         """It goes in its module's stand-in too, so that a search by name finds the same object."""
@@ -758,6 +761,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 def _accelerators(path: tuple[str, ...]) -> dict[str, bool]:
     """Whether each is installed. That is kept until the import `path` changes."""
     return {x: bool(sys.modules.get(x) or importlib.util.find_spec(x)) for x in ACCELERATORS}
+
+
+def is_tested_ufunc(x: Any) -> bool:
+    """Whether it is a tested package's, and so depends only on its operands and settings."""
+    return type(x) is np.ufunc and package_of(_home_of_ufunc(x)) in TESTED
 
 
 @functools.lru_cache(maxsize=1024)

@@ -9,6 +9,7 @@ import threading
 from types import FunctionType, ModuleType
 from typing import Any
 
+import skerry.booting
 from skerry.shipping.pickling.numba_functions import Attribute
 
 _OF_OS_ERRORS = "errno", "strerror", "filename"  # They are in no instance's dict.
@@ -104,8 +105,9 @@ def rekey(entries: list[tuple[dict[Any, Any], int, Any]]) -> list[Attribute]:
 
 
 def logger(name: str, level: int) -> logging.Logger:
-    (logger := logging.getLogger(name)).setLevel(level)
-    return logger
+    if skerry.booting.is_worker:  # A copy in the script has the script's own.
+        logging.getLogger(name).setLevel(level)
+    return logging.getLogger(name)
 
 
 def same(x: Any) -> Any:
