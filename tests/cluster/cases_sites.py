@@ -93,7 +93,6 @@ def opens(shape, **options):
     return last_line(python("opens.py", code))
 
 
-@known_bug
 @case("hang", seconds=120)
 @isolated
 def one_machine_with_little_memory_keeps_a_mesh_off_an_idle_cluster():
@@ -113,7 +112,6 @@ def one_machine_with_little_memory_keeps_a_mesh_off_an_idle_cluster():
     assert said.startswith("on "), said.partition(" s: ")[2] or said
 
 
-@known_bug
 @case("hang", seconds=120)
 @isolated
 def mesh_with_a_spare_queues_for_ever_on_idle_machines_of_unequal_size():
@@ -133,7 +131,6 @@ def mesh_with_a_spare_queues_for_ever_on_idle_machines_of_unequal_size():
     assert "10 of 10 are free" not in said and (TRIGGER or said.startswith("on ")), said[-80:]
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def mesh_is_given_fewer_machines_than_it_asked_for():
@@ -157,7 +154,6 @@ def mesh_is_given_fewer_machines_than_it_asked_for():
     assert said == "on n0 n1 n2" or (TRIGGER and "gave up waiting" in said), f"it runs {said}"
 
 
-@known_bug
 @case("promise", seconds=150)
 @isolated
 def mesh_that_gave_way_comes_back_on_half_its_memory_and_fails():
@@ -282,7 +278,6 @@ def skerry_run_exits_with_0_before_the_scripts_pool_has_written():
     )
 
 
-@known_bug
 @case("promise", seconds=150)
 @isolated
 def mesh_that_is_queueing_fails_when_the_head_is_lost():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.cluster.remote.placement import RayNode, crowded, preferring, shape_for, software_label
+from skerry.cluster.remote.placement import RayNode, crowded, preferring, shape_for, software_labels
 from skerry.cluster.remote.protocol import Request
 from skerry.units import GiB
 
@@ -24,7 +24,8 @@ def shape(slots, nodes, waited=0.0, **more):
         (7, (4, 4, 4), {"machines": 3}, (3, 2, 2), "STRICT_SPREAD"),
         (9, (4, 4, 4), {"machines": 2}, (3, 3, 3), "STRICT_SPREAD"),
         (8, (4, 4, 4), {"spares": 1}, (4, 4, 4), "STRICT_SPREAD"),
-        (9, (8, 1), {"machines": 2}, (1,) * 9, "SPREAD"),
+        (9, (8, 1), {"machines": 2}, (8, 1), "STRICT_SPREAD"),
+        (6, (4, 4, 2), {"spares": 1}, (4, 2, 4), "STRICT_SPREAD"),
         (2, (3, 3), {"memory": 8 * GiB}, (3, 3), "PACK"),
         (2, (3, 3, 1), {"memory": 8 * GiB}, (3, 3), "PACK"),
         (2, (3, 3), {"memory": 99 * GiB}, (3, 3), "PACK"),
@@ -83,9 +84,10 @@ def test_a_recovery_makes_do_with_less_the_longer_it_waits():
 
 
 def test_machines_that_are_silent_blamed_or_unlike_are_left_out():
-    nodes = cluster(4, 4, 4, 4, software=software_label(VERSIONS), instruction_sets=("v4", "v3"))
+    software = tuple(software_labels(VERSIONS | {"only there": "1"}).items())
+    nodes = cluster(4, 4, 4, 4, software=software, instruction_sets=("v4", "v3"))
     nodes[0] = nodes[0]._replace(answers=False)
-    nodes[1] = nodes[1]._replace(software="other")
+    nodes[1] = nodes[1]._replace(software=tuple(software_labels({"NumPy": "2.3"}).items()))
     nodes[2] = nodes[2]._replace(instruction_sets=("v3",))
     assert shape(1, nodes).excluded == ("n0", "n1")
     assert shape(1, nodes, instruction_set="v4").excluded == ("n0", "n1", "n2")

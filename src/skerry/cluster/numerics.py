@@ -4,6 +4,7 @@ NumPy and its BLAS choose their loops by the processor, and the loops round diff
 be held to an older instruction set through the environment that an agent starts in.
 """
 
+import contextlib
 import hashlib
 import os
 import platform
@@ -22,6 +23,7 @@ _LEVELS = {
     "x86-64-v2": (("SSE42",), "Nehalem", ("AVX", "F16C", "FMA", "X86_V3", "X86_V4")),
 }
 LEVELS = tuple(_LEVELS)
+_PACKAGES = "scipy", "pandas", "xarray", "flox", "cftime", "zarr", "numcodecs", "netCDF4", "h5py"
 # Workers take the script's seed for hashing strings. One that Python drew cannot be passed on.
 _SEED = "" if sys.flags.ignore_environment else os.environ.get("PYTHONHASHSEED", "")
 HASH_SEED = int(_SEED) % 2**32 if _SEED.isdecimal() else 0
@@ -57,6 +59,18 @@ def versions() -> dict[str, str]:
     """What must be the same in the driver and on every machine."""
     python = ".".join(map(str, sys.version_info[:2]))
     return {"Skerry": f"{skerry.__version__}+{SOURCE}", "NumPy": np.__version__, "Python": python}
+
+
+def packages() -> dict[str, str]:
+    """The versions of those that our own steps import. They must agree wherever they are installed.
+    A step that needs one which is missing raises by itself."""
+    from importlib import metadata  # It is slow to import, and a local mesh does not need it.
+
+    found = {}
+    for name in _PACKAGES:
+        with contextlib.suppress(metadata.PackageNotFoundError):
+            found[name] = metadata.version(name)
+    return found
 
 
 def sample() -> dict[str, str]:

@@ -86,8 +86,9 @@ def _request(asked: Resources) -> "Request":
 
     owner = f"{account_name()}@{socket.gethostname()} pid {os.getpid()}"
     ranks, slots = asked.ranks, max(asked.machines, -(-asked.ranks // asked.workers_per_core))
+    software = numerics.versions() | numerics.packages()
     return protocol.Request(
-        *(owner, ranks, slots, b"", numerics.versions(), asked.machines, asked.spares),
+        *(owner, ranks, slots, b"", software, asked.machines, asked.spares),
         memory=(asked.memory_limit or 0) * -(-ranks // slots),
         instruction_set=asked.instruction_set,
         job=script.job_options(asked.job or {}) if asked.cluster == SLURM else (),

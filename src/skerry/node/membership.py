@@ -19,7 +19,7 @@ from skerry.cluster.remote.finding import CROWDED
 from skerry.cluster.remote.holder import WITHOUT_UV
 from skerry.cluster.remote.node_pilots import PORT_LABEL, STAY_LABEL
 from skerry.cluster.remote.pilot import Host, PilotSettings
-from skerry.cluster.remote.placement import software_label
+from skerry.cluster.remote.placement import software_labels
 from skerry.cluster.remote.protocol import GATEWAY, Arrival, Place, StartPilot, connect
 from skerry.net.channel import Channel
 from skerry.node import ray_keys
@@ -180,7 +180,7 @@ class Membership:
     def _ray_arguments(self) -> list[str]:
         config, ports = self._config, self._config.ports
         labels = {STAY_LABEL: self.stay, PORT_LABEL: str(ports[Port.NODE])}
-        labels["skerry-software"] = software_label(numerics.versions())
+        labels |= software_labels(numerics.versions() | numerics.packages())
         for k, name in enumerate(numerics.instruction_sets()):
             labels[f"skerry-runs-{k}"] = name.replace(" ", ".")
         options = {

@@ -1,6 +1,7 @@
 """Users' own functions, as they were when the operation was called."""
 
 import contextlib
+import importlib
 import io
 import itertools
 import pickle
@@ -17,7 +18,7 @@ from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
 from skerry.shipping.packages import Declared, Undeclared
-from skerry.shipping.pickling.fingerprints import state_of
+from skerry.shipping.pickling.fingerprints import state_of, version_of
 from skerry.shipping.pickling.numba_functions import OutOfDate
 from skerry.shipping.pickling.pickler import dumps, is_unchanged
 from skerry.shipping.snapshots import Snapshot
@@ -125,7 +126,8 @@ class Plain(Captured):
     @classmethod
     def if_possible(cls, function: Callable[..., Any]) -> Captured | None:
         try:
-            _OnlyLibraries(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(function)
+            pickle.dump(version_of("scipy"), file := io.BytesIO())
+            _OnlyLibraries(file, pickle.HIGHEST_PROTOCOL).dump(function)
         except (pickle.PicklingError, AttributeError, TypeError):
             return None
         return cls(name_of(function), file.getvalue(), "ours")
@@ -136,7 +138,14 @@ class Plain(Captured):
 
     @cached_property
     def _function(self) -> Any:
-        return pickle.loads(self.blob)
+        if scripts := pickle.load(file := io.BytesIO(self.blob)):
+            importlib.import_module("scipy")
+            if (ours := version_of("scipy")) != scripts:
+                raise PlanError(
+                    f"scipy has {scripts} in the script, but {ours} on a worker. Install the same "
+                    f"on both"
+                )
+        return pickle.load(file)
 
     def refusing_draws(self) -> Any:
         return contextlib.nullcontext()

@@ -220,6 +220,7 @@ class RemoteLauncher(Launcher):
             instruction_set=self.instruction_set,
             fewest=self._fewest_slots() if self._failed and self._sample else None,
             avoid=tuple(sorted(self._blamed)),
+            may_crowd=not self._sample,
             patience=max(_START, self._deadline),
         )
         silence = max(self._deadline, _LEAST_SILENCE) + 4 * watchdog.TICK
@@ -290,7 +291,7 @@ class RemoteLauncher(Launcher):
         """Every machine must have the driver's software, and run one instruction set."""
         ours = self._request.versions
         for offer in grant.offers:
-            for name in numerics.difference(ours, offer.versions):
+            for name in numerics.difference(ours, ours | offer.versions):
                 raise misuse(
                     f"{_name(offer)} has {name} {offer.versions.get(name)}, and the driver has "
                     f"{ours[name]}. Install the same on both"

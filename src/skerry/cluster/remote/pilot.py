@@ -60,7 +60,7 @@ class Pilot:
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
         place, key = listener.getsockname(), private.public_key().public_bytes_raw()
-        software = numerics.versions(), numerics.instruction_sets()
+        software = numerics.versions() | numerics.packages(), numerics.instruction_sets()
         self.offer = Offer(
             host.id,
             host.name,

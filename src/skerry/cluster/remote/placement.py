@@ -1,6 +1,8 @@
 """The placement group that a request calls for. Pure: it is given the machines and the time."""
 
 import math
+import operator
+import re
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
@@ -19,7 +21,7 @@ class RayNode(NamedTuple):
     cores: int
     memory: int
     answers: bool = True
-    software: str | None = None  # only `skerry node` tells these three; see `software_label`
+    software: tuple[tuple[str, str], ...] = ()  # only `skerry node` tells these three
     instruction_sets: tuple[str, ...] = ()
     stay: str = ""
     name: str = ""
@@ -34,8 +36,8 @@ class Shape(NamedTuple):
     shortage: str  # why the cluster could not hold it even when idle, if so
 
 
-def software_label(versions: dict[str, str]) -> str:
-    return "_".join(versions.values()).replace("+", "-")[:63]
+def software_labels(versions: dict[str, str]) -> dict[str, str]:
+    return {f"skerry-has-{name}": re.sub(r"[^\w.]", "-", x)[:63] for name, x in versions.items()}
 
 
 def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shape:
@@ -43,7 +45,19 @@ def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shap
     suited = _suited(request, nodes)
     avoid = request.avoid if waited < _FORGIVE else ()
     usable = [node for node in suited if node.id not in avoid] or suited
-    width = _cores_per_slot(request, usable)
+    first = shape = _shape_on(usable, request, nodes, waited)
+    # Machines with little memory for each core make every worker take more cores on all the others.
+    while shape.shortage and (width := _cores_per_slot(request, usable)) > 1:
+        able = (x for x in usable if x.memory >= request.memory)
+        usable = [x for x in able if _cores_per_slot(request, [x]) < width]
+        shape = _shape_on(usable, request, nodes, waited)
+    return first if shape.shortage else shape
+
+
+def _shape_on(
+    usable: list[RayNode], request: Request, nodes: Sequence[RayNode], waited: float
+) -> Shape:
+    suited, width = _suited(request, nodes), _cores_per_slot(request, usable)
     usable = _with_enough_memory(request, usable, width)
     room = sorted((node.cores // width for node in usable if node.cores >= width), reverse=True)
     slots, machines, spares = _settled_for(request, room, waited)
@@ -57,6 +71,11 @@ def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shap
             + f", and the cluster has only {sum(node.cores for node in usable)} on {len(usable)} "
             f"usable machines; start more, or give the mesh a higher workers_per_core"
         )
+    elif spread > 1 and any(map(operator.gt, sorted(bundles, reverse=True), room)):
+        shortage = (
+            f"it needs {spread} machines of {max(bundles) * width} cores, and too few of the "
+            f"cluster's are so large; start more, or ask for fewer spares"
+        )
     # The best set that the whole cluster has is used, so that bits do not depend on the placement.
     support = Counter(name for node in suited for name in node.instruction_sets)
     common = tuple(name for name, count in support.items() if count == len(suited))
@@ -69,7 +88,7 @@ def crowded(request: Request, idle: int, waited: float) -> Request:
     """A small mesh that has asked for nothing in particular makes do with the idle cores."""
     is_plain = (request.machines, request.spares, request.memory, request.fewest) == (1, 0, 0, None)
     would_fit = idle < request.slots <= request.workers <= min(_SMALL, 2 * idle)
-    is_due = is_plain and would_fit and waited > _CROWD_AFTER
+    is_due = request.may_crowd and is_plain and would_fit and waited > _CROWD_AFTER
     return request._replace(slots=idle) if is_due else request
 
 
@@ -113,8 +132,9 @@ def _suited(request: Request, nodes: Sequence[RayNode]) -> list[RayNode]:
 
 
 def _suits(request: Request, node: RayNode) -> bool:
-    return node.software is None or (
-        node.software == software_label(request.versions)
+    wanted = software_labels(request.versions)
+    return not node.software or (
+        all(wanted.get(name, version) == version for name, version in node.software)
         and request.instruction_set in (None, *node.instruction_sets)
     )
 
@@ -143,7 +163,10 @@ def _bundles(slots: int, machines: int, spares: int, room: list[int]) -> tuple[l
         sizes = [-(-slots // count)] * spares + [(slots + k) // count for k in range(count)][::-1]
         if all(0 < size <= free for size, free in zip(sizes, room)):
             return sizes[spares:] + sizes[:spares], "STRICT_SPREAD"
-    if not spares and len(room) >= machines:  # the machines are too unequal for even parts
-        return [1] * slots, "SPREAD"
+    if len(working := room[spares:][:slots]) >= machines and sum(working) >= slots:
+        sizes = []  # The machines are too unequal for even parts, so the small ones are filled.
+        for left, free in zip(range(len(working), 0, -1), working[::-1]):
+            sizes.insert(0, min(free, (slots - sum(sizes)) // left))
+        return sizes + sizes[:1] * spares, "STRICT_SPREAD"
     count = min(slots, max(machines, -(-slots // max(room, default=slots))))
     return [-(-slots // count)] * (count + spares), "STRICT_SPREAD"

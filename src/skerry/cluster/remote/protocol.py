@@ -30,6 +30,7 @@ class Request(NamedTuple):
     patience: float = 20.0  # seconds for the next pilot to start, once the machines are granted
     job: tuple[tuple[str, str | None], ...] = ()  # Slurm's options; a flag has no value
     may_submit: bool = False  # a new job, if the one that the driver is in is too small
+    may_crowd: bool = True  # It has no arrays yet, so it can do with fewer cores and their memory.
 
 
 class Offer(NamedTuple):

@@ -161,7 +161,7 @@ def _nodes() -> list[RayNode]:
             int(node["Resources"].get("CPU", 0)),
             int(node["Resources"].get("memory", 2**62)),
             node["NodeID"] in answering,
-            node["Labels"].get("skerry-software"),
+            tuple(x for x in node["Labels"].items() if x[0].startswith("skerry-has-")),
             tuple(
                 name.replace(".", " ")
                 for key, name in sorted(node["Labels"].items())
