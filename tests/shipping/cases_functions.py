@@ -56,7 +56,6 @@ def made_up_data_of_the_trial_ends_up_in_the_result():
     assert np.allclose(got, Taper()(data)), f"it is off by {np.abs(got - Taper()(data)).max():.2f}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def file_replaced_while_a_function_runs_is_mixed_into_one_result():
     """P8 and P113: a read raises if a file that the function read has changed. Plain use.
@@ -116,7 +115,6 @@ def path_with(folder):
     return os.pathsep.join(filter(None, [os.path.abspath(folder), os.environ.get("PYTHONPATH")]))
 
 
-@known_bug
 @case("wrong", seconds=150)
 @isolated
 def machine_with_another_scipy_gives_other_values():
@@ -269,7 +267,6 @@ def assert_of_one_table(look_up, publish):
     assert north == south, f"one result has {north} and {south} for the same class"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def new_file_in_a_folder_that_a_function_lists_is_mixed_into_its_result():
     """P8, P113 and P145: a result is never pieced together from two states of what its function
@@ -289,7 +286,6 @@ def new_file_in_a_folder_that_a_function_lists_is_mixed_into_its_result():
     )
 
 
-@known_bug
 @case("wrong", seconds=60)
 def edited_file_of_parameters_in_python_is_mixed_into_a_result():
     """P8 and P113: a read raises if a file that the function read has changed. Plain use: it reads
@@ -309,7 +305,6 @@ def edited_file_of_parameters_in_python_is_mixed_into_a_result():
     )
 
 
-@known_bug
 @case("wrong", seconds=60)
 def table_that_arrow_maps_at_each_call_is_mixed_into_a_result():
     """P8 and P113. Plain use: the function maps an Arrow file anew for each block, and keeps
@@ -334,7 +329,6 @@ def table_that_arrow_maps_at_each_call_is_mixed_into_a_result():
     assert_of_one_table(look_up, publish)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def other_table_of_the_same_size_and_date_is_mixed_into_a_result():
     """P8 and P113. Rare: two tables of over 1 MiB have one size and one date, as when they come
@@ -525,7 +519,6 @@ def resolver_of_pyyaml_does_not_reach_the_workers():
     """)
 
 
-@known_bug
 @case("wrong", seconds=60)
 def default_audit_passes_any_function_that_adds_a_little_noise():
     """K15. P1 and P112. Plain use; docs/numpy-functions.md admits it as a limit.

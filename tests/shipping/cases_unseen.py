@@ -51,7 +51,6 @@ def refuse_seccomp():
     assert not prctl(set_filter, ctypes.c_ulong(2), struct.pack("HP", 4, ctypes.addressof(code)))
 
 
-@known_bug
 @case("wrong")
 def file_that_a_function_has_cached_is_no_longer_watched():
     """A function fetches its table into a file if that is absent, and reads it from there. Another
@@ -97,7 +96,6 @@ def write_to_the_breakpoints_of_a_spline_is_ignored():
         assert np.allclose(found := shifted(sk.asarray(noise(10, 3))), expected), found
 
 
-@known_bug
 @case("wrong")
 def older_kernel_misses_a_file_in_c_beside_one_in_python():
     """K16. A function reads its settings in Python, and its table through Arrow. The table changes

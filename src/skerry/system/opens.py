@@ -57,15 +57,20 @@ _AT_FDCWD, _LONGEST_PATH = -100, 4096
 _libc = ctypes.CDLL(None)
 
 
-def count_of_reads(whose: Literal["self", "thread-self"]) -> int:
-    """How often this process or thread has called `read` or its like. Asking is once more."""
-    with contextlib.suppress(OSError, IndexError):
+class Counts(NamedTuple):
+    reads: int
+    writes: int
+
+
+def count_of_calls(whose: Literal["self", "thread-self"]) -> Counts:
+    """Of `read`, `write` and their like, by this process or thread. Asking is one more read."""
+    with contextlib.suppress(OSError, TypeError):
         descriptor = os.open(f"/proc/{whose}/io", os.O_RDONLY)
         try:
-            return int(os.read(descriptor, 512).split()[5])
+            return Counts(*map(int, os.read(descriptor, 512).split()[5:8:2]))
         finally:
             os.close(descriptor)
-    return 0
+    return Counts(0, 0)
 
 
 def traced(call: Callable[[], bool], seconds: float) -> Trace | None:

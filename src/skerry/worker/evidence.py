@@ -50,7 +50,7 @@ class Testimony(NamedTuple):
     samples: list[Sample]
     seconds: float  # that the function has taken
     trouble: str  # why a block could not be kept, if one could not
-    inputs: Inputs  # the files that it has opened, if its result is not stored
+    inputs: Inputs  # the files that it has opened
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 

@@ -56,10 +56,8 @@ class Observer:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence, began = docket.running(self.application), time.monotonic()
-        if _grid is None and not self.notes_inputs:
-            results = self.function(*blocks)
-        else:
-            results = evidence.opener.call(self.function, blocks)
+        may_trace = _grid is not None or self.notes_inputs
+        results = evidence.opener.call(self.function, blocks, may_trace)
         evidence.seconds += (seconds := time.monotonic() - began)
         # A function that has caught a cancellation may have returned a stand-in.
         if docket.worker.has_abandoned or not any(x.size for x in results):

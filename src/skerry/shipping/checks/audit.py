@@ -32,6 +32,8 @@ _MAGNIFIED = 16  # how many times further than `_nudged` operands move a result,
 # A difference stands after this many trials in a row that explain none of it, since a sign or a
 # random yes or no may come out the same several times. A quick function gets the larger number.
 _FEWEST_TRIALS, _MOST_TRIALS, _TRYING_SECONDS = 8, 32, 1.0
+# Random numbers do not excuse so many elements that are off by so many times their widest range.
+_FEWEST_NOISY, _BEYOND_NOISE = 8, 30
 # Meanwhile Skerry's functions give NumPy's arrays, as they do on a worker.
 is_running = ContextVar("is_running", default=False)
 
@@ -110,20 +112,23 @@ class _Comparison:
         self._differs = _differing(ours, theirs, ours) if self._has_shape else np.ones((), bool)
         self.count, self.is_random = int(self._differs.sum()), False
         # The function may return a buffer of its own, which its next call fills again.
-        self._ours, self._theirs = ours.copy() if self.count else ours, theirs
+        self.ours, self.theirs = ours.copy() if self.count else ours, theirs
 
     def explain(self, again: np.ndarray, nudged: np.ndarray) -> None:
         """Given one more result for the same operands, and one for nearly the same."""
         if not (self.count and self._has_shape):
             return
-        if again.shape != self._ours.shape or _differing(self._ours, again, self._ours).any():
+        if again.shape != self.ours.shape or _differing(self.ours, again, self.ours).any():
             self.count, self.is_random = 0, True
         elif nudged.shape == again.shape:
-            self._differs &= _differing(self._ours, self._theirs, nudged)
+            self._differs &= _differing(self.ours, self.theirs, nudged)
             self.count = int(self._differs.sum())
 
     def __str__(self) -> str:
-        ours, theirs, k = self._ours, self._theirs, int(self._differs.argmax())
+        return self.at(self._differs)
+
+    def at(self, differs: np.ndarray) -> str:
+        ours, theirs, k = self.ours, self.theirs, int(differs.argmax())
         if not self._has_shape:
             return f"gave shape {theirs.shape} on a worker and {ours.shape} in your script"
         return f"gave {theirs.flat[k]} on a worker and {ours.flat[k]} in your script"
@@ -156,8 +161,48 @@ def _unexplained(function: Function, operands: Blocks, results: list[_Comparison
             result.explain(*more)
         trials = trials + 1 if left == sum(x.count for x in results) else 0
     if any(x.is_random for x in results):
+        if found := _beyond_noise(function, operands, results):
+            return found
         raise Inconclusive("it does not repeat itself. Give its random numbers a seed")
     return None
+
+
+def _beyond_noise(function: Function, operands: Blocks, results: list[_Comparison]) -> str | None:
+    """The first difference that is far greater than any between the function's own results."""
+    noises = {k: _Noise(x.ours) for k, x in enumerate(results) if x.is_random}
+    for _ in range(_FEWEST_TRIALS):
+        again = function(*operands)
+        noises = {k: x for k, x in noises.items() if x.leaves_any(again[k], results[k].theirs)}
+        if not noises:
+            return None
+    return next(results[k].at(x.far) for k, x in noises.items())
+
+
+class _Noise:
+    """How far each element of a result moves from call to call.
+
+    A few draws say little of one random number's range, and nothing of a clock's. So only many
+    elements count, that each go up and down by themselves."""
+
+    def __init__(self, first: np.ndarray) -> None:
+        self._least = self._most = self._last = first.real.astype(float)
+        self._has_risen = self._has_fallen = self.far = np.zeros(first.shape, bool)
+        self._calls = 0
+
+    @np.errstate(all="ignore")
+    def leaves_any(self, again: np.ndarray, theirs: np.ndarray) -> bool:
+        """Given one more result: whether a worker's still seems beyond all that it explains."""
+        if again.shape != theirs.shape:
+            return False
+        last, self._last, self._calls = self._last, again.real.astype(float), self._calls + 1
+        self._has_risen = self._has_risen | (self._last > last)
+        self._has_fallen = self._has_fallen | (self._last < last)
+        self._least, self._most = np.fmin(self._least, self._last), np.fmax(self._most, self._last)
+        ranges = np.nan_to_num(self._most - self._least)
+        self.far = np.abs(theirs.real - self._last) > _BEYOND_NOISE * ranges.max()
+        if self._calls == _FEWEST_TRIALS:
+            self.far &= self._has_risen & self._has_fallen & np.isfinite(theirs)
+        return len(np.unique(np.extract(self.far, ranges).astype(np.float32))) >= _FEWEST_NOISY
 
 
 def _nudged(x: np.ndarray, generator: np.random.Generator) -> np.ndarray:

@@ -1,39 +1,49 @@
 """The files that a function has read, and their versions.
 
-A result that is not stored is computed by each read, so two reads of other elements could come
-from two versions of a file. Workers note the names, and the driver the versions. What cannot be
-named, or has no version that the driver can see, is *unversioned*: only one read may depend on it.
+A worker takes a file's version as the function opens it, which shows a change in the middle of a
+computation. A result that is not stored is computed by each read, so the driver also compares
+versions from one read to the next. What cannot be named, or has no version that the driver can see,
+is *unversioned*: only one read may depend on it.
 """
 
 import contextlib
 import functools
+import linecache
 import os
 import pickle
 import sys
 import threading
 import time
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.io.formats.versions import of_path
 from skerry.net import values
-from skerry.system.opens import Trace, count_of_reads, traced
+from skerry.shipping.importing import is_importing
+from skerry.shipping.pickling.owners import attributes_of, is_installed, users_modules
+from skerry.system.opens import Trace, count_of_calls, traced
 from skerry.units import MiB
 
 Blocks = Sequence[np.ndarray]
-Paths = dict[str, bool]  # each is only read, or not. One that is written is a log or a cache
+Paths = dict[str, bool]  # whether each is an input: some block has read it without writing it
 
-_LARGEST_CHECKSUMMED = MiB  # A larger file is known by its size and its time.
+# A few small files are known by their contents too, so that to write the same again is no change.
+_LARGEST_CHECKSUMMED, _MOST_CHECKSUMMED = MiB, 64
 _PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own time
-# The kernel's own files always change. Code is compared as it is sent, and is compiled at any time.
-_NOT_DATA, _CODE = ("/proc/", "/sys/"), (".py", ".pyc", ".nbi", ".nbc")
-_SERVER = ""  # in place of a path
-_EVENTS = "open", "os.rename", "os.listdir", "os.scandir", "socket.connect"
+# The kernel's own files always change, and code is compiled at any time.
+_NOT_DATA, _COMPILED = ("/proc/", "/sys/"), (".pyc", ".nbi", ".nbc", "__pycache__")
+_LISTINGS, _CHANGES = ("os.listdir", "os.scandir"), ("os.rename", "os.remove", "os.mkdir")
+_STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"
+_EVENTS = frozenset(("open", "socket.connect", *_LISTINGS, *_CHANGES, *_STARTS))
+_WRITES = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
-_running: dict[int, dict[str, int]] = {}  # the flags of what each thread's block has opened
+_is_looking = ContextVar("is_looking", default=False)  # To take a version opens the file too.
 
 
 @values.record
@@ -41,8 +51,60 @@ class Inputs(NamedTuple):
     """What a function has read on one worker, beside its operands."""
 
     paths: Paths
-    present: list[str]  # those of them that are files of data there
+    present: list[str]  # the inputs that are files or folders there
     has_unnamed: bool  # It may have read more, as through another program or from a server.
+    written: list[str]  # what the function itself has changed
+    versions: dict[str, int]  # of inputs, as they were first opened
+    outdated: list[str]  # what has changed since then, or has come into a folder that was listed
+    reopened: list[str]  # the inputs that have been opened in two versions
+
+
+class _Version(NamedTuple):
+    mark: int  # 0 if there is no such file of data
+    checksum: int | None = None
+    entries: frozenset[str] = frozenset()  # of a folder
+
+    @classmethod
+    def of(cls, path: str, by_contents: bool = False) -> "_Version":
+        with contextlib.suppress(OSError):
+            if os.path.isdir(path):
+                names = sorted(x for x in os.listdir(path) if not x.endswith(_COMPILED))
+                return cls(1 + zlib.crc32(ascii(names).encode()), entries=frozenset(names))
+            if os.path.isfile(path):
+                is_small = by_contents and os.path.getsize(path) <= _LARGEST_CHECKSUMMED
+                return cls(of_path(path), zlib.crc32(Path(path).read_bytes()) if is_small else None)
+        return cls(0)
+
+    def holds_for(self, path: str) -> bool:
+        return self.of(path).mark == self.mark or (
+            self.checksum is not None and self.of(path, True).checksum == self.checksum
+        )
+
+    def come_or_gone(self, folder: str) -> list[str]:
+        return [os.path.join(folder, x) for x in sorted(self.of(folder).entries ^ self.entries)]
+
+
+@dataclass
+class _Block:
+    """What one call of the function has done."""
+
+    versions: dict[str, _Version]  # They are shared by all of an application's blocks.
+    opened: dict[str, int] = field(default_factory=dict)  # with the flags of all its opens
+    reopened: set[str] = field(default_factory=set)  # in another version
+    has_connected: bool = False
+    has_started: bool = False  # another process
+
+    def note(self, path: str, flags: int) -> None:
+        self.opened[path] = flags = flags | self.opened.get(path, 0)
+        if flags & _WRITES or not _may_be_data(path):
+            return
+        if path not in self.versions:
+            self.versions[path] = _Version.of(path, len(self.versions) < _MOST_CHECKSUMMED)
+        elif path not in self.reopened and not self.versions[path].holds_for(path):
+            self.reopened.add(path)
+
+
+_running: dict[int, _Block] = {}  # by thread
 
 
 class Opener:
@@ -54,61 +116,137 @@ class Opener:
 
     def __init__(self) -> None:
         self._paths: Paths = {}
+        self._versions: dict[str, _Version] = {}
+        self._written, self._reopened = set[str](), set[str]()
         self._has_unnamed = False
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
     def inputs(self) -> Inputs:
-        present = [path for path, is_read in self._paths.items() if is_read and _is_data(path)]
-        return Inputs(self._paths, present, self._has_unnamed)
+        seen = {path: x for path, x in self._versions.items() if self._paths.get(path)}
+        outdated = [path for path, x in seen.items() if not x.holds_for(path)]
+        for folder in list(filter(os.path.isdir, outdated)):
+            outdated += seen[folder].come_or_gone(folder)
+        return Inputs(
+            self._paths,
+            [path for path, x in seen.items() if x.mark],
+            self._has_unnamed,
+            sorted(self._written),
+            {path: x.checksum or x.mark for path, x in seen.items()},
+            outdated,
+            sorted(self._reopened),
+        )
 
-    def call(self, function: Callable[..., Blocks], operands: Blocks) -> Blocks:
+    def call(self, function: Callable[..., Blocks], operands: Blocks, may_trace: bool) -> Blocks:
         _add_hook()
-        opened: dict[str, int] = {}
+        if "memory_map" in attributes_of("pyarrow"):
+            _have_arrow_report_maps()
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
-        by_all, by_us = count_of_reads("self"), count_of_reads("thread-self")
-        _running[threading.get_ident()] = opened
+        by_all = count_of_calls("self").reads if may_trace else 0
+        before = count_of_calls("thread-self")
+        _running[threading.get_ident()] = block = _Block(self._versions)
         try:
             results = function(*operands)
         finally:
             _running.pop(threading.get_ident(), None)
-        by_us, by_all = count_of_reads("thread-self") - by_us, count_of_reads("self") - by_all
-        counts, opened = (len(opened), max(0, by_us - 1), by_all > by_us + 2), opened.copy()
-        self._has_unnamed |= opened.pop(_SERVER, None) is not None
-        if any(counts[1:]) and counts not in self._in_python and not self._has_unnamed:
+        if not (may_trace or block.opened):
+            return results
+        after = count_of_calls("thread-self")
+        by_us, by_all = after.reads - before.reads, count_of_calls("self").reads - by_all
+        counts = len(block.opened), max(0, by_us - 1), by_all > by_us + 2
+        self._has_unnamed |= block.has_connected
+        if may_trace and any(counts[1:]) and not (counts in self._in_python or self._has_unnamed):
             again = functools.partial(_repeats_afresh, function, operands, results)
             trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
-            trace = trace or Trace({}, bool(opened) or not counts[1])
+            trace = trace or Trace({}, not counts[1])
             self._has_unnamed |= not trace.is_whole
-            if not any(map(_is_data, trace.opened.keys() - opened.keys())):
+            in_c = filter(os.path.isfile, trace.opened.keys() - block.opened.keys())
+            if not any(map(_is_data, in_c)):
                 self._in_python.add(counts)
-            opened |= {path: flags | opened.get(path, 0) for path, flags in trace.opened.items()}
-        _merge(self._paths, {x: _was_only_read(x, flags, since) for x, flags in opened.items()})
+            for path, flags in trace.opened.items():
+                if not os.path.isdir(path):  # Imports list folders too.
+                    block.note(path, flags)
+        self._take(block, since, block.has_started or after.writes > before.writes)
         return results
+
+    def _take(self, block: _Block, since: int, has_written: bool) -> None:
+        """SQLite and `np.memmap` ask to write whether they will or not, and what C or another
+        program writes is not reported. So a file's time must say whether the block changed it."""
+        for path, flags in block.opened.copy().items():
+            if not _is_data(path):
+                continue
+            is_new = (has_written or flags & os.O_RDWR) and _has_changed(path, since)
+            is_written = flags & _WRITES or (is_new and flags & os.O_RDWR)
+            if is_written or is_new:
+                self._written.add(path)
+            elif path in block.reopened:
+                self._reopened.add(path)
+            self._paths[path] = self._paths.get(path) or not is_written
+
+
+def in_two_versions(of_workers: Sequence[Inputs]) -> str | None:
+    """A file that has changed in the middle of one computation, and not by the function's doing.
+    Machines may each have a copy of their own, so versions alone do not show that."""
+    written = {path for own in of_workers for path in own.written}
+    outdated = {path for own in of_workers for path in own.outdated} - written
+    # A folder's other entries, such as the job's own output, do not matter.
+    folders = set(map(os.path.dirname, outdated | written))
+    seen: dict[str, int] = {}
+    for own in of_workers:
+        if changed := set(own.reopened) - written - folders:
+            return min(changed)
+    for own in of_workers if outdated else ():
+        for path in own.versions.keys() - written - folders:
+            version = own.versions[path]
+            has_come = any(x in outdated and os.path.dirname(x) in outdated for x in _way_to(path))
+            if has_come or (path in outdated and seen.setdefault(path, version) != version):
+                return path
+    return None
 
 
 class OpenedFiles:
-    """The same on the driver. Versions are noted after one read and compared before the next. So
-    whatever the function itself does to a file, even through another program, is no change."""
+    """One application's files, on the driver. Versions are noted after one read and compared before
+    the next. So whatever the function itself does to a file is no change."""
 
     def __init__(self) -> None:
-        self._paths: Paths = {}
-        self._versions: dict[str, tuple[int, int] | None] = {}
+        self._inputs, self._written, self._changed = set[str](), set[str](), set[str]()
+        self._outdated = set[str]()  # before they could be noted
+        self._versions: dict[str, _Version] = {}
         self._has_unversioned = False
 
-    def note(self, of_workers: Sequence[Inputs]) -> None:
+    def compare(self) -> None:
+        """As a read begins. To come or to go is a change too, as a function may do without."""
+        self._changed = {x for x, then in self._versions.items() if not then.holds_for(x)}
+
+    def changed(self, of_workers: Sequence[Inputs], is_stored: bool) -> str | None:
+        """As it ends: an input that it may have met in another version than an earlier read did."""
         for own in of_workers:
-            _merge(self._paths, own.paths)
-        self._versions = {x: _version(x) for x, is_read in self._paths.items() if is_read}
-        unseen = {path for path, version in self._versions.items() if version is None}
-        self._has_unversioned |= any(x.has_unnamed or unseen & {*x.present} for x in of_workers)
+            self._inputs.update(filter(own.paths.get, own.paths))
+            self._written.update(own.written, map(os.path.dirname, own.written))
+        others = (self._inputs & self._versions.keys()) - self._written
+        meanwhile = {x for x in others if not self._versions[x].holds_for(x)}
+        changed = (self._changed & self._inputs) | meanwhile | self._outdated
+        folders = set(filter(os.path.isdir, changed & self._inputs))
+        reached = {x for path in self._inputs - folders for x in _way_to(path)} if changed else ()
+        for folder in folders:
+            if not (is_stored or folder in reached):
+                return folder  # The names themselves are its data.
+            changed.update(self._versions[folder].come_or_gone(folder))
+        return min((changed - folders).intersection(reached), default=None)
+
+    def note(self, of_workers: Sequence[Inputs]) -> None:
+        """After `changed` has found nothing."""
+        paths = dict.fromkeys([*self._versions, *(x for own in of_workers for x in own.paths)])
+        for number, path in enumerate(sorted(paths, key=is_installed)):
+            if path in self._written or path not in self._versions:
+                self._versions[path] = _Version.of(path, number < _MOST_CHECKSUMMED)
+        for own in of_workers:
+            self._outdated |= set(own.outdated) - self._written
+            is_unseen = not all(self._versions[x].mark for x in set(own.present) - self._written)
+            self._has_unversioned |= own.has_unnamed or is_unseen
 
     def may_mix(self, of_workers: Iterable[Inputs]) -> bool:
         """Whether these may hold a later state of something unversioned that was read before."""
         return self._has_unversioned and any(x.has_unnamed or x.present for x in of_workers)
-
-    def changed(self) -> str | None:
-        """To come or to go is a change too, as a function may do without a file."""
-        return next((x for x, then in self._versions.items() if _version(x) != then), None)
 
 
 def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: Blocks) -> bool:
@@ -117,34 +255,27 @@ def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: 
     return all(np.array_equal(*pair, equal_nan=True) for pair in zip(again, results, strict=True))
 
 
-def _was_only_read(path: str, flags: int, since: int) -> bool:
-    """SQLite and `np.memmap` ask to write whether they will or not, so the file's time must say."""
-    if flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC):
-        return False
+def _way_to(path: str) -> list[str]:
+    return [path, *map(str, Path(path).parents)]
+
+
+def _has_changed(path: str, since: int) -> bool:
     with contextlib.suppress(OSError):
-        return not (flags & os.O_RDWR and since <= os.stat(path).st_mtime_ns <= time.time_ns())
-    return True
+        return since <= os.stat(path).st_mtime_ns <= time.time_ns()
+    return False
 
 
-def _merge(paths: Paths, more: Mapping[str, bool]) -> None:
-    for path, is_read in more.items():
-        paths[path] = is_read and paths.get(path, True)
+def _may_be_data(path: str) -> bool:
+    is_code = path.endswith(_COMPILED) or (path.endswith(".py") and is_installed(path))
+    return not (is_code or path.startswith(_NOT_DATA))
 
 
 def _is_data(path: str) -> bool:
-    return not (path.startswith(_NOT_DATA) or path.endswith(_CODE)) and os.path.isfile(path)
-
-
-def _version(path: str) -> tuple[int, int] | None:
-    """None if it is no file of data."""
-    with contextlib.suppress(OSError):
-        if not _is_data(path):
-            return None
-        status = os.stat(path)
-        if status.st_size > _LARGEST_CHECKSUMMED:
-            return status.st_size, status.st_mtime_ns
-        return status.st_size, zlib.crc32(Path(path).read_bytes())
-    return None
+    """A module's source is compared as it is sent, and is also read to show a warning."""
+    if path.endswith(".py") and not is_installed(path):
+        modules = (attributes_of(x).get("__file__") for x in users_modules())
+        return path not in linecache.cache and path not in modules
+    return _may_be_data(path)
 
 
 @functools.cache
@@ -152,17 +283,45 @@ def _add_hook() -> None:
     sys.addaudithook(_on_event)
 
 
+@functools.cache
+def _have_arrow_report_maps() -> None:
+    """To map a file in C calls no `read`, so nothing else would show it."""
+    arrow: Any = sys.modules["pyarrow"]
+
+    @functools.wraps(original := arrow.lib.memory_map)
+    def memory_map(path: Any, mode: str = "r") -> Any:
+        sys.audit("open", os.path.expanduser(path), None, os.O_RDWR * (mode not in ("r", "rb")))
+        return original(path, mode)
+
+    arrow.memory_map = arrow.lib.memory_map = memory_map
+
+
 def _on_event(event: str, arguments: Sequence[Any]) -> None:
     """A thread that is not one of the worker's own may be working for any running block."""
-    if event not in _EVENTS or not (running := _running.copy()):
+    if event not in _EVENTS or _is_looking.get() or not (running := _running.copy()):
         return
     if (us := threading.get_ident()) in running:
         running = {us: running[us]}
     elif threading.current_thread().name.startswith("skerry"):
         return
-    with contextlib.suppress(TypeError, OSError):  # It may be a descriptor.
-        name = None if event == "socket.connect" else arguments[event == "os.rename"]
-        path = _SERVER if name is None else str(Path(os.fsdecode(name)).absolute())
-        flags = arguments[2] if event == "open" else os.O_WRONLY * (event == "os.rename")
-        for opened in running.values():
-            opened[path] = flags | opened.get(path, 0)
+    try:
+        _is_looking.set(True)
+        for block in running.values():
+            block.has_connected |= event == "socket.connect"
+            block.has_started |= event in _STARTS
+            for name, flags in _names_in(event, arguments):
+                with contextlib.suppress(TypeError, ValueError, OSError):  # It may be a descriptor.
+                    block.note(str(Path(os.fsdecode(name)).absolute()), flags)
+    finally:
+        _is_looking.set(False)
+
+
+def _names_in(event: str, arguments: Sequence[Any]) -> list[tuple[Any, int]]:
+    """Each with the flags of an opening that would do as much."""
+    if event == "open":
+        return [(arguments[0], arguments[2])]
+    if event in _CHANGES:
+        return [(name, os.O_WRONLY) for name in arguments[: 1 + (event == "os.rename")]]
+    # Python lists the import path for modules and for their metadata.
+    is_for_code = event == "os.listdir" and (is_importing() or arguments[0] in sys.path)
+    return [(arguments[0] or ".", os.O_RDONLY)] if event in _LISTINGS and not is_for_code else []
