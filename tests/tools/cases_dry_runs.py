@@ -93,7 +93,6 @@ def explained_job_loads_the_old_version_of_what_it_has_just_saved():
     assert said[0] == real[0] and said[1] >= real[1], f"moved and peak: said {said}, really {real}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def explain_exits_with_0_though_the_peak_is_over_the_limit():
     """P231: "The exit code is 1 if ... the peak is over `--memory-limit`". Plain use.
@@ -156,7 +155,6 @@ def dry_run_gives_figures_as_exact_that_the_real_run_does_not_have():
     assert not untrue, "; ".join(untrue)
 
 
-@known_bug
 @case("promise", seconds=60)
 def explaining_a_job_uses_up_its_piped_input():
     """P116, and docs/explain.md: the job reaches no file or socket that was open before. Plain use:

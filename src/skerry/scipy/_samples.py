@@ -8,6 +8,8 @@ from typing import Any, Literal
 import numpy as np
 
 from skerry.api.array import Array
+from skerry.api.calls import operation
+from skerry.driver.data import transfers
 from skerry.ops.scipy_calls import Call, OnBlocks, OnSamples, interval, leaves
 from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._lines import Elementwise, Lines, Operands, arrays_among, axes_of, made_up, trial
@@ -81,9 +83,12 @@ def _confidence_interval(
 
 def has_gaps(arrays: Sequence[Array], in_dry_run: bool = True) -> bool:
     found = [np.isnan(x).any() for x in arrays if x.dtype.kind in "fc"]
-    if not found or arrays[0].mesh.dry_run:
-        return bool(found) and in_dry_run
-    return bool(functools.reduce(np.logical_or, found))
+    return bool(found) and _is_true(functools.reduce(np.logical_or, found), in_dry_run)
+
+
+@operation
+def _is_true(x: Any, in_dry_run: bool) -> bool:
+    return bool(transfers.read_or_assume(x._get(), in_dry_run, is_bound=in_dry_run))
 
 
 def _as_some_array(x: Any) -> Any:

@@ -226,6 +226,18 @@ def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:
     return np.broadcast_to(bound, value.shape)
 
 
+def read_or_assume(value: Value, assumed: Any, is_bound: bool = False) -> np.ndarray:
+    """Wait for a few numbers. A dry run counts the read, and goes on with those that are `assumed`.
+    If they choose the costlier of two ways, then what follows `is_bound`."""
+    if (program := value.program).session is not None:
+        return download(value)
+    if value.layout.partial or not value.layout.plain:
+        (value,) = operations.apply(placing.readable, [value])
+    raise_errors_of([value])  # so that its batch ends where the real one will
+    program.ledger.bounds += is_bound
+    return np.broadcast_to(np.asarray(assumed, value.dtype), value.shape)
+
+
 def download(value: Value) -> np.ndarray:
     job = value.program.job
     return job.read(value, _from_workers) if job else _from_workers(value)

@@ -411,6 +411,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.sources.append(obj)
         elif issubclass(kind, ctypes.CDLL):
             raise pickle.PicklingError("a shared library is known by an address in this process")
+        elif issubclass(kind, attributes_of("zarr.storage").get("ZipStore", ())):
+            if not obj.read_only:
+                raise pickle.PicklingError('a copy would empty or spoil its ZipStore; use mode="r"')
         elif kind in _LOCKS and self._copies_locks:
             self.has_locks = True
             return _LOCKS[kind], ()
@@ -566,6 +569,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._refer_to(self._importable_by(function, self._users))
         return reduced
 
+    def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        return super()._dynamic_function_reduce(reductions.with_readable_annotations(function))
+
     def _note_held(self, function: FunctionType) -> None:
         names = mentions_of(function.__code__).globals & function.__globals__.keys()
         held = {name: function.__globals__[name] for name in sorted(names)} | closure_of(function)
@@ -620,6 +626,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes.setdefault(cls, [])
         self._note_arrays(attributes.values())
         attributes.pop(transforms.CACHE, None)
+        if vars(cls).get("__annotate_func__"):  # cloudpickle leaves out lazy annotations.
+            attributes.pop("__annotations_cache__", None)
+            attributes["__annotations__"] = reductions.annotations_of(cls)
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
         for base in (x for x in _ABSTRACT if issubclass(cls, x) and x not in cls.__mro__):

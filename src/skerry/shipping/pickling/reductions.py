@@ -3,6 +3,7 @@
 import contextlib
 import contextvars
 import copyreg
+import importlib
 import logging
 import operator
 import threading
@@ -23,6 +24,28 @@ def refill(names: dict[str, Any], items: list[tuple[str, Any]]) -> None:
 def new_module(basics: dict[str, Any]) -> ModuleType:
     vars(module := ModuleType(basics["__name__"])).update(basics)
     return module
+
+
+def annotations_of(x: Any) -> dict[str, Any]:
+    """From Python 3.14 they are lazy, and may name what only a type checker imports. Then they go
+    as text."""
+    try:
+        return dict(x.__annotations__)
+    except Exception:
+        library = importlib.import_module("annotationlib")
+        return dict(library.get_annotations(x, format=library.Format.STRING))
+
+
+def with_readable_annotations(function: FunctionType) -> FunctionType:
+    """The function itself, or a twin if to read them would raise."""
+    with contextlib.suppress(Exception):
+        dict(function.__annotations__)
+        return function
+    twin = FunctionType(function.__code__, function.__globals__, closure=function.__closure__)
+    for name in "name", "qualname", "module", "doc", "dict", "defaults", "kwdefaults":
+        setattr(twin, f"__{name}__", getattr(function, f"__{name}__"))
+    twin.__annotations__ = annotations_of(function)
+    return twin
 
 
 def without_constructing(obj: Any, reduced: Any) -> Any:

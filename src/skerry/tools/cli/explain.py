@@ -1,6 +1,7 @@
 """`skerry explain`"""
 
 import contextlib
+import math
 import sys
 from typing import Any
 
@@ -11,6 +12,7 @@ from skerry.driver import dry_run
 from skerry.tools.cli import _scripts
 from skerry.tools.cli._options import count, option
 from skerry.tools.explaining.recorder import READ
+from skerry.tools.explaining.sandbox.inherited import own_descriptors
 
 
 @click.command("explain")
@@ -43,6 +45,7 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
         skerry explain job.py --mesh 16x32 --why 14 -- --year 1998
     """
     run = _scripts.prepare(script, arguments)
+    own_descriptors.add(0)  # Nothing else will want this command's input.
 
     def run_to_its_exit() -> object:
         try:
@@ -68,4 +71,6 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
     may_go_on = for_explain["sandbox"] and not (for_explain["network"] or explanation.refused)
     if may_go_on and any(READ in note for note in explanation.notes):
         print("--past-reads gives the script zeros there, and goes on.", file=sys.stderr)
-    return int(explanation.refused)
+    if is_over := explanation.peak_bytes > (given["memory_limit"] or math.inf):
+        print("The peak is over --memory-limit.", file=sys.stderr)
+    return int(explanation.refused or is_over)

@@ -1,7 +1,9 @@
 """`skerry run`"""
 
+import atexit
 import contextlib
 import sys
+import threading
 import time
 from typing import Any
 
@@ -53,7 +55,8 @@ def main(
         skerry run job.py --mesh 16x32 --cluster head.example.org --dashboard -- --year 1998
     """
     run = _scripts.prepare(script, arguments)
-    with sk.Mesh(**mesh, on_failure="recover" if recover else "raise") as started:
+    with contextlib.ExitStack() as stack:
+        started = stack.enter_context(sk.Mesh(**mesh, on_failure="recover" if recover else "raise"))
         if dashboard is not None:
             print(f"The live page is at {started.dashboard(dashboard)}", file=sys.stderr)
         try:
@@ -64,4 +67,7 @@ def main(
             if dashboard is not None and isinstance(error, sk.MeshError):
                 time.sleep(2)  # an open page asks every second
             return 1
+        if any(not x.daemon and x is not threading.current_thread() for x in threading.enumerate()):
+            started.wait()
+            atexit.register(stack.pop_all().close)  # Python first waits for the script's threads.
     return 0

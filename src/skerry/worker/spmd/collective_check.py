@@ -255,6 +255,7 @@ def _digest(x: object) -> int:
 
 def _words_of(steps: list[dis.Instruction]) -> list[object]:
     kinds = {*dis.hasname, *dis.haslocal, *dis.hasfree, *dis.hasconst}
+    kinds.add(dis.opmap.get("LOAD_SMALL_INT", -1))  # from Python 3.14
     values = (x.argval for x in steps if x.opcode in kinds)
     words = [word for x in values for word in (x if isinstance(x, tuple) else [x])]
     return [x for x in words if isinstance(x, (str, int, float))]

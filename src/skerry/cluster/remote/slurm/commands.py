@@ -65,6 +65,12 @@ def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
     return JobStatus("FORGOTTEN", "", 0.0, "", "") if "Invalid job id" in complaint else None
 
 
+def birth_of(job: str) -> tuple[str, ...]:
+    """When the job was submitted, and its name with its comment. Empty if Slurm does not say."""
+    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%V|%j %k"
+    return tuple(said.split("|", 1)) if (said := ask(*command, patience=None)) else ()
+
+
 def marked_job(mark: str, comment: str) -> str | None:
     """The number of our job that has this comment, with the mark in that or in its script, if the
     controller answers and there is one."""
@@ -108,7 +114,11 @@ def drained(nodes: str) -> tuple[str, ...]:
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
     description = _description(job, patience=None)
-    if not (match := re.search(r"MinMemory(CPU|Node)=([\d.]+[KMGT])", description)):
+    if not (
+        match := re.search(
+            r"(?m)^ +MinCPUsNode=\S+ MinMemory(CPU|Node)=([\d.]+[KMGT])", description
+        )
+    ):
         return None
     return parse_bytes(match[2]), match[1] == "CPU"
 

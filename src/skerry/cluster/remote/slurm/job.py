@@ -30,6 +30,8 @@ _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
 _EPILOG = 120.0  # seconds to wait for that, if the job may have been cancelled
 _LATE_ANSWER = 300.0  # seconds to look for a job whose submission timed out
 _NOBODY = 65534  # who seems to own root's links, in a container and on some file servers
+# What `sbatch` says of a link that broke, perhaps after the controller had taken the job.
+_NO_ANSWER = "timed out", "Zero Bytes were", "Connection reset", "Broken pipe", "Communication "
 _QUEUED = ("PENDING", "CONFIGURING")
 _ALIVE = (*_QUEUED, "RUNNING", "RESIZING", "SIGNALING")
 _UNENDED = (*_ALIVE, "SUSPENDED")
@@ -94,6 +96,7 @@ class SlurmJob:
         self._completing: Waiting | None = None  # the job has ended, and Slurm has not said how
         self._restarts = 0  # how often it had been requeued when it was seen to start
         self._unanswered = ""  # the mark of a submission that may have been accepted late
+        self._birth: tuple[str, ...] = ()
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
         self._ends = math.inf  # by the monotonic clock
@@ -147,6 +150,7 @@ class SlurmJob:
         script = script_for(self._request, nodes)
         if self._is_ours and (refusal := self._submit(script)):
             return refusal
+        self._birth = commands.birth_of(self._id) if self._is_ours else ()
         if not (status := self._queue()):
             return Ended("the mesh was closed")
         if status.state not in _ALIVE:
@@ -189,9 +193,9 @@ class SlurmJob:
 
         So a mesh with spares first asks for an allocation with no script, if the site allows that.
         """
-        if self._request.spares and self._allocate(script):
-            return None
         mark = f"skerry-{secrets.token_hex(8)}"  # A comment among the arguments overrules it.
+        if self._request.spares and self._allocate(script, mark):
+            return None
         options = "--parsable", "--no-requeue", "--output=/dev/null", f"--comment={mark}"
         command = "sbatch", *options, *script.arguments
         text, environment = f"{script.text}# {mark}\n", commands.environment()
@@ -205,16 +209,16 @@ class SlurmJob:
             self._id = number[0]
             return None
         said = _quoted(sent.stderr.splitlines())
-        if "timed out" in said:
+        if is_unanswered := any(words in said for words in _NO_ANSWER):
             self._unanswered = mark
-        if "contact slurm controller" in said or "timed out" in said:
+        if "contact slurm controller" in said or is_unanswered:
             return Ended(f"Slurm's controller cannot be reached:{said}")
         return Ended(f"Slurm rejected the job:{said}", lasting=True)
 
-    def _allocate(self, script: Script) -> bool:
+    def _allocate(self, script: Script, mark: str) -> bool:
         """The allocation lasts as long as `cat`, which ends when its input closes."""
         self._salloc = subprocess.Popen(
-            ["salloc", "--no-bell", *script.arguments, "cat"],
+            ["salloc", "--no-bell", f"--comment={mark}", *script.arguments, "cat"],
             stdin=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
@@ -355,6 +359,12 @@ class SlurmJob:
             return Ended(reason + _quoted(step.said), suspects=tuple(silent))
         return Ended(f"Slurm job {self._id} has ended" + _quoted(step.said))
 
+    def _has_lost_its_number(self) -> bool:
+        """A controller that starts without its state gives the numbers out again. A requeue changes
+        only a job's time of submission, and its owner can change only the rest."""
+        pairs = list(zip(self._birth, commands.birth_of(self._id) if self._birth else ()))
+        return bool(pairs) and all(then != now for then, now in pairs)
+
     def _give_back(self) -> None:
         """A job whose script ends by itself is recorded as completed, and not as cancelled."""
         if self._step:
@@ -364,7 +374,7 @@ class SlurmJob:
             if number := commands.marked_job(self._unanswered, comment):
                 self._id = number
                 break
-        if not (self._is_ours and self._id):
+        if not (self._is_ours and self._id) or self._has_lost_its_number():
             return
         if self._step and self._step.offers:
             if self._salloc:

@@ -30,7 +30,9 @@ def main() -> None:
     pilot.stop()
     # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
     if role == "own" and (is_orphaned or isinstance(_call_srun(), ConnectionRefusedError)):
-        ask("scancel", os.environ["SLURM_JOB_ID"])
+        # The number alone may by now be another job's, if the controller has lost its state.
+        only = f"--name={os.environ['SLURM_JOB_NAME']}", f"--nodelist={name}"
+        ask("scancel", *only, os.environ["SLURM_JOB_ID"])
 
 
 def _tell_driver(name: str, news: str) -> None:

@@ -59,7 +59,7 @@ def _substitute(number: int) -> int | None:
     if stat.S_ISDIR(status.st_mode):  # By its path, it is reached through the sandbox's mounts.
         return os.open(os.readlink(link), os.O_RDONLY)
     if not stat.S_ISREG(status.st_mode):
-        is_input = access == os.O_RDONLY and (number == 0 or stat.S_ISCHR(status.st_mode))
+        is_input = access == os.O_RDONLY and stat.S_ISCHR(status.st_mode)  # A pipe gets used up.
         return os.dup(number) if is_input or (number == 0 and os.isatty(0)) else None
     if access == os.O_WRONLY:
         return None
