@@ -44,8 +44,9 @@ def theirs(name, *args, **kwargs):
     return call("scipy", name, args, kwargs, lambda x: x.values.copy())
 
 
-def same(found, expected, exact=False):
-    """The types, shapes, dtypes and values are equal, and some of it is on the mesh."""
+def same(found, expected, exact=False, anywhere=False):
+    """The types, shapes, dtypes and values are equal. Unless it may be `anywhere`, some of it is
+    on the mesh."""
     if not isinstance(expected, (np.ndarray, np.generic)):
         assert type(found).__name__ == type(expected).__name__
     on_mesh = False
@@ -65,7 +66,7 @@ def same(found, expected, exact=False):
             close = 1e-3 if right.dtype.char in "fF" else 1e-9
             scale = np.abs(right[np.isfinite(right)]).max(initial=0)
             np.testing.assert_allclose(part, right, close, close * scale, err_msg=str(path))
-    assert on_mesh
+    assert on_mesh or anywhere
 
 
 def compare(name, *args, exact=False, **kwargs):

@@ -95,7 +95,7 @@ def _statistic(
         widest = np.zeros(1, x.dtype).sum(dtype=dtype).dtype
         return total(name, x, neutral, widest if name in ("sum", "prod") else None)
     is_short = name == "mean" and x.dtype.kind in "fc" and largest_group(codes) <= _SHORT
-    wide = np.result_type(x.dtype, np.float32 if is_short else np.float64)
+    wide = np.result_type(x.dtype, dtype or x.dtype, np.float32 if is_short else np.float64)
     if skipping:
         totals, number = sum_and_count_by_group(x, codes, count, axis, wide)
     else:

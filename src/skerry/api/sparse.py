@@ -39,10 +39,11 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
     pairs = list(zip(terms, operands, strict=True))
     sparse = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
     dense = [pair for pair in pairs if not wrappers.is_sparse(type(pair[1]))]
-    if (dtype := options.get("dtype")) is not None:  # a narrower product could overflow
-        dense = [
-            (term, x.astype(dtype, casting=options.get("casting", "safe"))) for term, x in dense
-        ]
+    # As in NumPy, all are promoted before any are added: a narrower sum could overflow.
+    if (dtype := options.get("dtype")) is None:
+        dtype = np.result_type(*(x.dtype for x in operands))
+    casting = options.get("casting", "safe")
+    dense = [(term, x.astype(dtype, casting=casting, copy=False)) for term, x in dense]
     # Each matrix is taken by the operands that it meets. It is never made dense, since a missing
     # entry skips a NaN, such as land, and a zero would not.
     dense.sort(key=lambda pair: -pair[1].size)
@@ -98,12 +99,13 @@ class Use(NamedTuple):
         """In compressed rows."""
         import scipy.sparse
 
-        if scipy.sparse.issparse(matrix) and self in (PLAIN, TRANSPOSED):
+        # From other formats, SciPy would add up repeated entries before it had widened them.
+        is_compressed = scipy.sparse.issparse(matrix) and matrix.format in ("bsr", "csc", "csr")
+        if is_compressed and self in (PLAIN, TRANSPOSED):
             rows = scipy.sparse.csr_array(matrix if self == PLAIN else matrix.T, dtype=dtype)
             rows.check_format()  # A bad index would crash a worker.
             return rows
-        listed = matrix.asformat("coo")
-        coords = listed.coords
+        data, coords = _entries(matrix)
         kept = np.all([coords[d] == coords[other] for d, other in enumerate(self.equal_to)], axis=0)
 
         def flat(dims: tuple[int, ...]) -> Any:
@@ -111,8 +113,19 @@ class Use(NamedTuple):
             return np.ravel_multi_index(places, shape) if dims else np.zeros(kept.sum(), int)
 
         shape = tuple(math.prod(matrix.shape[d] for d in x) for x in (self.rows, self.columns))
-        entries = listed.data[kept].astype(dtype), (flat(self.rows), flat(self.columns))
+        entries = data[kept].astype(dtype), (flat(self.rows), flat(self.columns))
         return scipy.sparse.csr_array(entries, shape)
+
+
+def _entries(matrix: Any) -> tuple[np.ndarray, Any]:
+    """The values that are stored, and their coordinates. A stored zero times NaN is NaN."""
+    if matrix.format != "dia":
+        listed = matrix.asformat("coo")
+        return listed.data, listed.coords
+    # SciPy drops the zeros of diagonals as it converts them, so it converts their places instead.
+    places = np.arange(1, matrix.data.size + 1).reshape(matrix.data.shape)
+    listed = type(matrix)((places, matrix.offsets), shape=matrix.shape).tocoo()
+    return matrix.data.ravel()[listed.data - 1], listed.coords
 
 
 PLAIN, TRANSPOSED = Use((0, 1), (1,), (0,)), Use((0, 1), (0,), (1,))

@@ -182,10 +182,6 @@ def _without_gaps(
         yield rows, [x[rows][keep[rows]].reshape(len(rows), -1) for x, keep in zip(samples, kept)]
 
 
-def evaluated(interpolator: Any, /, *args: Any, **kwargs: Any) -> Any:
-    return interpolator(*args, **kwargs)
-
-
 def interval(kind: type, level: float, /, **attributes: Any) -> Any:
     """The confidence interval of a test's result, for a block of its attributes."""
     result: Any = tuple.__new__(kind, (attributes["statistic"], attributes["pvalue"]))

@@ -36,6 +36,7 @@ class Halo:
     operands: str = "input mask"
     mode: str = "mode"  # the name of the parameter
     separable: bool = True  # floats get the same bits in any block, so it can be streamed
+    is_whole: bool = False  # its reach is along every axis, whatever its `axes`
 
     def __call__(self, call: Call) -> Any:
         slots = arrays_among(call, self.operands.split())
@@ -71,8 +72,10 @@ def _filtered(ours: Any, row: Halo, call: Call, slots: Sequence[Slot]) -> Array:
     dtype, arrays = checked(call, slots), [call.given[slot] for slot in slots]
     shape = arrays[0].shape
     axes = axes_in(call, len(shape))
-    reach = for_each(row.reach(call, len(axes)), len(axes))
     modes = for_each(argument(call, row.mode), len(axes))
+    if row.is_whole and axes:
+        axes, modes = tuple(range(len(shape))), modes[:1] * len(shape)
+    reach = for_each(row.reach(call, len(axes)), len(axes)) if axes else []
     depths, ends = [(0, 0)] * len(shape), list(shape)
     for axis, far, mode in zip(axes, map(int, reach), modes, strict=True):
         if far:

@@ -7,8 +7,10 @@ import inspect
 import os
 import pkgutil
 import sys
+import tomllib
 from collections.abc import Callable, Mapping
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -120,6 +122,8 @@ def read(x: Any) -> Any:
 def handled(handler: Handler, call: Call) -> Any:
     """A call that fails our way may yet be valid: its trial on made-up data may be at fault, or an
     argument may not travel. SciPy then has the last word, if the arrays can be read."""
+    if unknown := _unknown(call):
+        return by_scipy(call, f"does not take {', '.join(unknown)}. Leave that out")
     try:
         return handler(call)
     except (IndexError, TypeError, ValueError) as error:
@@ -131,13 +135,31 @@ def handled(handler: Handler, call: Call) -> Any:
     raise ours
 
 
-def by_scipy(call: Call, why: str = "") -> Any:
+@functools.cache
+def listed() -> dict[str, list[str]]:
+    """The parameters that we handle, for each function."""
+    modules = tomllib.loads(Path(__file__).with_name("parameters.toml").read_text())
+    return {f"{k}:{name}": x.split() for k, rows in modules.items() for name, x in rows.items()}
+
+
+def _unknown(call: Call) -> list[str]:
+    """The arguments that nobody has tried on a mesh. They may not mean the same for each block."""
+    if not isinstance(call.function, str):
+        return []
+    parameters = _parameters(call.function).values()
+    positional = [x.name for x in parameters if x.kind < x.KEYWORD_ONLY][: len(call.args)]
+    return [name for name in (*positional, *call.kwargs) if name not in listed()[call.function]]
+
+
+def by_scipy(call: Call, why: str = "", must_read: bool = False) -> Any:
     """SciPy's own way with our arrays: by the Array API if that is on, or else by reading them.
-    If they are too large for that, the error says `why` ours would not do."""
+    If they are too large for that, the error says `why` ours would not do. We `must_read` them for
+    a function that takes only NumPy's."""
     token = _declined.set(True)
     try:
         try:
-            return call()
+            if not must_read:
+                return call()
         except (TypeError, ValueError):
             if not os.environ.get("SCIPY_ARRAY_API"):
                 raise

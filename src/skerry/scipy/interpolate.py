@@ -14,7 +14,7 @@ from skerry.api.calls import operation
 from skerry.integrations import points
 from skerry.integrations.patching import Function
 from skerry.integrations.wrapping import array_in
-from skerry.ops.scipy_calls import Call, evaluated
+from skerry.ops.scipy_calls import Call
 from skerry.scipy._lines import (
     LONGEST,
     Elementwise,
@@ -83,11 +83,13 @@ class Interpolator:
 
     def __getattr__(self, name: str) -> Any:
         if name in _OF_ANY_LINE:
-            return getattr(_for_one_line(array_in(self._recipe.given.values()), self._recipe), name)
-        if name == "_recipe" or name.startswith("__"):
+            theirs = _for_one_line(array_in(self._recipe.given.values()), self._recipe)
+        elif name == "_recipe" or name.startswith("__"):
             raise AttributeError(name)
-        found = getattr(by_scipy(self._recipe, f"has no {name!r}, and can only be called"), name)
-        if isinstance(found, np.ndarray):
+        else:
+            theirs = by_scipy(self._recipe, f"has no {name!r}, and can only be called")
+        if isinstance(found := getattr(theirs, name), np.ndarray):
+            found = found.view()
             found.flags.writeable = False  # It is a copy, so a write would be lost.
         return found
 
@@ -123,15 +125,22 @@ def _made(call: Call) -> Any:
     return Interpolator(_recipe(ours, call))
 
 
-def _at_points(table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """An interpolator that the script holds, at points that lie on a mesh."""
-    call = call_of(evaluated, (table, x, *args), kwargs)
+def _at_points(place: str, table: Any, x: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """An interpolator that the script holds, at points that lie on a mesh. The workers call the
+    method of SciPy's class at `place`, since that of a subclass has already run."""
+    call = call_of(f"{place}.__call__", (table, x, *args), kwargs)
     axis = getattr(table, "axis", 0)  # The points' dimensions take its place.
 
     def form(axes: Any, own: int, ndim: int) -> tuple[int, ...]:
         return (*range(axis), *range(ndim - own + axis, ndim))
 
     return Elementwise(form=form).over(call, {1: ()})
+
+
+def _called(original: Function, table: Any, /, *args: Any, **kwargs: Any) -> Any:
+    places = (f"scipy.interpolate:{name}" for name in _TABLES.split())
+    place = next(x for x in places if isinstance(table, pkgutil.resolve_name(x)))
+    return _at_points(place, table, *args, **kwargs)
 
 
 def _initialised(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> None:
@@ -172,7 +181,7 @@ def _class(kind: type) -> type:
     def __call__(self: Any, x: Any, *args: Any, **kwargs: Any) -> Any:
         if not has_ours([x], {}):
             return pkgutil.resolve_name(f"{place}.__call__")(self, x, *args, **kwargs)
-        return _at_points(self, x, *args, **kwargs)
+        return _at_points(place, self, x, *args, **kwargs)
 
     members = {"__new__": __new__, "__call__": __call__, "__doc__": kind.__doc__}
     ours = type(kind.__name__, (kind,), members | {"__module__": __name__})
@@ -216,7 +225,7 @@ declare(
 declare(
     __name__,
     "scipy.interpolate:points",
-    lambda original, /, *args, **kwargs: _at_points(*args, **kwargs),
+    _called,
     *(f"scipy.interpolate:{name}.__call__" for name in _TABLES.split()),
     applies=lambda args, _: has_ours(args[1:2], {}),
 )

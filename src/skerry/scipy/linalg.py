@@ -1,7 +1,7 @@
 """`scipy.linalg`: SciPy's own routines on each matrix of a stack, and `sk.linalg` for one matrix
 that may be too large for a worker."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,10 +9,10 @@ import numpy as np
 
 from skerry.api.linalg import large
 from skerry.api.linalg.matrices import adjoint
-from skerry.integrations.wrapping import sk
+from skerry.integrations.wrapping import mesh_of, sk
 from skerry.ops.scipy_calls import Axes, Call, leaves, rebuilt
-from skerry.scipy._lines import Lines, Operands, arrays_among, trial
-from skerry.scipy._tables import Handler, argument, bound, changed, each, publish, slot_of
+from skerry.scipy._lines import Lines, Operands, arrays_among, prepared, trial
+from skerry.scipy._tables import Handler, argument, bound, by_scipy, changed, each, publish, slot_of
 
 _LONGEST = 8  # side of a matrix that is tried out as it is
 
@@ -60,9 +60,7 @@ class Matrices(Lines):
         operands = [a, *(sk.asarray(b, device=mesh) for b in rest)]
         if any(b.shape[-2:][0] != len(a) for b in operands):
             raise ValueError(f"shapes of a {a.shape} and b {operands[1].shape} are incompatible")
-        samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
-        tried = [x for _, x in leaves(call.having(samples)())]  # SciPy also checks the options
-        dtype = np.result_type(tried[0], 1j if any(x.dtype.kind == "c" for x in operands) else 1)
+        dtype = _working_dtype(call, names, operands)
         _check_finite(call, operands)
         if not operands[-1].size:  # SciPy then factorises nothing, and so finds nothing singular
             return operands[-1].astype(dtype)
@@ -87,6 +85,13 @@ class Matrices(Lines):
         return [rebuilt(result, shaped)]
 
 
+def _working_dtype(call: Call, names: Sequence[str], operands: list[Any]) -> np.dtype:
+    """The one to which SciPy casts its operands. It also checks the options."""
+    samples = {slot_of(call, k): np.eye(2, dtype=x.dtype) for k, x in zip(names, operands)}
+    _, first = next(leaves(call.having(samples)()))
+    return np.result_type(first, 1j if any(x.dtype.kind == "c" for x in operands) else 1)
+
+
 def _if_only(function: Callable[..., Any], *names: str, **needed: Any) -> Callable[[Call], Any]:
     """`function` of the named arguments, if the call has these settings and no others."""
 
@@ -94,9 +99,11 @@ def _if_only(function: Callable[..., Any], *names: str, **needed: Any) -> Callab
         given = {k: x for k, x in bound(call).items() if not k.startswith(("overwrite", "check"))}
         if given.keys() != {*names, *needed} or any(given[k] != x for k, x in needed.items()):
             return None
-        operands = [given[name] for name in names]
+        mesh = mesh_of(*given.values())
+        operands = [sk.asarray(given[name], device=mesh) for name in names]
+        dtype = _working_dtype(call, names, operands)
         _check_finite(call, operands)
-        return function(*operands)
+        return function(*(x.astype(dtype, copy=False) for x in operands))
 
     return spread
 
@@ -191,9 +198,26 @@ def _whole_spectrum(call: Call) -> Any:
 
 def _norm(call: Call) -> Any:
     a, order, axis, keepdims = (argument(call, x) for x in ("a", "ord", "axis", "keepdims"))
-    bound(call)
+    if not isinstance(a, sk.Array) or not a.size:
+        return by_scipy(call)
+    # LAPACK's norms come as doubles. SciPy uses them for a matrix that is contiguous.
+    tried = prepared(changed(call, a=np.ones((2,) * a.ndim, a.dtype)), ())()
     _check_finite(call, [a])
-    return np.linalg.norm(a, order, axis, keepdims)
+    if a.ndim == 1 and order in (None, 2) and type(tried) is float:
+        return _length(a).astype(float)
+    found = np.linalg.norm(a, order, axis, keepdims)
+    is_lapacks = type(tried) is float and a._mimic().flags.forc and min(a.shape) > 1
+    return found.astype(float) if is_lapacks else found
+
+
+def _length(x: Any) -> Any:
+    """As in BLAS, no square overflows or vanishes. To scale by a power of two rounds nothing."""
+    if x.dtype.char in "fF":
+        return np.linalg.norm(x.astype(np.result_type(x.dtype, float))).astype(np.float32)
+    largest = abs(x).max()
+    scale = np.where(largest > 2.0**400, 2.0**-600, np.where(largest < 2.0**-400, 2.0**600, 1))
+    parts = (x.real, x.imag) if x.dtype.kind == "c" else (x,)
+    return np.sqrt(sum(((part * scale) ** 2).sum() for part in parts)) / scale
 
 
 def _by_factor(call: Call) -> Any:

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.integrations.wrapping import array_in
 from skerry.ops.scipy_calls import Call
@@ -18,10 +19,25 @@ _WHOLE_LINES = Lines("input", separable=True)
 
 
 def _gaussian(call: Call, count: int) -> np.ndarray:
-    sigmas, radii = (for_each(argument(call, name), count) for name in ("sigma", "radius"))
+    return _in_any_order(call, _radii(call, for_each(argument(call, "sigma"), count)))
+
+
+def _radii(call: Call, sigmas: list[Any]) -> list[int]:
+    pairs = zip(sigmas, for_each(argument(call, "radius"), len(sigmas)), strict=True)
     truncate = argument(call, "truncate", 4.0)
-    reach = [int(truncate * float(s) + 0.5) if r is None else r for s, r in zip(sigmas, radii)]
-    return _in_any_order(call, reach)
+    return [int(truncate * float(s) + 0.5) if r is None else r for s, r in pairs]
+
+
+def _gaussian_terms(call: Call, ndim: int) -> list[int]:
+    """SciPy differentiates along `axes`, but each term is a filter with settings for every axis."""
+    sigma, axes = argument(call, "sigma"), axes_in(call, ndim)
+    if len(axes) < ndim and (
+        call.__name__ == "gaussian_laplace" or np.shape(sigma) == (len(axes),)
+    ):
+        given = dict(zip(axes, for_each(sigma, len(axes)), strict=True))
+        sigma = [given.get(d, 0) for d in range(ndim)]
+    sigmas = for_each(sigma, ndim)
+    return [far if own else 0 for own, far in zip(sigmas, _radii(call, sigmas))]
 
 
 def _window(call: Call, count: int) -> np.ndarray:
@@ -29,6 +45,7 @@ def _window(call: Call, count: int) -> np.ndarray:
     arrays = "weights", "footprint", "structure", "structure1", "structure2"
     sizes = [np.shape(x) for name in arrays if (x := argument(call, name)) is not None]
     sizes += [size] if (size := argument(call, "size")) is not None else []
+    sizes += [3] if argument(call, "structure1", ()) is None else []  # the default is a cross
     shifts = [
         x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None
     ]
@@ -77,9 +94,19 @@ def _term_by_term(call: Call) -> Any:
     """Each term uses its own axis's mode along every axis, so only some terms might wrap."""
     ndim = np.ndim(argument(call, "input"))
     if len({mode in WRAPPING for mode in for_each(argument(call, "mode"), ndim)}) > 1:
-        axes = tuple(sorted(axes_in(call, ndim)))
+        axes = tuple(d for d, far in enumerate(_gaussian_terms(call, ndim)) if far)
         return _WHOLE_LINES.over(call, {slot_of(call, "input"): axes})
-    return Halo(_gaussian)(call)
+    return Halo(_gaussian_terms, is_whole=True)(call)
+
+
+def _distances(call: Call) -> Any:
+    """These run in the script. SciPy would ignore an array to fill that is not NumPy's."""
+    outputs = {name: argument(call, name) for name in ("distances", "indices")}
+    own = {name: np.zeros(x.shape, x.dtype) for name, x in outputs.items() if isinstance(x, Array)}
+    result = by_scipy(changed(call, **own))
+    for name, filled in own.items():
+        outputs[name][...] = filled
+    return result
 
 
 @operation
@@ -138,4 +165,5 @@ _FILTERS: dict[str, Handler] = {
 }
 TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
 TABLE |= {"find_objects": _objects.find_objects, "label": _objects.label, **_objects.MEASURES}
-publish(__name__, TABLE)
+_IN_SCRIPT = each("distance_transform_bf distance_transform_cdt distance_transform_edt", _distances)
+publish(__name__, TABLE | _IN_SCRIPT)

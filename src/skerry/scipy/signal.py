@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api.array import Array
 from skerry.ops.scipy_calls import Axes, Call, Path
 from skerry.scipy._extremes import Ordered
 from skerry.scipy._halos import Halo
@@ -58,6 +59,23 @@ def _half_kernel(call: Call, count: int) -> Any:
     return np.broadcast_to(3 if size is None else size, count) // 2
 
 
+def _detrend(call: Call) -> Any:
+    """SciPy overwrites floats with their linear residuals, if it can see them as one matrix."""
+    data, axis = argument(call, "data"), argument(call, "axis")
+    result = Lines("data")(changed(call, overwrite_data=False))
+    if not argument(call, "overwrite_data") or argument(call, "type") not in ("linear", "l"):
+        return result
+    if isinstance(data, (Array, np.ndarray)) and data.dtype.char in "fdFD":
+        lines = np.moveaxis(data._mimic() if isinstance(data, Array) else data, axis, 0)
+        try:
+            lines.reshape((len(lines), -1), copy=False)
+        except ValueError:
+            return result
+        data[...] = result
+        return data[...]
+    return result
+
+
 TABLE: dict[str, Handler] = {
     **each("czt decimate filtfilt hilbert resample_poly savgol_filter zoom_fft", Lines()),
     **each("sosfiltfilt upfirdn", Lines(separable=True)),
@@ -66,7 +84,7 @@ TABLE: dict[str, Handler] = {
     **each("spectrogram stft", _Spectral(form=trailing, fixed=2)),
     **each("fftconvolve oaconvolve", _by_transform),
     **each("convolve convolve2d correlate correlate2d", _same_size),
-    "detrend": Lines("data"),
+    "detrend": _detrend,
     "envelope": Lines("z", form=leading),
     "hilbert2": Lines(axis="axes"),
     "lfilter": Lines("x zi", separable=True),

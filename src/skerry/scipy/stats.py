@@ -1,6 +1,5 @@
 """`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
 
-import sys
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -8,28 +7,23 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.integrations.patching import Function
 from skerry.ops.scipy_calls import Axes, Call, OnBlocks
 from skerry.plan.kernel import ShapeDtype
-from skerry.scipy._lines import Elementwise, Operands, leading
+from skerry.scipy import _distributions
+from skerry.scipy._lines import Operands, axes_of, leading
 from skerry.scipy._samples import Samples, has_gaps
 from skerry.scipy._tables import (
     Handler,
     argument,
     by_scipy,
-    call_of,
     changed,
     declare,
     each,
-    handled,
-    has_ours,
     publish,
     takes,
 )
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
-_METHODS = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
-_DENSITIES = {"rv_continuous": "logpdf pdf", "rv_discrete": "logpmf pmf"}
 
 
 def _pooled(call: Call, lines: list[Array]) -> Array | None:
@@ -107,6 +101,24 @@ def _limits(call: Call) -> tuple[str, float, float]:
     return name, -np.inf if low is None else float(low), np.inf if high is None else float(high)
 
 
+class _Described(Samples):
+    """To omit a gap in any line, SciPy takes the statistics of masked arrays for every line."""
+
+    def _elsewhere(self, function: OnBlocks, call: Call) -> Any:
+        x, (_, axes) = argument(call, "a"), function.operands[0]
+        omits = argument(call, "nan_policy") == "omit" and len(axes) < x.ndim
+        return "gaps" if omits and has_gaps([x]) else None
+
+
+def _zmap(call: Call) -> Any:
+    """Its `axis` is one of `compare` as that was given, and not as it is broadcast."""
+    axis, ndim = argument(call, "axis"), np.ndim(argument(call, "compare"))
+    if axis is not None and ndim < np.ndim(argument(call, "scores")):
+        axes = tuple(d - ndim for d in axes_of(axis, ndim))
+        call = changed(call, axis=axes if np.ndim(axis) else axes[0])
+    return Samples("scores compare")(call)
+
+
 def _alone(operands: str) -> Samples:
     return Samples(operands, omits="alone")
 
@@ -119,7 +131,7 @@ TABLE: dict[str, Handler] = {
     **each("gstd kurtosis kurtosistest normaltest sem skew skewtest trim_mean", _alone("a")),
     **each("mode variation", _alone("a")),
     **each("tmax tmean tmin tsem tstd tvar", _Trimmed("a", omits="alone")),
-    **each("describe gzscore rankdata trim1 trimboth zscore", Samples("a")),
+    **each("gzscore rankdata trim1 trimboth zscore", Samples("a")),
     **each("gmean hmean pmean", _paired("a weights")),
     **each("circmean circstd circvar", _alone("samples")),
     **each("iqr jarque_bera median_abs_deviation shapiro", _alone("x")),
@@ -133,6 +145,7 @@ TABLE: dict[str, Handler] = {
     "combine_pvalues": _paired("pvalues weights"),
     "cramervonmises": _alone("rvs"),
     "cramervonmises_2samp": _alone("x y"),
+    "describe": _Described("a"),
     "differential_entropy": _alone("values"),
     "entropy": _paired("pk qk"),
     "false_discovery_control": Samples("ps"),
@@ -151,53 +164,9 @@ TABLE: dict[str, Handler] = {
     "ttest_ind": _drawing_nothing(_alone("a b")),
     "ttest_rel": _paired("a b"),
     "wilcoxon": _drawing_nothing(Samples("x y", ranked=_differences)),
-    "zmap": Samples("scores compare"),
+    "zmap": _zmap,
 }
 
 
-def _evaluated(method: Function, /, *args: Any, **kwargs: Any) -> Any:
-    if not has_ours(args, kwargs):
-        return method(*args, **kwargs)
-    call = call_of(method, args, kwargs)
-    if method.__self__.name == "poisson_binom":  # type: ignore[attr-defined]
-        return by_scipy(call, "takes a list of probabilities, and not one for each element")
-    return handled(Elementwise(), call)
-
-
-class Distribution:
-    """One of SciPy's, whose arguments may be on a mesh. Calling it fixes its parameters."""
-
-    def __init__(self, theirs: Any, /, *args: Any, **kwargs: Any) -> None:
-        self._theirs, self._args, self._kwargs = theirs, args, kwargs
-
-    def __call__(self, *args: Any, **kwargs: Any) -> "Distribution":
-        return Distribution(self._theirs, *args, **kwargs)
-
-    def __getattr__(self, name: str) -> Any:
-        if name.startswith("_"):
-            raise AttributeError(name)
-        given, named, theirs = self._args, self._kwargs, self._theirs
-        if name not in " ".join([_METHODS, *_DENSITIES.values()]).split():
-            return getattr(theirs(*given, **named) if given or named else theirs, name)
-        method = getattr(theirs, name)
-        if name == "stats" and (given or named):
-            return lambda moments="mv": _evaluated(method, *given, **named, moments=moments)
-        return lambda *args, **kwargs: _evaluated(method, *args, *given, **named, **kwargs)
-
-
-def _ours(x: Any) -> Any:
-    kinds = tuple(getattr(sys.modules["scipy.stats"], name) for name in _DENSITIES)
-    return Distribution(x) if isinstance(x, kinds) else x
-
-
-def _method(original: Function, theirs: Any, /, *args: Any, **kwargs: Any) -> Any:
-    return _evaluated(getattr(theirs, original.__name__), *args, **kwargs)
-
-
-publish(__name__, TABLE, {"*": _ours})
-declare(
-    __name__,
-    "scipy.stats:distributions",
-    _method,
-    *(f"scipy.stats:{k}.{x}" for k, own in _DENSITIES.items() for x in f"{_METHODS} {own}".split()),
-)
+publish(__name__, TABLE, {"*": _distributions.ours})
+declare(__name__, "scipy.stats:distributions", _distributions.patched, *_distributions.PLACES)

@@ -195,10 +195,19 @@ def _gmres(call: Call) -> Any:
 
 
 def _with_vectors_here(call: Call) -> Any:
-    """ARPACK keeps its own vectors, in the script. Only the matrix stays on the mesh."""
-    if not isinstance(a := argument(call, "A"), Array):
-        return by_scipy(call)
+    """ARPACK keeps its own vectors, in the script. A matrix stays on the mesh, unless SciPy has to
+    factorise it: given only its products, it would invert it by iterations that may never end."""
+    names = ["A", "M", "Minv", "OPinv"]
+    if argument(call, "sigma") is not None:
+        names = [] if argument(call, "OPinv") is None else names
+    elif argument(call, "Minv") is None:
+        names.remove("M")
+    kept = {name: _by_products(a) for name in names if isinstance(a := argument(call, name), Array)}
+    why = "cannot factorise a matrix. Give OPinv with sigma, or Minv with M"
+    return by_scipy(changed(call, **kept), why, must_read=True)
 
+
+def _by_products(a: Array) -> Any:
     def forward(x: np.ndarray) -> np.ndarray:
         return (a @ x).to_numpy()
 
@@ -206,7 +215,7 @@ def _with_vectors_here(call: Call) -> Any:
         return (x.conj().T @ a).to_numpy().conj().T
 
     make = pkgutil.resolve_name("scipy.sparse.linalg:LinearOperator")
-    return by_scipy(changed(call, A=make(a.shape, forward, adjoint, forward, a.dtype, adjoint)))
+    return make(a.shape, forward, adjoint, forward, a.dtype, adjoint)
 
 
 TABLE: dict[str, Handler] = {
