@@ -56,8 +56,8 @@ KINDS = pytest.mark.parametrize("kind", ["edges", "close", "equal", "falling", "
 def test_sorts_are_stable_and_even(rng, kind):
     data = awkward(rng, kind)
     x, data = sk.asarray(data)[N // 4 :], data[N // 4 :]  # lopsided, with an empty shard
-    rising, falling = np.argsort(data, stable=True), np.argsort(data[::-1], stable=True)
-    falling = len(data) - 1 - falling[::-1]
+    opposite = -data if data.dtype.kind in "fc" else ~data  # NaN comes last either way
+    rising, falling = np.argsort(data, stable=True), np.argsort(opposite, stable=True)
     for descending, order in [(False, rising), (True, falling)]:
         values, positions = (f(x, descending=descending) for f in (sk.sort, sk.argsort))
         assert_matches((values, positions), (data[order], order), exact=True)

@@ -44,7 +44,7 @@ def theirs(name, *args, **kwargs):
     return call("scipy", name, args, kwargs, lambda x: x.values.copy())
 
 
-def same(found, expected, exact=False, anywhere=False):
+def same(found, expected, exact=False, anywhere=False, singles=False):
     """The types, shapes, dtypes and values are equal. Unless it may be `anywhere`, some of it is
     on the mesh."""
     if not isinstance(expected, (np.ndarray, np.generic)):
@@ -63,7 +63,7 @@ def same(found, expected, exact=False, anywhere=False):
         if exact or right.dtype.kind in "biu":
             np.testing.assert_array_equal(part, right, err_msg=str(path))
         else:
-            close = 1e-3 if right.dtype.char in "fF" else 1e-9
+            close = 1e-3 if singles or right.dtype.char in "fF" else 1e-9
             scale = np.abs(right[np.isfinite(right)]).max(initial=0)
             np.testing.assert_allclose(part, right, close, close * scale, err_msg=str(path))
     assert on_mesh or anywhere

@@ -5,6 +5,7 @@ import pkgutil
 
 import numpy as np
 from scipy import signal, stats
+from scipy.sparse.linalg import aslinearoperator
 
 from tests.scipy.comparing import On, field
 
@@ -18,6 +19,7 @@ ROW = On(field(3, 4, seed=3) / 1.2)  # It has fewer dimensions.
 SQUARES = field(4, 3, 5, 5) + 5 * np.eye(5)
 MATRIX = np.cov(field(7, 30)) + np.diag(np.arange(1.0, 8))
 KNOTS, FLAG = np.arange(12.0), [False, True]
+SCALING = aslinearoperator(np.diag(np.arange(2.0, 9)))
 LOPSIDED = field(3, 5, 2) > 0.4
 
 
@@ -40,7 +42,13 @@ VALUES = {
         "axes": [(1, 2), (2, 0), (2, 0, 1), (-1,), ()],
         "axis": [0, 1],
         "output": ["f4", "i4"],
-        "mode": ["wrap", "constant", "mirror", ("wrap", "nearest", "constant"), ("nearest", "wrap")],
+        "mode": [
+            "wrap",
+            "constant",
+            "mirror",
+            ("wrap", "nearest", "constant"),
+            ("nearest", "wrap"),
+        ],
         "cval": [2.5],
         "sigma": [0.8, (0.3, 1.1, 0), (1.1, 0.3)],
         "radius": [1, (0, 2, 5), (4, 1)],
@@ -59,6 +67,7 @@ VALUES = {
         "percentile": [30, 100],
         "function": [total],
         "generic_filter1d.function": [first_in_line],
+        "vectorized_filter.output": [On(np.zeros(SHAPE, "f4"))],
         "filter_size": [3],
         "extra_arguments": [(1,)],
         "extra_keywords": [{"k": 1}],
@@ -94,6 +103,7 @@ VALUES = {
         "ftype": ["fir"],
         "padtype": ["even", "mean", "median", "line", "maximum", None],
         "method": ["gust", "direct", "fft"],
+        **among("convolve.method correlate.method", "direct", "fft"),
         "window": ["hamming", np.hanning(6)],
         "mode": ["same", "valid", "full", "wrap", "constant", "smooth", "complex", "magnitude"],
         "boundary": ["wrap", "symm", "even", None],
@@ -106,7 +116,7 @@ VALUES = {
         "residual": ["all", None],
         "t": [KNOTS],
         "domain": ["freq"],
-        **among("zero_phase endpoint return_onesided overwrite_data squared", *FLAG),
+        **among("zero_phase endpoint return_onesided overwrite_data squared padded", *FLAG),
     },
     "special": {
         **among("x z a N", On(P.values + 2)),
@@ -114,14 +124,18 @@ VALUES = {
         **among("factorial.n factorial2.n factorialk.n", On(np.arange(-1, 11).reshape(3, 4))),
         "b": [Q, ROW],
         "axis": [0, (0, 2)],
+        "exact": [False],  # SciPy takes no arrays otherwise.
         "extend": ["complex"],
         "tol": [1e-3],
-        **among("exact repetition derivative keepdims return_sign", True),
+        **among("repetition derivative keepdims return_sign", True),
     },
     "stats": {
         **among("a x data data1 sample scores f_obs pvalues rvs values pk ps", P, ROW),
         **among("circmean.samples circstd.samples circvar.samples", P),
         **among("b y data2 compare qk weights", Q, ROW, On(field(12))),
+        **among("gzscore.a boxcox_llf.data yeojohnson_llf.data", R),  # They round a constant badly.
+        "wilcoxon.method": ["asymptotic", "exact"],
+        "trim": [0.2],
         "samples": [(P, Q, R)],
         "f_exp": [On(P.values[::-1])],
         "axis": [0, None, -1, 1, (0, 2)],
@@ -202,13 +216,14 @@ VALUES = {
         "A": [On(MATRIX)],
         "b": [On(field(7))],
         **among("x0 v0", On(field(7, seed=1))),
-        **among("M M1 M2", On(np.diag(np.arange(2, 9)))),
+        "M": [On(np.diag(np.arange(2.0, 9)))],
+        **among("M1 M2", SCALING),
         **among("Minv OPinv OPpart options", None),
         **among("k maxiter iter_lim restart", 2),
         **among("eigs.maxiter eigsh.maxiter svds.maxiter conlim", 500),
         **among("rtol atol btol damp shift sigma", 0.3),
         "tol": [1e-14],
-        "ncv": [6],
+        "ncv": [5],
         "which": ["SM"],
         "mode": ["normal"],
         "solver": ["arpack"],
@@ -221,7 +236,8 @@ VALUES = {
 }
 # Parameters that have a default, but that a plain call should give.
 WANTED = """size nperseg labels lam iter_lim maxiter interp1d.bounds_error convolve.mode
-    correlate.mode convolve2d.mode correlate2d.mode decimate.ftype theilslopes.axis"""
+    correlate.mode convolve2d.mode correlate2d.mode decimate.ftype theilslopes.axis linregress.axis
+    convolve.method correlate.method wilcoxon.method eigs.k eigsh.k svds.k"""
 
 
 def values_for(place, parameter):
@@ -229,6 +245,19 @@ def values_for(place, parameter):
     if parameter == "input" and name.startswith(("binary", "label", "distance")):
         return [On(A.values * (A.values > 0.2)), On(A.values > 0.8)]
     return VALUES[module].get(f"{name}.{parameter}") or VALUES[module].get(parameter, [])
+
+
+def beside(place, parameter):
+    """Other arguments, without which SciPy would refuse this one, or ignore it."""
+    name = place.partition(":")[2]
+    if parameter == "axes" and name.endswith(("fftconvolve", "oaconvolve")):
+        return {"in2": field(1, 12, 1)}
+    return {
+        "cval": {} if name == "resample_poly" else {"mode": "constant"},
+        "footprint": {"size": None},
+        "M1": {"M2": SCALING},
+        "M2": {"M1": SCALING},
+    }.get(parameter, {})
 
 
 def plain_call(place):

@@ -11,13 +11,12 @@ import random
 
 import numpy as np
 import pytest
-import scipy.stats
 
 import skerry as sk
 from skerry.ops.scipy_calls import leaves
 from skerry.scipy import _tables, ndimage
 from tests.scipy.comparing import On, field, ours, same, theirs
-from tests.scipy.settings import LEFT_TO_SCIPY, plain_call, values_for
+from tests.scipy.settings import LEFT_TO_SCIPY, beside, plain_call, values_for
 
 PLACES = list(_tables.listed())
 KINDS = "doubles", "gaps", "singles", "integers"
@@ -74,6 +73,10 @@ def differs(place, given, kind, turn):
             return np.sort(abs(next(x for _, x in leaves(found) if x.ndim == 1)))
         if name.startswith("sparse"):
             return found[0]
+        if name.endswith("cho_factor"):  # The other triangle is undefined.
+            return (np.tril if given.get("lower") else np.triu)(found[0])
+        if name.endswith("norm"):
+            return np.asarray(found)
         return found([-0.5, 1.25, 4]) if callable(found) else found
 
     try:
@@ -81,7 +84,8 @@ def differs(place, given, kind, turn):
     except Exception:
         return None
     try:
-        same(result(ours), expected, anywhere=True)
+        singles = kind in ("singles", "integers") or "dtype" in given  # as SciPy may compute in
+        same(result(ours), expected, anywhere=True, singles=singles)
     except Exception as error:
         settings = {key: x for key, x in given.items() if not isinstance(x, (On, np.ndarray))}
         return f"{name} of {kind}, {turn}, {list(given)} {settings}: {error!r:.400}"
@@ -93,7 +97,7 @@ def test_each_parameter(mesh, place, request):
     plain, chance, faults = plain_call(place), random.Random(place), []
     names = [name for name in _tables.listed()[place] if name in parameters_of(place)]
     others = {name: values_for(place, name) for name in _tables.listed()[place]}
-    changes = [{name: x} for name, values in others.items() for x in values]
+    changes = [beside(place, name) | {name: x} for name, values in others.items() for x in values]
     trials = [({}, kind) for kind in KINDS]
     if request.config.getoption("thorough"):
         pairs = (a | b for a, b in itertools.combinations(changes, 2) if a.keys() != b.keys())

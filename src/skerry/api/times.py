@@ -4,6 +4,7 @@ A call that involves times comes here before it starts. Its arguments are bound 
 own signature, and what is not handled exactly is refused.
 """
 
+import datetime
 import functools
 import inspect
 from collections.abc import Callable, Sequence
@@ -165,6 +166,7 @@ def _each(
     function: Function, *args: Any, out: Any = None, where: Any = True, **options: Any
 ) -> Any:
     """Apply one of NumPy's elementwise functions. NumPy itself gives the dtypes, or the error."""
+    is_pandas = any(isinstance(x, datetime.timedelta) and hasattr(x, "to_numpy") for x in args)
     args = tuple(_array(x) if isinstance(x, (list, tuple)) else as_numpys(x) for x in args)
     arrays = {k: x for k, x in enumerate(args) if isinstance(x, Array) or np.ndim(x)}
     constants = {k: x for k, x in enumerate(args) if k not in arrays}
@@ -176,6 +178,10 @@ def _each(
         result = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes, is_ours=True)
     else:
         result = creation.asarray(function(*args, **options))
+    if is_pandas and function is np.floor_divide:
+        result = _with_gaps(result, args)
+    elif is_pandas and function is np.divmod:
+        result = _with_gaps(result[0], args), result[1]
     (out,) = out if isinstance(out, tuple) else (out,)
     result = result if out is None else result.astype(out.dtype, casting="same_kind")
     if where is not True:
@@ -185,6 +191,16 @@ def _each(
         return result
     out[...] = result
     return out
+
+
+def _with_gaps(quotient: Array, operands: Sequence[Any]) -> Any:
+    """NumPy leaves a division by one of pandas's durations to pandas. That gives floats if any
+    duration is missing, with NaN where NumPy would have zero."""
+    if quotient.dtype.kind != "i":
+        return quotient
+    gaps = np.isnat(operands[0]) | np.isnat(operands[1])
+    has_gaps = quotient.mesh.dry_run or gaps.any()
+    return elementwise.where(gaps, np.nan, quotient) if has_gaps else quotient
 
 
 def _each_by_ufunc(ufunc: np.ufunc, *operands: Any, **options: Any) -> Any:
@@ -203,6 +219,7 @@ def _ufunc(call: _Call) -> Any:
 def _ordered(call: _Call, shift: int = 1, gives_times: bool = True) -> Any:
     """NaT is the least of the ticks. Taking one from each makes it the greatest, by wrapping round,
     which is where NumPy sorts it, and what lets it win or lose as NaN does."""
+    shift = 0 if call.get("descending") else shift  # It comes last in either direction.
     names = [name for name in ("x", "x1", "x2", "bins") if name in call]
     ticks, dtype = call.in_one_unit(*(call[name] for name in names))
     keys = dict(zip(names, ticks, strict=True))

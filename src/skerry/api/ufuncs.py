@@ -9,7 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import catching, chunks
 from skerry.api.array import Array, as_array, by_element
-from skerry.api.calls import operands_of, operation_with
+from skerry.api.calls import is_weak, operands_of, operation_with
 from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
@@ -81,9 +81,17 @@ def array_ufunc(
     return results[0] if ufunc.nout == 1 else tuple(results)
 
 
-def _at(ufunc: np.ufunc, target: Any, *others: Any) -> None:
+@functools.cache
+def _is_weak_in_at() -> bool:
+    """Whether a bare number takes the target's dtype in NumPy's `at`, as it does from 2.6."""
+    np.subtract.at(tenth := np.full(1, 0.1, np.float32), 0, 0.1)
+    return not tenth[0]
+
+
+def _at(ufunc: np.ufunc, target: Any, key: Any, new: Any = None) -> None:
+    new = np.asarray(new) if is_weak(new) and not _is_weak_in_at() else new
     on_mesh = as_array(target) if type(target) is np.ndarray else target
-    subscripts.ufunc_at(ufunc, on_mesh, *others, wait=True)
+    subscripts.ufunc_at(ufunc, on_mesh, key, new, wait=True)
     if on_mesh is not target:
         write_result(target, on_mesh)
 
@@ -113,6 +121,9 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
 
 
 def _outer(ufunc: np.ufunc, a: Any, b: Any, **options: Any) -> Any:
+    # From NumPy 2.6, a bare number takes the other operand's dtype here, as it does elsewhere.
+    if (is_weak(a) or is_weak(b)) and np.add.outer(np.float32(0), 0.0).dtype == np.float32:
+        return _call(ufunc, a, b, **options)
     b = as_array(b)
     return _call(ufunc, as_array(a)[(..., *(None,) * b.ndim)], b, **options)
 

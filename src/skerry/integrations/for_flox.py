@@ -178,7 +178,10 @@ def _by_our_rule(x: Array, codes: Any, reduced: int, count: int, func: str, opti
     total = count * math.prod(kept)
     dtype, empty, all_nan = _special_results(x.dtype, func, options)
     more = options.get("finalize_kwargs") or {}
-    result = reduce_groups(x, codes, total, func, more.get("ddof", 0), options.get("dtype"))
+    # If a fill value makes the result of integers a float, flox has not let them wrap round.
+    is_widened = func.endswith(("sum", "prod")) and x.dtype.kind in "iu" and dtype.kind == "f"
+    work = options.get("dtype") or (float if is_widened else None)
+    result = reduce_groups(x, codes, total, func, more.get("ddof", 0), work)
     result = result.astype(dtype, copy=False)
 
     least = options["min_count"]

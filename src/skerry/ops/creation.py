@@ -108,16 +108,23 @@ def progression(positions: Positions, head: np.ndarray) -> Any:
     return terms
 
 
+def spans_nothing() -> bool:
+    """Whether NumPy's `linspace` finds no span between equal infinities. Older ones find NaN."""
+    with np.errstate(invalid="ignore"):
+        return bool(np.linspace(np.inf, np.inf, 3)[1] == np.inf)
+
+
 def evenly_spaced(
     positions: Positions, ends: np.ndarray, num: int, endpoint: bool, floor: bool
 ) -> Any:
     (index,) = grid(positions)
     (start, stop), gaps, steps = ends, num - endpoint, index.astype(ends.dtype)
+    span = ends.dtype.type(0) if start == stop and spans_nothing() else stop - start
     if gaps <= 0:
-        samples = steps * (stop - start)
+        samples = steps * span
     else:  # a step too small to represent is reached in two stages
-        step = (stop - start) / gaps
-        samples = steps * step if step != 0 else steps / gaps * (stop - start)
+        step = span / gaps
+        samples = steps * step if step != 0 else steps / gaps * span
     samples += start
     if endpoint and num > 1:
         samples[index == num - 1] = stop

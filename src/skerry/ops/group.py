@@ -17,10 +17,10 @@ _RADIX = 8  # no member talks to more peers than this in one hop
 class Group:
     """Members are numbered by the part that they hold. Every member makes the same calls."""
 
-    def __init__(self, worker: Worker, axes: tuple[int, ...], backwards: bool = False) -> None:
+    def __init__(self, worker: Worker, axes: tuple[int, ...]) -> None:
         self._worker = worker
         ranks = peers(worker.mesh, axes, worker.rank) if axes else [worker.rank]
-        self._ranks = ranks[::-1] if backwards else ranks
+        self._ranks = ranks
         self.size, self.member = len(ranks), self._ranks.index(worker.rank)
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:

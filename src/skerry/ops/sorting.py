@@ -126,33 +126,43 @@ class SortLines:
 
     @conserving
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        dim, way = self.source.dims[self.axis], -1 if self.descending else 1
-        # A stable descending sort is a stable ascending one, seen in a mirror.
-        group = Group(worker, dim.axes, backwards=self.descending)
-        lengths = self.result.dims[self.axis].lengths[::way]
+        dim = self.source.dims[self.axis]
+        group, lengths = Group(worker, dim.axes), self.result.dims[self.axis].lengths
         dtype = np.dtype(np.intp) if self.positions else shards[0].dtype
         out = memory.untouched(self.result.local_shape(worker.rank), dtype)
-        spare = way == 1 and memory.reused(shards[0], (shards[0].size,), dtype) is not None
-        lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
+        spare = memory.reused(shards[0], (shards[0].size,), dtype) is not None
+        lines, into = (np.moveaxis(x, self.axis, -1) for x in (shards[0], out))
         sent = shards[0].itemsize + _INTP.itemsize * self.positions
         rounds = _rounds_within_limit(self.rounds, max(lengths) * sent)
         for index in np.ndindex(lines.shape[:-1]):
             line = lines[index]
-            run = _sorted_run(line, spare and not self.positions)
-            line = run if failure_of(run) else line  # The others are then sent its zeros.
+            run = _sorted_run(line, spare and not self.positions, self.descending)
+            # If the disk is full, the others are sent the run's zeros.
+            line, descending = (run, False) if failure_of(run) else (line, self.descending)
             buckets = Buckets(group, run, lengths, rounds)
             if self.positions:
                 marks = buckets.marks(run)
                 del run
-                held = range(*dim.spans[self.source.part(self.axis, worker.rank)][0])[::way]
-                _send_positions(buckets, line, marks, held, into[index])
+                held = range(*dim.spans[self.source.part(self.axis, worker.rank)][0])
+                _send_positions(buckets, line, marks, held, into[index], descending)
             else:
-                _send_values(buckets, run, into[index])
+                _send_values(buckets, run, into[index], self.descending)
                 del run
         return [out]
 
 
-def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
+def _opposite(x: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
+    """Keys that ascend where `x` descends. NaN stays last, as in NumPy's descending sort."""
+    return (np.negative if x.dtype.kind in "fc" else np.invert)(x, out=out)
+
+
+def _make_opposite(line: np.ndarray) -> None:
+    for box in tiles(line.shape):
+        spill.trim()
+        _opposite(line[box], line[box])
+
+
+def _sorted_run(line: np.ndarray, is_spare: bool, descending: bool = False) -> np.ndarray:
     """One call of NumPy's would bring all of a spilled line into memory, and on a busy machine the
     pager would be too late. So that is sorted a piece at a time, and merged.
 
@@ -162,6 +172,8 @@ def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
         return run
     if not is_spare:
         assign(run, line)
+    if descending:
+        _make_opposite(run)
     if not pages_of(run) or run.nbytes <= _PIECE:
         sort_in_place(run)
         return run
@@ -287,7 +299,9 @@ class Buckets:
                 sends, receives, held = [], [], 0
 
 
-def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
+def _send_values(
+    buckets: Buckets, run: np.ndarray, out: np.ndarray, descending: bool = False
+) -> None:
     """The run's pages are handed back as the result's are filled."""
     for index, place in buckets.places():
         bucket = out[place] if out.flags.c_contiguous else np.empty_like(out[place], order="C")
@@ -297,18 +311,25 @@ def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
             _give_back(run[stretch])
         if buckets.group.size > 1 and not failure_of(bucket):
             sort_in_place(bucket)
+        if descending and not failure_of(bucket):
+            _make_opposite(bucket)
         out[place] = bucket
 
 
 def _send_positions(
-    buckets: Buckets, line: np.ndarray, marks: Sequence[np.ndarray], held: range, out: np.ndarray
+    buckets: Buckets,
+    line: np.ndarray,
+    marks: Sequence[np.ndarray],
+    held: range,
+    out: np.ndarray,
+    descending: bool,
 ) -> None:
-    order, first, step = _grouped(line, buckets.cuts, *marks), held.start, held.step
+    order = _grouped(line, descending, buckets.cuts, *marks)
     for index, place in buckets.places():
         keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
         buckets.exchange(index, lambda x: _taken(line, order[x]), keys)
-        buckets.exchange(index, lambda x: order[x].astype(np.intp) * step + first, positions)
-        out[place] = positions.take(stable_order(keys))
+        buckets.exchange(index, lambda x: order[x].astype(np.intp) + held.start, positions)
+        out[place] = positions.take(stable_order(_opposite(keys, keys) if descending else keys))
         memory.usage.adjust(out, positions.nbytes)
         for stretch in buckets.going(index):
             _give_back(order[stretch])
@@ -321,7 +342,9 @@ def _taken(line: np.ndarray, places: np.ndarray) -> np.ndarray:
     return out
 
 
-def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.ndarray) -> np.ndarray:
+def _grouped(
+    line: np.ndarray, descending: bool, cuts: np.ndarray, marks: np.ndarray, ties: np.ndarray
+) -> np.ndarray:
     """The line's positions, bucket by bucket, with equal elements in their order in the line.
 
     It goes a tile at a time, because one argsort of the whole line would take two more shards.
@@ -329,7 +352,8 @@ def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.nda
     order = memory.empty(line.shape, np.min_scalar_type(len(line)))
     filled = cuts[:-1].copy()
     for (side,) in tiles(line.shape, max(2 * TILE, 4 * len(cuts))):
-        ranking = stable_order(tile := np.ascontiguousarray(read(line, (side,))))
+        tile = np.ascontiguousarray(read(line, (side,)))
+        ranking = stable_order(tile := _opposite(tile) if descending else tile)
         tile = tile.take(ranking)
         first = tile.searchsorted(marks)
         taken = np.minimum(ties, tile.searchsorted(marks, "right") - first)
@@ -413,15 +437,13 @@ class Sort:
         return 33 if self.positions else 8
 
     def __call__(self, tile: np.ndarray) -> np.ndarray:
-        way = slice(None, None, -1 if self.descending else 1)
-        lines = copied(np.moveaxis(tile, self.axis, -1)[..., way])
-        if not self.positions:
-            sort_in_place(lines)
-        elif self.descending:
-            lines = np.subtract(lines.shape[-1] - 1, stable_order(lines))
-        else:
-            lines = stable_order(lines)
-        return np.moveaxis(lines[..., way], -1, self.axis)
+        lines = copied(np.moveaxis(tile, self.axis, -1))
+        if self.descending:
+            _opposite(lines, lines)
+        if self.positions:
+            return np.moveaxis(stable_order(lines), -1, self.axis)
+        sort_in_place(lines)
+        return np.moveaxis(_opposite(lines, lines) if self.descending else lines, -1, self.axis)
 
 
 def sort_kind(x: np.ndarray) -> Literal["stable"] | None:

@@ -92,9 +92,7 @@ def _grown(ours: Any, call: Call, fills: bool) -> Any:
     dtype, structure = checked(call, slots), np.zeros((3,) * x.ndim, bool)
     structure[tuple(slice(None) if d in axes else 1 for d in range(x.ndim))] = own
     seeds, border = (sk.zeros_like(x), 1) if fills else (x, argument(call, "border_value"))
-    mask = ~x if fills else sk.ones_like(x)
-    if len(slots) > 1:
-        mask = call.given[slots[1]].astype(np.int8) != 0  # as in SciPy, where a half is false
+    mask = ~x if fills else sk.ones_like(x) if len(slots) == 1 else call.given[slots[1]] != 0
     first = sk.scipy.ndimage.binary_dilation(seeds, structure, border_value=border)
     labels, count = _objects(mask, structure, np.dtype("i8" if x.size > _MOST_IN_32_BITS else "i4"))
     is_reached = sk.zeros(count + 1, bool, device=x.mesh)

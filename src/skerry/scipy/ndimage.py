@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.integrations.wrapping import array_in
+from skerry.integrations.wrapping import array_in, mesh_of
 from skerry.ops.scipy_calls import Call
 from skerry.scipy import _objects
 from skerry.scipy._extremes import Ordered
@@ -87,7 +87,24 @@ def _binary(times: int) -> Handler:
         call = changed(call, brute_force=True) if takes(call, "brute_force") else call
         return Halo(_repeated(times))(call)
 
-    return handler
+    return _with_clear_mask(handler)
+
+
+def _with_clear_mask(handler: Handler) -> Handler:
+    """SciPy's first step passes wherever the mask is not zero. For the later ones it casts the mask
+    to bytes, so that a half, or 256, is false."""
+
+    def checking(call: Call) -> Any:
+        mask = argument(call, "mask")
+        if mask is None or argument(call, "iterations") == 1 or argument(call, "brute_force"):
+            return handler(call)
+        mask = mask if isinstance(mask, Array) else np.asarray(mask)
+        is_known = mask.itemsize == 1 or mesh_of(*call.given.values()).dry_run
+        if not is_known and ((mask != 0) & (mask.astype(np.int8) == 0)).any():
+            return by_scipy(call, "needs a mask of booleans, such as mask > 0")
+        return handler(call)
+
+    return checking
 
 
 def _term_by_term(call: Call) -> Any:
@@ -155,7 +172,7 @@ _FILTERS: dict[str, Handler] = {
     **each("gaussian_gradient_magnitude gaussian_laplace", _term_by_term),
     **each("spline_filter1d uniform_filter1d", _WHOLE_LINES),
     "binary_fill_holes": _objects.fill_holes,
-    "binary_propagation": _objects.propagation,
+    "binary_propagation": _with_clear_mask(_objects.propagation),
     "gaussian_filter": Halo(_gaussian),
     "gaussian_filter1d": Halo(_along_axis(_gaussian)),
     "generic_filter1d": Lines("input"),

@@ -113,7 +113,10 @@ class _Described(Samples):
 def _zmap(call: Call) -> Any:
     """Its `axis` is one of `compare` as that was given, and not as it is broadcast."""
     axis, ndim = argument(call, "axis"), np.ndim(argument(call, "compare"))
-    if axis is not None and ndim < np.ndim(argument(call, "scores")):
+    if (scores := argument(call, "scores")) is argument(call, "compare"):  # SciPy looks for this.
+        settings = {name: argument(call, name) for name in ("axis", "ddof", "nan_policy")}
+        return Samples("a")(Call("scipy.stats:zscore", (scores,), settings))
+    if axis is not None and ndim < np.ndim(scores):
         axes = tuple(d - ndim for d in axes_of(axis, ndim))
         call = changed(call, axis=axes if np.ndim(axis) else axes[0])
     return Samples("scores compare")(call)

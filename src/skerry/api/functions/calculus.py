@@ -107,8 +107,10 @@ def correlate(a: Array, v: Array, /, mode: str = "valid") -> Array:
 @operation
 def unwrap(p: Array, /, discont: Any = None, axis: int = -1, *, period: float = 2 * np.pi) -> Array:
     p = as_array(p)
-    if np.result_type(p.dtype, period).kind != "f":
+    if (dtype := np.result_type(p.dtype, period)).kind != "f":
         raise TypeError("unwrap needs floats on a mesh; pass a float as the period")
+    if np.unwrap(np.array([1, 0], np.uint8))[1] == 0:  # Before 2.6, NumPy lets differences wrap.
+        p = p.astype(dtype, copy=False)
     steps, half = diff(p, axis=axis), period / 2
     short = (steps + half) % period - half
     short = where((short == -half) & (steps > 0), half, short)

@@ -386,6 +386,7 @@ def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
     dtype = np.result_type(*kinds, 1.0)
     start, stop = asarray(start, dtype), asarray(stop, dtype)
     span, gaps = stop - start, num - endpoint
+    span = where(start == stop, 0, span) if creation.spans_nothing() else span
     index = arange(checked_shape(num)[0]).reshape(num, *[1] * span.ndim)
     steps, step = index.astype(dtype), span / max(gaps, 1)
     # A step too small to represent is reached in two stages.

@@ -1,7 +1,8 @@
 """Sorting, and what it makes possible: looking values up, and finding the distinct ones.
 
-A sort is always stable, and takes NaN to be the largest. Distinct values come sorted, and then any
-NaNs: real ones in the order in which they occur, and complex ones sorted by their other parts.
+A sort is always stable, and puts NaN last in either direction. Distinct values come sorted, and
+then any NaNs: real ones in the order in which they occur, and complex ones sorted by their other
+parts.
 """
 
 import itertools
@@ -62,13 +63,15 @@ def lexsort(keys: Any, /, axis: int = -1) -> Array:
     return ranking
 
 
-def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
+def partition(x: Array, /, kth: Any, axis: int | None = -1, *, descending: bool = False) -> Array:
     """A sorted array is partitioned at every `kth`."""
-    return sort(x, _checked_axis(x, kth, axis))
+    return sort(x, _checked_axis(x, kth, axis), descending=descending)
 
 
-def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
-    return argsort(x, _checked_axis(x, kth, axis))
+def argpartition(
+    x: Array, /, kth: Any, axis: int | None = -1, *, descending: bool = False
+) -> Array:
+    return argsort(x, _checked_axis(x, kth, axis), descending=descending)
 
 
 def _checked_axis(x: Array, kth: Any, axis: int | None) -> int | None:
@@ -275,7 +278,8 @@ def intersect1d(
         return common, *(firsts[searchsorted(distinct, common)] for distinct, firsts in both)
     values, others = unique(x1), Array(value_of(x2))
     shared = values[isin(values, others)]
-    return shared.astype(np.result_type(values.dtype, others.dtype), copy=False)
+    dtype = np.intersect1d(np.ones(1, values.dtype), np.ones(1, others.dtype)).dtype
+    return shared.astype(dtype, copy=False)
 
 
 @operation

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api import catching, chunks, columns, memory_order
-from skerry.api.array import Array, as_array, by_element, refuse_overflow
+from skerry.api.array import Array, by_element, refuse_overflow
 from skerry.api.calls import operation, operation_with, value_of
 from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, select
 from skerry.driver import operations
@@ -273,7 +273,7 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
     given = np.result_type(x.dtype, new if weak else new.dtype)
     ufunc(np.empty(0, x.dtype), np.empty(0, given), out=np.empty(0, x.dtype))  # for its errors
     if not is_advanced(items):
-        x[items] = by_element(ufunc, x[items], as_array(new)).astype(x.dtype, copy=False)
+        x[items] = by_element(ufunc, x[items], new).astype(x.dtype, copy=False)
         return
     key = Key(items, x.shape)
     indices, shape = key.integers(wait)

@@ -25,7 +25,7 @@ from skerry.api.files import chunks_to_write
 from skerry.api.functions.reducing import is_split
 from skerry.api.functions.statistics import latest
 from skerry.api.linalg.solving import cut_off, nan_unless_finite
-from skerry.api.time_array import in_native_order
+from skerry.api.time_array import TimeArray, in_native_order
 from skerry.api.wrappers import is_dasks, is_sparse, is_wrapper, passing_on
 from skerry.integrations.wrapping import (
     Function,
@@ -334,6 +334,16 @@ def _einsum(original: Function, *args: Any, **kwargs: Any) -> Any:
     """xarray would refuse sparse weights beside our array, or hand both to opt_einsum."""
     kwargs.pop("order", None)
     return sk.einsum(*args, **kwargs)
+
+
+@wraps(
+    "xarray.core.variable:as_compatible_data",
+    applies=lambda args, _: bool(args) and isinstance(args[0], TimeArray),
+)
+def _in_pandas_units(original: Function, data: Any, *args: Any, **kwargs: Any) -> Any:
+    """xarray converts only NumPy's times. In days or hours, a mean would lose its fraction."""
+    dtype = original(np.empty(0, data.dtype), *args, **kwargs).dtype
+    return data if dtype == data.dtype else data.astype(dtype)
 
 
 @wraps("xarray.core.accessor_dt:_get_date_field")

@@ -16,6 +16,7 @@ import xarray.core.missing
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, sees_one_place
 from skerry.api.calls import running
+from skerry.api.chunks import labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
@@ -44,6 +45,8 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
         stated = options.get("output_dtypes")
         is_real = stated is not None and all(np.dtype(x).kind != "c" for x in np.ravel(stated))
         func = OnPythonNumbers(func, is_real)
+    if not options.get("vectorize") and _spreads_gaps(func, *args):
+        return _spline_with_gaps(func, signature, args, options)
     return _applied(func, signature, args, options)
 
 
@@ -85,20 +88,22 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     each = call if options.get("vectorize") else OnCopies(call)
     apply = functools.partial(applying.apply_gufunc, each, signature, *arrays, **options)
     stated = options.get("output_dtypes")
-    if options.get("vectorize") or _ignores_chunks(func, call.kwargs, whole, args[0]):
-        call.dtypes = stated if options.get("vectorize") else None
+    if options.get("vectorize"):
+        call.dtypes = stated
         return apply()
-    return _on_chunks(apply, stated)
+    if not _ignores_chunks(func, call.kwargs, whole, args[0]):
+        apply = functools.partial(apply, runner=_as_dask_would)
+    return _with_true_dtypes(apply, stated)
 
 
-def _on_chunks(apply: Function, stated: Any) -> Any:
-    """Apply a function to the chunks that were asked for. `stated` are its results' dtypes."""
+def _with_true_dtypes(apply: Function, stated: Any) -> Any:
+    """Apply a function whose results' dtypes have been `stated`."""
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
         with _trial_may_fail():
-            return apply(runner=_as_dask_would, output_dtypes=None)
-    return apply(runner=_as_dask_would)
+            return apply(output_dtypes=None)
+    return apply()
 
 
 @contextlib.contextmanager
@@ -123,11 +128,45 @@ def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
     bare = func.func if type(func) is functools.partial and not func.args else func
     if any(bare is getattr(sys.modules.get(module), name, None) for module, name in _OF_LINES):
         return True
-    if not (_is_interpolation(func) and isinstance(x, Array)):
+    return _is_interpolation(func) and isinstance(x, Array)
+
+
+def _spreads_gaps(func: Any, x: Any, *coordinates: Any) -> bool:
+    """Whether this is one of SciPy's splines for which a NaN spoils every line of a block."""
+    if not (_is_interpolation(func) and len(coordinates) == 2 and isinstance(x, Array)):
         return False
-    # One NaN spoils all of a block for SciPy's splines, so those keep Dask's blocks if they can.
-    method = unwrap(func).keywords["interp_kwargs"].get("method")
-    return method in ("nearest", "linear") or is_split(x, -1)
+    lines, nodes = np.zeros((2, _POINTS_IN_A_LINE)), np.arange(float(_POINTS_IN_A_LINE))
+    lines[0, 0] = np.nan
+    with contextlib.suppress(ValueError):  # Some refuse a NaN.
+        tried = unwrap(func)(lines, nodes, nodes[1:2], result_coord_core_dims=[("point",)])
+        return x.dtype.kind in "fc" and x.ndim > 1 and x.size > 0 and bool(np.isnan(tried[1, 0]))
+    return False
+
+
+def _spline_with_gaps(func: Any, signature: str, args: Any, options: dict[str, Any]) -> Any:
+    """A NaN spoils the chunk that was asked for, or else the whole array, as it does for Dask and
+    NumPy. It must not spoil just the block that a worker happens to get."""
+    x, *coordinates = args
+    gaps, blank = (
+        np.isnan(x),
+        sk.full((1,) * (x.ndim - 1) + x.shape[-1:], np.nan, x.dtype, device=x.mesh),
+    )
+    sound, spoilt = (
+        _applied(func, signature, (values, *coordinates), dict(options))
+        for values in (sk.where(gaps, 0, x), blank)
+    )
+    own = len(unwrap(func).keywords["result_coord_core_dims"][0])
+    varying = coordinates[1].shape[: coordinates[1].ndim - own]  # xarray takes these one by one.
+    is_spoilt = gaps.any(-1)
+    for d, chunks in enumerate(x.chunks[:-1], 1 - x.ndim):
+        if -d <= len(varying) and varying[d] > 1:
+            continue
+        if len(chunks) == 1:
+            is_spoilt = is_spoilt.any(d, keepdims=True)
+        else:
+            starts = np.cumsum((0, *chunks[:-1]))
+            is_spoilt = np.logical_or.reduceat(is_spoilt, starts, d).repeat(chunks, d)
+    return set_labels(sk.where(is_spoilt[..., *[None] * own], spoilt, sound), labels_of(sound))
 
 
 def _interpolated_dtype(func: Any, x: Any, *coordinates: Any) -> np.dtype:

@@ -34,6 +34,7 @@ class _Operator:
     dtype: np.dtype
     forward: Product
     adjoint: Product
+    ndim = 2
 
     def matvec(self, x: Any) -> Any:
         return sk.asarray(self.forward(x), device=self.mesh).reshape(self.shape[0])
