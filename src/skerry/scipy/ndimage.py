@@ -5,8 +5,9 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.integrations.wrapping import array_in
+from skerry.integrations.wrapping import array_in, mesh_of
 from skerry.ops.scipy_calls import Call
 from skerry.scipy import _objects
 from skerry.scipy._extremes import Ordered
@@ -18,10 +19,25 @@ _WHOLE_LINES = Lines("input", separable=True)
 
 
 def _gaussian(call: Call, count: int) -> np.ndarray:
-    sigmas, radii = (for_each(argument(call, name), count) for name in ("sigma", "radius"))
+    return _in_any_order(call, _radii(call, for_each(argument(call, "sigma"), count)))
+
+
+def _radii(call: Call, sigmas: list[Any]) -> list[int]:
+    pairs = zip(sigmas, for_each(argument(call, "radius"), len(sigmas)), strict=True)
     truncate = argument(call, "truncate", 4.0)
-    reach = [int(truncate * float(s) + 0.5) if r is None else r for s, r in zip(sigmas, radii)]
-    return _in_any_order(call, reach)
+    return [int(truncate * float(s) + 0.5) if r is None else r for s, r in pairs]
+
+
+def _gaussian_terms(call: Call, ndim: int) -> list[int]:
+    """SciPy differentiates along `axes`, but each term is a filter with settings for every axis."""
+    sigma, axes = argument(call, "sigma"), axes_in(call, ndim)
+    if len(axes) < ndim and (
+        call.__name__ == "gaussian_laplace" or np.shape(sigma) == (len(axes),)
+    ):
+        given = dict(zip(axes, for_each(sigma, len(axes)), strict=True))
+        sigma = [given.get(d, 0) for d in range(ndim)]
+    sigmas = for_each(sigma, ndim)
+    return [far if own else 0 for own, far in zip(sigmas, _radii(call, sigmas))]
 
 
 def _window(call: Call, count: int) -> np.ndarray:
@@ -29,6 +45,7 @@ def _window(call: Call, count: int) -> np.ndarray:
     arrays = "weights", "footprint", "structure", "structure1", "structure2"
     sizes = [np.shape(x) for name in arrays if (x := argument(call, name)) is not None]
     sizes += [size] if (size := argument(call, "size")) is not None else []
+    sizes += [3] if argument(call, "structure1", ()) is None else []  # the default is a cross
     shifts = [
         x for name in ("origin", "origin1", "origin2") if (x := argument(call, name)) is not None
     ]
@@ -70,16 +87,43 @@ def _binary(times: int) -> Handler:
         call = changed(call, brute_force=True) if takes(call, "brute_force") else call
         return Halo(_repeated(times))(call)
 
-    return handler
+    return _with_clear_mask(handler)
+
+
+def _with_clear_mask(handler: Handler) -> Handler:
+    """SciPy's first step passes wherever the mask is not zero. For the later ones it casts the mask
+    to bytes, so that a half, or 256, is false."""
+
+    def checking(call: Call) -> Any:
+        mask = argument(call, "mask")
+        if mask is None or argument(call, "iterations") == 1 or argument(call, "brute_force"):
+            return handler(call)
+        mask = mask if isinstance(mask, Array) else np.asarray(mask)
+        is_known = mask.itemsize == 1 or mesh_of(*call.given.values()).dry_run
+        if not is_known and ((mask != 0) & (mask.astype(np.int8) == 0)).any():
+            return by_scipy(call, "needs a mask of booleans, such as mask > 0")
+        return handler(call)
+
+    return checking
 
 
 def _term_by_term(call: Call) -> Any:
     """Each term uses its own axis's mode along every axis, so only some terms might wrap."""
     ndim = np.ndim(argument(call, "input"))
     if len({mode in WRAPPING for mode in for_each(argument(call, "mode"), ndim)}) > 1:
-        axes = tuple(sorted(axes_in(call, ndim)))
+        axes = tuple(d for d, far in enumerate(_gaussian_terms(call, ndim)) if far)
         return _WHOLE_LINES.over(call, {slot_of(call, "input"): axes})
-    return Halo(_gaussian)(call)
+    return Halo(_gaussian_terms, is_whole=True)(call)
+
+
+def _distances(call: Call) -> Any:
+    """These run in the script. SciPy would ignore an array to fill that is not NumPy's."""
+    outputs = {name: argument(call, name) for name in ("distances", "indices")}
+    own = {name: np.zeros(x.shape, x.dtype) for name, x in outputs.items() if isinstance(x, Array)}
+    result = by_scipy(changed(call, **own))
+    for name, filled in own.items():
+        outputs[name][...] = filled
+    return result
 
 
 @operation
@@ -128,7 +172,7 @@ _FILTERS: dict[str, Handler] = {
     **each("gaussian_gradient_magnitude gaussian_laplace", _term_by_term),
     **each("spline_filter1d uniform_filter1d", _WHOLE_LINES),
     "binary_fill_holes": _objects.fill_holes,
-    "binary_propagation": _objects.propagation,
+    "binary_propagation": _with_clear_mask(_objects.propagation),
     "gaussian_filter": Halo(_gaussian),
     "gaussian_filter1d": Halo(_along_axis(_gaussian)),
     "generic_filter1d": Lines("input"),
@@ -138,4 +182,5 @@ _FILTERS: dict[str, Handler] = {
 }
 TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
 TABLE |= {"find_objects": _objects.find_objects, "label": _objects.label, **_objects.MEASURES}
-publish(__name__, TABLE)
+_IN_SCRIPT = each("distance_transform_bf distance_transform_cdt distance_transform_edt", _distances)
+publish(__name__, TABLE | _IN_SCRIPT)
