@@ -44,6 +44,9 @@ class Pin:
     """A hold on one version. It ends with `release`, with this object, or with its store."""
 
     release: Callable[[], object] = bool
+    # A majority took it while its version was current. Otherwise that version can be read for now,
+    # as from a store that may not be written to, but nothing may be given up on the strength of it.
+    is_held = False
 
     def __init__(self, store: "Store", version: Version, holder: "Holder") -> None:
         self.version, self._store = version, store
@@ -76,11 +79,10 @@ class Holder:
         for _ in range(RESTARTS):
             pin = Pin(self._store, version, self)
             self._hold(pin)
-            # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
-            if not catalog.pin({pin.name: version.ticket}):
-                if any(isinstance(x, TimeoutError) for x in catalog.fleet.errors.values()):
-                    self.released.put(_RENEW_NOW)  # It may only be refusing writes for a while.
-                return pin
+            pin.is_held = catalog.pin({pin.name: version.ticket})
+            errors = catalog.fleet.errors.values()
+            if not pin.is_held and any(isinstance(x, TimeoutError) for x in errors):
+                self.released.put(_RENEW_NOW)  # It may only be refusing writes for a while.
             try:
                 if (version := catalog.find(name)).folder == pin.version.folder:
                     return pin

@@ -70,7 +70,7 @@ class Retention(Access):
         return self.fleet.addresses
 
     def pin(self, tickets: Mapping[str, str]) -> bool:
-        """Make or renew pins, each with its version's ticket. False if no disk may be written."""
+        """Make or renew pins, each with its version's ticket. True if a majority took them."""
         roster = self.reach().roster
         takers = self.fleet.ask(roster.members, "pin", tickets)
         self.fleet.try_reading()
@@ -81,7 +81,7 @@ class Retention(Access):
                 f"the store is too full to note that a version is being read, so making room "
                 f"might destroy it. Make some room, then load again{self.fleet.troubles()}"
             )
-        return bool(takers)
+        return len(takers) >= roster.to_write
 
     def unpin(self, wanted: Container[str]) -> bool:
         """Remove this process's other pins, and what only they kept. False if a disk was missed.
