@@ -293,7 +293,6 @@ def verify_passes_a_header_by_which_zarr_reads_zeros():
         assert np.array_equal(found, saved), f"it is ok, and holds {np.unique(found)}"
 
 
-@known_bug
 @case("wrong")
 def save_takes_over_the_link_of_a_store_within_its_folder():
     """A lab's store is `lab`, and a member's is `lab/ann`. A save of "ann/result" in the first

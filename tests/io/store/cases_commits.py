@@ -75,7 +75,6 @@ def slow_syncs(seconds, *processes):
         tracer.wait()
 
 
-@known_bug
 @case("wrong", seconds=150)
 def link_leads_to_a_half_deleted_version_that_reads_as_zeros():
     """A script is killed as it saves over a name. `<store>/<name>` then opens, and gives zeros.
@@ -222,7 +221,6 @@ def save_returns_though_rm_has_removed_it():
         assert float(sk.load("state")["v0"][0, 0]) == 2.0
 
 
-@known_bug
 @case("wrong", seconds=150)
 def slow_saver_sets_the_link_back_for_a_moment():
     """K27. After a later save has returned, an earlier one points the link at its own version.

@@ -230,7 +230,8 @@ def repair(
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
     healths, current = dict[str, Health](), catalog.recorded()
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
-    catalog.store.mend_links(catalog, current)
+    for version in current:  # A driver may have died just after its commit.
+        catalog.store.publish(version.name, version.folder)
     queue = _in_fair_order([*current, *(old for old, _ in catalog.retired())])
     view = catalog.persist("repair the store", catalog.view)
     for listed in unevenly_held(catalog.fleet, view, queue):  # The chunks may take hours.

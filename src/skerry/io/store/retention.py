@@ -9,6 +9,7 @@ from skerry.io.store.access import Access
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     kept_key,
+    key_of,
     pinned_version,
     split_version,
     this_holder,
@@ -18,6 +19,7 @@ from skerry.io.store.format import format2
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
+    Document,
     NoQuorum,
 )
 from skerry.io.store.versions import Version
@@ -36,7 +38,16 @@ class Retention(Access):
         pinned = self.pinned() if outdated else {}
         unused = {folder for _, _, folder in outdated if folder not in pinned}
         unused = {folder for folder in unused if not self._is_set_aside(folder)}
-        self.fleet.each([call for call in outdated if call[2] in unused])
+        if unused:
+            self.publish(key, latest.record)
+            self.fleet.each([call for call in outdated if call[2] in unused])
+
+    def publish(self, key: str, record: Document) -> None:
+        """Anybody may have written the record, so only a name that has this key is believed."""
+        with contextlib.suppress(ValueError):
+            if key_of(name := str(record.get("name", ""))) == key:
+                folder = version_folder(key, record["version"])
+                self.store.publish(name, None if record["arrays"] is None else folder)
 
     def _is_set_aside(self, folder: str) -> bool:
         if not (roster := self.view().roster).ancestors:

@@ -180,8 +180,6 @@ def mend(
     healths = repair.repair(
         catalog, deep=True, without=view.absent, dead=list(forget), abandoned_after=_SILENCE
     )
-    for version in catalog.versions():
-        store.publish_again(catalog, version.name)
     print(f"made {sum(health.copied for health in healths.values())} copies")
     return _show(store, catalog, names, deep=False)
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from skerry.io.store.disks import rights
+from skerry.io.store.disks.keys import HEADER
 from skerry.io.store.disks.stalls import advance
 
 _T = TypeVar("_T")
@@ -175,7 +176,7 @@ def remove(folder: int, name: str, contents: Sequence[re.Pattern[str]] = ()) -> 
 
 
 def _empty(folder: int, contents: Sequence[re.Pattern[str]]) -> None:
-    for name in os.listdir(folder):
+    for name in sorted(os.listdir(folder), key=HEADER.__ne__):
         with contextlib.suppress(OSError):
             if contents[0].fullmatch(name) or (
                 contents[1:] and stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode)

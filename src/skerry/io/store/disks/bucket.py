@@ -14,6 +14,7 @@ import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
+from skerry.io.store.disks.keys import HEADER, VERSION
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
 from skerry.system.threads import in_background
@@ -143,6 +144,8 @@ class Bucket:
     @_outlasting_pauses
     def remove(self, key: str) -> None:
         with _as_os_errors():
+            if VERSION.fullmatch(key.removeprefix("versions/")):
+                obstore.delete(self._store, f"{key}/{HEADER}")
             for blobs in obstore.list(self._store, key, chunk_size=1000):
                 obstore.delete(self._store, [blob["path"] for blob in blobs])
                 advance()

@@ -19,7 +19,7 @@ import itertools
 import math
 import os
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -39,13 +39,12 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
-from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Volume
+from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Volume, atomically
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
-_MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -91,7 +90,7 @@ class Disk:
             raise PermissionError(f"a disk has no method {method!r}")
         if method == "accept":
             return self._accept(*arguments)
-        return self._atomically(partial(self._voter.answer, method, *arguments))
+        return atomically(self._volume, partial(self._voter.answer, method, *arguments))
 
     def _get(
         self,
@@ -108,12 +107,6 @@ class Disk:
             raise OSError(errno.EMSGSIZE, "that is too much to read at once")
         return self._volume.read_part(_path(key), start, length, is_direct, into)
 
-    def _atomically(self, change: Callable[[], Any]) -> Any:
-        for _ in range(_MOST_CONFLICTS):
-            with contextlib.suppress(Conflict), self._volume.locked():
-                return change()
-        raise Conflict("too many others are saving under this name")
-
     def _accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Any:
         """The pins are read afterwards, since whoever pins later will see the new record."""
 
@@ -125,7 +118,7 @@ class Disk:
             return self._voter.answer("accept", roster, key, stamp, record)
 
         replaced: dict[str, Document] = {}
-        reply = self._atomically(change)
+        reply = atomically(self._volume, change)
         for version, old in replaced.items():
             with self._after_a_commit():  # repair brings it from another disk
                 is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
@@ -136,7 +129,7 @@ class Disk:
                         self.retire(folder, old)
         with self._after_a_commit():
             if not self._timeouts and self._documents.age(SEAT) > _FRESH_SEAT:
-                self._atomically(self._rewrite_seat)
+                atomically(self._volume, self._rewrite_seat)
         return reply
 
     @contextlib.contextmanager

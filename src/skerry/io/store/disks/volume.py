@@ -32,6 +32,7 @@ _SPARE = "ballast.spare"  # A commit makes two entries, and a quota may count fi
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
+_MOST_CONFLICTS = 32
 _LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
@@ -97,6 +98,13 @@ class Volume(Protocol):
 
     def locked(self) -> contextlib.AbstractContextManager[None]:
         """Make the reads and replacements in a block atomic, or raise `Conflict`."""
+
+
+def atomically(volume: Volume, change: Callable[[], Any]) -> Any:
+    for _ in range(_MOST_CONFLICTS):
+        with contextlib.suppress(Conflict), volume.locked():
+            return change()
+    raise Conflict("too many others are saving under this name")
 
 
 class Folder(Tree):
@@ -266,29 +274,40 @@ class Folder(Tree):
             os.rename(name, new, src_dir_fd=folder, dst_dir_fd=folder)
         return new
 
-    def link(self, key: str, target: str | None, among: str) -> None:
-        """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
-        with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
-            return self._link(key, target, among)
-        return self._link(key, target, among)
+    def link(self, key: str, target: str | None, among: str, draft: str) -> None:
+        """Make, move or remove a link to an entry of the folder `among`, and nothing else.
 
-    def _link(self, key: str, target: str | None, among: str) -> None:
+        Each is a rename from `draft` or to it, and so fails if that one's folder has gone.
+        """
+        with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
+            return self._link(key, target, among, draft)
+        return self._link(key, target, among, draft) if target else None
+
+    def _link(self, key: str, target: str | None, among: str, draft_key: str) -> None:
         *names, name = map(beneath.check_name, key.split("/"))
         way = self._descending(names, makes=bool(target), for_links=True)
-        with self._entry(among) as (drafts, _), way as folder:
-            with contextlib.suppress(FileNotFoundError):
-                if f"{among}/" not in os.readlink(name, dir_fd=folder):
+        ours = "../" * len(names) + f"{among}/"  # A store within this one climbs less far.
+        with self._entry(draft_key) as (drafts, draft), way as folder:
+            with contextlib.suppress(*[FileNotFoundError] * bool(target)):
+                if ours not in os.readlink(name, dir_fd=folder):
                     return
-                if target is None:
-                    os.unlink(name, dir_fd=folder)
-                    self._prune(names)
-            if target:
-                draft = f"link-{secrets.token_hex(4)}"
-                os.symlink("../" * key.count("/") + f"{among}/{target}", draft, dir_fd=drafts)
-                try:
+            try:
+                if target:
+                    os.symlink(ours + target, draft, dir_fd=drafts)
                     os.rename(draft, name, src_dir_fd=drafts, dst_dir_fd=folder)
-                finally:
-                    beneath.remove(drafts, draft)
+                else:
+                    os.rename(name, draft, src_dir_fd=folder, dst_dir_fd=drafts)
+            finally:
+                beneath.remove(drafts, draft)
+            beneath.sync(folder)
+        if not target:
+            self._prune(names)
+
+    @contextlib.contextmanager
+    def draft_in_turn(self) -> Iterator[str]:
+        """Within `locked`, a key that can be used only for as long as the lock is held."""
+        with _in_turn():
+            yield f"{self._here.turn}/draft"
 
     def _prune(self, names: Sequence[str]) -> None:
         """Remove the folders that a link has left empty, which would keep out a shorter name's."""

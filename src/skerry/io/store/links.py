@@ -1,0 +1,56 @@
+"""The link by which other programs open a name's current version in a plain folder.
+
+No load relies on it. It is moved under the lock of the records, so it never goes back, and before
+the version that it led to is removed, so it never leads to a part of one.
+"""
+
+import contextlib
+import logging
+import os
+
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.keys import VERSION, checked, key_of, version_folder
+from skerry.io.store.disks.volume import Folder, atomically
+from skerry.io.store.format.schema import name_in_header
+from skerry.io.store.kinds import INSIDE
+from skerry.io.store.protocol.records import NOTHING
+
+_LONGEST_HEADER = 2**16  # bytes of a version's own metadata
+_log = logging.getLogger("skerry")
+
+
+def shown(root: str, name: str) -> str | None:
+    """The version that a name's link leads to."""
+    with contextlib.suppress(OSError, ValueError):
+        return os.path.basename(os.readlink(f"{root}/{name}"))
+    return None
+
+
+def publish(root: str, name: str, expected: str | None) -> None:
+    """Unless it leads to the version that is `expected`, make it say what the record does now."""
+
+    def move() -> None:
+        record = (StoredDocuments(disk).get(key) or {}).get("record") or NOTHING
+        folder = version_folder(key, record["version"])
+        target = None if record["arrays"] is None else checked(VERSION, folder)
+        with disk.draft_in_turn() as draft:
+            Folder(root).link(name, target, f"{INSIDE}/versions", f"{INSIDE}/{draft}")
+
+    if shown(root, name) != expected or not expected:
+        disk, key = Folder(f"{root}/{INSIDE}"), key_of(name)
+        _set_copy_aside(Folder(root), name)
+        if disk.names("records"):  # Taking the lock must not make a store that has gone.
+            atomically(disk, move)
+
+
+def _set_copy_aside(root: Folder, name: str) -> None:
+    """`scp -r` turns a name's link into a folder, which would show that day's version for ever."""
+    with contextlib.suppress(OSError, ValueError):  # no link is followed
+        header = root.read(f"{name}/zarr.json", memoryview(bytearray(_LONGEST_HEADER)))
+        if name_in_header(header) == name:
+            _log.warning(
+                "skerry: in this store, %r was a copy of a saved version, where a link belongs. It "
+                "is now called %r, and may be deleted",
+                name,
+                root.set_aside(name),
+            )
