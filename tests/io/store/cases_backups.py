@@ -159,7 +159,6 @@ def save_twice_around(copy):
     return value
 
 
-@known_bug
 @case("lost")
 def opening_a_backup_clears_away_its_only_whole_version():
     """A store is backed up by `rsync -a`, which deletes nothing. Its disk dies during the second
@@ -194,7 +193,6 @@ def opening_a_backup_clears_away_its_only_whole_version():
     assert any(np.array_equal(x, y) for x in found for y in (old, new)), "no version is whole"
 
 
-@known_bug
 @case("lost")
 def last_rsync_of_a_stopped_store_misses_a_commit():
     """A store is moved in the usual way: `rsync -a --delete` while jobs run, and again once they

@@ -1,8 +1,9 @@
 """The pins on a store's disks, and removing the versions that neither they nor a record keep."""
 
 import contextlib
+import math
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from skerry.errors import StoreError
 from skerry.io.store.access import Access
@@ -22,7 +23,7 @@ from skerry.io.store.protocol.terms import (
     Document,
     NoQuorum,
 )
-from skerry.io.store.versions import Version
+from skerry.io.store.versions import NoManifest, Unreadable, Version, read_manifest
 
 
 class Retention(Access):
@@ -38,9 +39,33 @@ class Retention(Access):
         pinned = self.pinned() if outdated else {}
         unused = {folder for _, _, folder in outdated if folder not in pinned}
         unused = {folder for folder in unused if not self._is_set_aside(folder)}
-        if unused:
+        if unused and self._is_whole(key, latest.record):
             self.publish(key, latest.record)
             self.fleet.each([call for call in outdated if call[2] in unused])
+
+    def _is_whole(self, key: str, record: Document) -> bool:
+        """Whether the disks show all of the version that a record names. In a copy of the store
+        that was cut short they do not, and another version may be all that there is."""
+        if record["arrays"] is None or record["version"] in self.stamps:  # We have just counted.
+            return True
+        try:
+            version = read_manifest(self.fleet, self.view(), Version.of("", key, record))
+        except (NoManifest, Unreadable):
+            return False
+        homes = sorted(self.vouched_for(version.disks))
+        return self._has_all(version, homes) or self._has_all(version, self.answering())
+
+    def _has_all(self, version: Version, disks: Sequence[str]) -> bool:
+        for saved in version.arrays.values():
+            found = {
+                index
+                for sizes in self.fleet.ask(disks, "sizes", saved.folder).values()
+                for name, size in sizes.items()
+                if (index := saved.index_of(name)) is not None and size == saved.file(index).size
+            }
+            if len(found) < math.prod(saved.grid):
+                return False
+        return True
 
     def publish(self, key: str, record: Document) -> None:
         """Anybody may have written the record, so only a name that has this key is believed."""

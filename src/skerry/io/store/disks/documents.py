@@ -7,10 +7,11 @@ from collections.abc import Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
-from skerry.io.store.disks.volume import Bytes, Volume
+from skerry.io.store.disks.volume import Bytes, Folder, Volume
 from skerry.io.store.protocol.terms import Document
 from skerry.io.store.protocol.voter import SEAT, Refused
 
+_MOST_SPACES = 1024
 _FOLDER, RETIRED = "records", "retired"
 
 
@@ -46,10 +47,22 @@ class StoredDocuments:
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()
+        if isinstance(self._volume, Folder):
+            text = self._outgrowing(self._volume, key, text)
         self._volume.make_folder(_path(key).partition("/")[0])
         self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
         if key == SEAT:
             self._volume.sync_folder("")
+
+    @staticmethod
+    def _outgrowing(folder: Folder, key: str, text: bytes) -> bytes:
+        """rsync passes over a file whose size and second are as they were. So spaces make each
+        text longer than the last, until they would be many."""
+        with contextlib.suppress(FileNotFoundError):
+            size = folder.size(_path(key)) - len(_checksum(key, b"") + b"\n") + 1
+            if size < len(text) + _MOST_SPACES:
+                return text.ljust(size)
+        return text
 
     def age(self, key: str) -> float:
         return self._volume.age(_path(key))

@@ -242,6 +242,10 @@ class Folder(Tree):
                 advance()
         return sizes
 
+    def size(self, key: str) -> int:
+        with self._entry(key) as (folder, name):
+            return os.lstat(name, dir_fd=folder).st_size
+
     def names(self, key: str) -> list[str]:
         names = list[str]()
         with contextlib.suppress(FileNotFoundError), self._opened(f"{key}/.") as folder:
