@@ -268,7 +268,6 @@ def one_failed_listing_lets_an_older_save_replace_a_damaged_record():
             assert isinstance(found, sk.StoreError) or found[0] == 2, f"save {found[0]} loads"
 
 
-@known_bug
 @case("wrong")
 def verify_passes_a_header_by_which_zarr_reads_zeros():
     """P52, P50, P210. It is rare: one flipped bit in a saved array's `zarr.json`, which turns the
@@ -336,7 +335,6 @@ def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     assert isinstance(found, sk.StoreError) or found[0] == 2, f"save {found[0]} loads"
 
 
-@known_bug
 @case("promise")
 def verify_passes_three_copies_with_two_manifests():
     """P141, P110, P50. It is rare: one disk has lost a manifest, and no repair has run since.

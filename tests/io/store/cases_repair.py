@@ -32,7 +32,6 @@ from tests.support.scenes.stores import (
 warnings.simplefilter("ignore")
 
 
-@known_bug
 @case("lost", seconds=150)
 def damaged_spare_copy_passes_verify_and_then_stands_in_for_a_lost_one():
     """`verify` and `repair` read a damaged copy, say "ok", and leave it to be counted as sound.

@@ -189,11 +189,12 @@ class Lookup(Retention):
                 return f"its list of readers on {', '.join(bad)} is damaged"
             if self.copies == 1:
                 return ""
-            if fleet.count_machines(x for x in held if held[x] >= stamp) < self.copies:
-                return "its record is on one machine"
+            copies = self.copies_of(version)
+            if (count := fleet.count_machines(x for x in held if held[x] >= stamp)) < copies:
+                return f"its record is on {'two machines' if count > 1 else 'one machine'}"
             if len(held) - max(Counter(map(fleet.machine_of, held)).values()) < roster.to_read:
                 return "with one machine fewer, too few would be left to find its record"
-            return manifest_risk(fleet, self.view(), version, self.copies)
+            return manifest_risk(fleet, self.view(), version, copies)
 
         return self.persist("reach the store", attempt)
 

@@ -8,6 +8,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from errno import EIO
 from functools import partial
 from typing import NamedTuple
 
@@ -44,6 +45,9 @@ _LONGEST_WAIT = 300.0  # seconds between passes that have no cause, however cost
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
+Copy = tuple[str, Index]  # a disk, and one of an array's files
+
+
 class Health(NamedTuple):
     """Counts of one version's chunks. A copy on a disk that did not answer is not counted."""
 
@@ -54,10 +58,11 @@ class Health(NamedTuple):
     unheard: tuple[str, ...] = ()  # disks that may have some of those, and did not answer
     crowded: int = 0  # with several copies, which are all in one rack
     wanted: int = 2  # copies of each
+    damaged: int = 0  # copies that were seen to be bad, and are still there
 
     @property
     def is_safe(self) -> bool:
-        return not (self.short or self.crowded)
+        return not (self.short or self.crowded or self.damaged)
 
 
 def inspect(
@@ -70,18 +75,33 @@ def inspect(
 ) -> Health:
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
     site, wanted, unheard = catalog.site(), catalog.copies_of(version), set[str]()
-    counts, chunks, copied, crowded = list[int](), 0, 0, 0
+    counts, chunks, copied, crowded, damaged = list[int](), 0, 0, 0, 0
     for saved in version.arrays.values():
-        holders, silent = _holders(catalog, saved, known or {}, deep, fix)
+        holders, bad, silent = _holders(catalog, saved, known or {}, deep, fix)
         if fix:
             held = copies.Held(version, saved, holders)
             copied += copies.make(catalog, site, [held], set(catalog.answering())).total()
+            bad = [(disk, index) for disk, index in bad if disk not in holders.get(index, ())]
+            spare = [x for x in bad if site.count_machines(holders.get(x[1], ())) >= wanted]
+            bad = list(set(bad) - _remove_copies(catalog, saved, spare))
+        damaged += len(bad)
         counts += map(site.count_machines, holders.values())
         crowded += sum(map(site.is_one_rack, holders.values()))
         chunks, unheard = chunks + math.prod(saved.grid), unheard | silent
     short = chunks - sum(count >= wanted for count in counts)
     away = tuple(sorted(unheard) * bool(short))
-    return Health(chunks, short, chunks - len(counts), copied, away, crowded, wanted)
+    return Health(chunks, short, chunks - len(counts), copied, away, crowded, wanted, damaged)
+
+
+def _remove_copies(catalog: Catalog, saved: Saved, bad: Sequence[Copy]) -> set[Copy]:
+    """One that stayed would count as sound whenever only sizes are read. Returns those removed."""
+    if catalog.excused - set(catalog.answering()):  # Their copies were counted, but not seen.
+        return set()
+    calls = [
+        (disk, "finish", saved.folder, [saved.file(index).key.rpartition("/")[2]])
+        for disk, index in bad
+    ]
+    return {x for x, done in zip(bad, catalog.fleet.each(calls)) if not isinstance(done, OSError)}
 
 
 def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Health]:
@@ -123,8 +143,9 @@ def _well_recorded(catalog: Catalog, versions: Sequence[Version]) -> list[str]:
         if not (version.is_set_aside or version.folder in doubtful)
         and odd.isdisjoint([key := split_version(version.folder)[0], readers_key(key)])
     ]
-    # The same voters have each of these, so all are as safe as any one.
-    return [x.folder for x in alike] if alike and not catalog.record_risk(alike[0]) else []
+    # The same voters have each of these, so all are as safe as the one that needs most copies.
+    neediest = max(alike, key=catalog.copies_of, default=None)
+    return [x.folder for x in alike] if neediest and not catalog.record_risk(neediest) else []
 
 
 def _headers(catalog: Catalog, version: Version) -> dict[str, Saved | None]:
@@ -265,9 +286,12 @@ def _make_missing_copies(
                 if not health.is_safe:
                     arrays.append(copies.Held(version, saved, _holders(catalog, saved, known)[0]))
     made = copies.make(catalog, catalog.site(), arrays, set(catalog.answering()))
-    for batch, after in stock.take(catalog, [x for x in versions if made[x.folder]]):
+    bad = {folder for folder, health in healths.items() if health.damaged}
+    for batch, after in stock.take(
+        catalog, [x for x in versions if made[x.folder] or x.folder in bad]
+    ):
         for version in batch:
-            health = inspect(catalog, version, deep=False, known=after)
+            health = inspect(catalog, version, deep=False, fix=version.folder in bad, known=after)
             healths[version.folder] = health._replace(copied=made[version.folder])
             _note_copies(version, made[version.folder])
     return healths
@@ -343,27 +367,28 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
 
 def _holders(
     catalog: Catalog, saved: Saved, known: stock.Stock, deep: bool = False, fix: bool = False
-) -> tuple[dict[Index, list[str]], set[str]]:
+) -> tuple[dict[Index, list[str]], list[Copy], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
-    With them come the disks that did not say what they have.
+    With them come the bad copies, and the disks that did not say what they have.
     """
     fleet = catalog.fleet
     holders: dict[Index, list[str]] = defaultdict(list)
     heard, listings = listing = stock.listing_of(catalog, saved, known)
     members = catalog.reach().roster.members
     unheard = {*fleet.addresses, *members} - heard
-    found = [
-        (disk, index)
+    fits = {
+        (disk, index): size == saved.file(index).size
         for disk, sizes in listings.items()
-        for name in sizes
-        if (index := saved.index_of(name)) is not None and sizes[name] == saved.file(index).size
-    ]
+        for name, size in sizes.items()
+        if (index := saved.index_of(name)) is not None
+    }
+    found, bad = [x for x in fits if fits[x]], [x for x in fits if not fits[x]]
     if fix:
         _clear_old_drafts(catalog, saved, listing)
     if deep:
-        found, silent = _sound_copies(catalog, saved, found, fix)
-        unheard |= silent
+        found, unsound, silent = _sound_copies(catalog, saved, found, fix)
+        bad, unheard = bad + unsound, unheard | silent
     for disk, index in found:
         holders[index].append(disk)
     if restarting := catalog.excused - heard:
@@ -372,7 +397,7 @@ def _holders(
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - heard
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
-    return holders, unheard
+    return holders, bad, unheard
 
 
 def _clear_old_drafts(catalog: Catalog, saved: Saved, listing: stock.Listing) -> None:
@@ -381,9 +406,9 @@ def _clear_old_drafts(catalog: Catalog, saved: Saved, listing: stock.Listing) ->
 
 
 def _sound_copies(
-    catalog: Catalog, saved: Saved, found: Sequence[tuple[str, Index]], fix: bool
-) -> tuple[list[tuple[str, Index]], set[str]]:
-    """With them come the disks that could not say."""
+    catalog: Catalog, saved: Saved, found: Sequence[Copy], fix: bool
+) -> tuple[list[Copy], list[Copy], set[str]]:
+    """With them come the bad ones, which include any on a bad sector, and the disks that could not say."""
     turns = defaultdict[str, Iterator[int]](itertools.count)
     found = sorted(found, key=lambda copy: next(turns[copy[0]]))  # so that all disks read at once
     calls = [(disk, "is_sound", *saved.file(index)) for disk, index in found]
@@ -398,7 +423,8 @@ def _sound_copies(
     for index, disks in damaged.items():
         if len(disks) > 1 and _make_one(catalog, saved, index, disks, fix):
             sound.append((disks[0], index))
-    return sound, {disk for disk, index in found if may_pass(verdicts[disk, index])}
+    bad = [x for x in found if verdicts[x] is False or getattr(verdicts[x], "errno", 0) == EIO]
+    return sound, bad, {disk for disk, index in found if may_pass(verdicts[disk, index])}
 
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:

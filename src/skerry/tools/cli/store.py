@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -181,7 +181,7 @@ def mend(
         catalog, deep=True, without=view.absent, dead=list(forget), abandoned_after=_SILENCE
     )
     print(f"made {sum(health.copied for health in healths.values())} copies")
-    return _show(store, catalog, names, deep=False)
+    return _show(store, catalog, names, deep=False, read=healths)
 
 
 @main.command()
@@ -238,11 +238,22 @@ def join() -> None:
     print(f"the store will know you as {standalone.install(sys.stdin.read())}")
 
 
-def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
-    """List the versions, old ones that are being read included. 1 if any is not safe."""
+def _show(
+    store: Store,
+    catalog: Catalog,
+    names: list[str],
+    deep: bool,
+    read: Mapping[str, repair.Health] = {},
+) -> int:
+    """List the versions, old ones that are being read included. 1 if any is not safe.
+
+    `read` has what a reading of every copy has just found, which their sizes would not show.
+    """
     states = []
 
     def say(version: Version, state: str, note: str | None) -> None:
+        if state == _SAFE and version.folder in read and not read[version.folder].is_safe:
+            state = _state(_inspect(catalog, version, deep=True))
         print(_line(version, state, note))
         states.append(state)
 
@@ -380,6 +391,8 @@ def _state(health: repair.Health) -> str:
         return f"AT RISK: {health.short} {of_all} have {have}{why}"
     if health.crowded:
         return f"AT RISK: {health.crowded} {of_all} have all their copies in one rack"
+    if health.damaged:
+        return f"AT RISK: {health.damaged} spare copies of its chunks are damaged"
     return _SAFE
 
 

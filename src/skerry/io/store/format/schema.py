@@ -105,12 +105,39 @@ def is_header_of(saved: Saved | None, header: Any) -> bool:
     try:
         fields = json.loads(bytes(header))
         if saved is None:
-            return bool(fields["node_type"] == "group")
+            return (fields["zarr_format"], fields["node_type"]) == (3, "group")
+        if not _has(fields, _layout(saved)):
+            return False
         shape, chunk = fields["shape"], fields["chunk_grid"]["configuration"]["chunk_shape"]
         described = tuple(shape), tuple(chunk), fields["data_type"]
     except (ValueError, LookupError, TypeError, RecursionError):
         return False
     return described == (saved.shape, saved.chunk, _data_type(saved))
+
+
+def _layout(saved: Saved) -> dict[str, Any]:
+    """The fields that say where a reader finds each chunk, and how it decodes it."""
+
+    def named(name: str, **settings: Any) -> dict[str, Any]:
+        return {"name": name, "configuration": settings} if settings else {"name": name}
+
+    little, checksum = named("bytes", endian="little"), named("crc32c")
+    codecs = [little if saved.itemsize > 1 else named("bytes")]
+    codecs += [named("blosc"), checksum] if saved.codec else [checksum]
+    if saved.inner is not None:
+        index = {"index_codecs": [little, checksum], "index_location": "end"}
+        codecs = [named("sharding_indexed", chunk_shape=[*saved.inner], codecs=codecs, **index)]
+    keys = named("default", separator=".")
+    return {"zarr_format": 3, "node_type": "array", "chunk_key_encoding": keys, "codecs": codecs}
+
+
+def _has(found: Any, wanted: Any) -> bool:
+    """Whether they are equal, but for further keys."""
+    if isinstance(wanted, dict):
+        return all(_has(found[key], x) for key, x in wanted.items())
+    if isinstance(wanted, list):
+        return len(found) == len(wanted) and all(map(_has, found, wanted))
+    return bool(found == wanted)
 
 
 def _data_type(saved: Saved) -> Any:
