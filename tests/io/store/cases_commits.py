@@ -152,7 +152,6 @@ def one_slow_voter_holds_every_save_for_many_minutes():
             assert comes(lambda: not waiting(), 100), f"still saving after 100 s: {waiting()}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def save_commits_a_manifest_that_no_load_accepts():
     """A save of `timedelta64[1000000000ns]` returns. It can never be loaded, and the old one has

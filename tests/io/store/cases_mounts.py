@@ -225,7 +225,6 @@ def saves_go_under_the_mount_points_of_further_drives():
                 assert all((x.to_numpy() == latest).all() for x in sk.load("state").values())
 
 
-@known_bug
 @case("lost", seconds=90)
 def buckets_paths_that_differ_after_a_hash_sign_are_one_store():
     """`s3://lab/run#1` and `s3://lab/run#2` are both the store at `s3://lab/run`.

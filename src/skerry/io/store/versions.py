@@ -98,6 +98,13 @@ def write_manifest(
     fleet: Fleet, roster: Roster, version: Version, copies: int, racks: Mapping[str, str]
 ) -> Digest:
     text = format2.encode(roster.store, version.folder, copies, version.arrays)
+    try:
+        format2.decode(text, version.folder)
+    except ValueError as error:
+        raise StoreError(
+            f"cannot save {version.name!r}, as it could not be loaded: {error}. Any earlier "
+            f"version is unharmed"
+        ) from None
     fleet.run(manifests.write(roster, version.folder, format2.parts_of(text), copies, racks))
     return format2.digest_of(text)
 

@@ -18,7 +18,7 @@ ITEM_SIZES = {"bool": 1} | {
     for kind in kinds.split()
     for size in sizes
 }
-_TIMES = re.compile(r"(datetime64|timedelta64)(?:\[([1-9]\d{0,8})?([YMWDh]|[munpfa]?s|m)\])?")
+_TIMES = re.compile(r"(datetime64|timedelta64)(?:\[([1-9]\d{0,9})?([YMWDh]|[munpfa]?s|m)\])?")
 
 
 class TooNew(ValueError):
