@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import re
+import shlex
 import socket
 import zlib
 from collections.abc import Sequence
@@ -14,7 +15,8 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
-from skerry.io.store.disks.drives import NODE_FILE, Folders, is_further_drive
+from skerry.io.store import mounts
+from skerry.io.store.disks.drives import NODE_FILE, Folders, is_blank, is_further_drive
 from skerry.io.store.disks.tree import NotPrivate
 from skerry.io.store.disks.volume import Folder
 from skerry.system.linux import interfaces
@@ -114,10 +116,25 @@ def _claim_remembered(data: Path) -> bool:
 
 def claim_all(folders: Sequence[Path]) -> Path:
     """Make one disk of several folders, and return the first, by which it is known."""
-    first, *others = folders = list(dict.fromkeys(folder.absolute() for folder in folders))
-    for folder in folders:
+    first, *others = dict.fromkeys(folder.absolute() for folder in folders)
+    away = set[Path]()
+    for folder in first, *others:
+        remedy = f"run `mkdir -p {shlex.quote(str(folder / 'versions'))}`, and start again"
+        if is_blank(folder) and folder.resolve() in away:
+            _log.warning(
+                "%s has none of this disk's files, so it is not used until its drive is mounted. "
+                "If it is a new drive, %s",
+                *(folder, remedy),
+            )
+            others.remove(folder)
+            continue
+        if is_blank(folder):
+            mounts.check(str(folder), "", remedy, socket.gethostname())
         _refuse_others_files(folder)
         claim(folder)
+        mounts.remember(str(folder), "disk", socket.gethostname())
+        if folder == first:
+            away = {path.resolve() for path in Folders(first, is_private=True).away()}
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
     for gone in Folders(first, is_private=True).add(others, _claim_remembered):

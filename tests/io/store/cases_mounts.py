@@ -117,7 +117,6 @@ def check_that_what_is_ok_outlives_the_first_rack(servers):
         assert not lost, f"these were ok, and went with one rack: {lost}"
 
 
-@known_bug
 @case("lost", seconds=240)
 def up_begins_a_second_store_under_a_missing_mount():
     """`skerry up --data` on a drive that is not mounted says that nothing is saved, and takes
@@ -179,7 +178,6 @@ def refused_save_uses_up_the_room_that_rm_needs():
         assert not status, said
 
 
-@known_bug
 @case("lost", seconds=120)
 def saves_go_under_the_mount_points_of_further_drives():
     """The servers start before their second drives are mounted. The mounts then hide a save's
@@ -390,7 +388,6 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
     hidden_save(contextlib.nullcontext(), "container-home" if TRIGGER else "home")
 
 
-@known_bug
 @case("lost", seconds=60)
 def blank_file_system_in_the_stores_place_passes_for_a_deleted_store():
     """S4. Another, blank, file system is mounted in the drive's place for a while. A save goes
@@ -531,7 +528,6 @@ def full_voters_refuse_a_save_for_which_other_disks_have_room():
             sk.save({f"station-{k:0>150}": sk.ones(10) for k in range(200)}, "x")
 
 
-@known_bug
 @case("promise", seconds=90)
 def verify_says_lost_for_drives_that_are_only_not_mounted():
     """S6. The servers start before the further drives that they remember are mounted.

@@ -64,15 +64,6 @@ def check(root: str, kind: Kind) -> bool:
     return actual is kind
 
 
-def need_parent(root: str, how_to_begin: str) -> None:
-    """A missing one may be a file system that is not mounted."""
-    if not os.path.exists(parent := os.path.dirname(root)):
-        raise StoreError(
-            f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
-            f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
-        )
-
-
 def make_plain(root: str) -> None:
     inside = f"{root}/{INSIDE}"
     check(root, Kind.PLAIN)

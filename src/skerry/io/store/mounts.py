@@ -11,32 +11,46 @@ import os
 import random
 from pathlib import Path
 
+from psutil import disk_partitions
+
 from skerry.errors import StoreError
 from skerry.system.linux import mount_of
 
 _CLEARED = 2  # old notes are looked at for each new one
 
 
-def check(root: str, identity: str, how_to_begin: str) -> None:
+def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
     """Raise if a mount has come or gone, and the store with it. `identity` is "" if none is there.
-    A store that was deleted, or one that was moved whole, is on the same mount or is the same."""
+    A store that was deleted, or one that was moved whole, is on the same mount or is the same.
+
+    `host` is for a folder of one machine's own, as machines may share their home.
+    """
     for path in _names_of(root):
         try:
-            _, known, mount = json.loads(_note_for(path).read_text())
+            _, known, *before = json.loads(_note_for(host + path).read_text())
         except (OSError, ValueError):
             continue
-        if known != identity and mount != (now := _mount_point(root)):
+        if known != identity and before != (now := _mount(root))[: len(before)]:
             raise StoreError(
-                f"the store that you last used at {path} was on the file system at {mount}, but "
-                f"that path is now on the one at {now}, which has "
-                f"{'another' if identity else 'none'}. A mount is missing, or hides your saves. "
-                f"If this is the right place, {how_to_begin}"
+                f"the store that you last used at {path} was on the file system at "
+                f"{', of type '.join(before)}, but that path is now on the one at "
+                f"{', of type '.join(now)}, which has {'another' if identity else 'none'}. A "
+                f"mount is missing, or hides your saves. If this is the right place, {how_to_begin}"
             )
 
 
-def remember(root: str, identity: str) -> None:
+def check_new(root: str, how_to_begin: str) -> None:
+    """Raise if a store that nobody has asked for could be begun under a mount point."""
+    if not os.path.exists(parent := os.path.dirname(root)):
+        raise StoreError(
+            f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
+            f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
+        )
+
+
+def remember(root: str, identity: str, host: str = "") -> None:
     for path in _names_of(root):
-        _write_note(path, identity)
+        _write_note(path, identity, _note_for(host + path))
 
 
 def _names_of(root: str) -> list[str]:
@@ -44,10 +58,10 @@ def _names_of(root: str) -> list[str]:
     return sorted({root, os.path.realpath(root)})
 
 
-def _write_note(root: str, identity: str) -> None:
+def _write_note(root: str, identity: str, note: Path) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
-        text, note = json.dumps([root, identity, _mount_point(root)]), _note_for(root)
+        text = json.dumps([root, identity, *_mount(root)])
         if note.exists() and note.read_text() == text:
             return
         note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -60,7 +74,7 @@ def _write_note(root: str, identity: str) -> None:
 
 def _clear_if_deleted(note: Path) -> None:
     with contextlib.suppress(OSError, ValueError):
-        root, _, mount = json.loads(note.read_text())
+        root, _, mount, *_ = json.loads(note.read_text())
         # Any other mount is not looked at, as it may be missing, or hung.
         if mount in ("/", "/tmp") and _mount_point(root) == mount and not os.path.exists(root):
             note.unlink()
@@ -69,6 +83,12 @@ def _clear_if_deleted(note: Path) -> None:
 def _note_for(root: str) -> Path:
     home = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
     return Path(home, "skerry/stores", hashlib.sha256(os.fsencode(root)).hexdigest()[:32])
+
+
+def _mount(root: str) -> list[str]:
+    """Its mount point, and the type of what is mounted there."""
+    point, types = _mount_point(root), {x.mountpoint: x.fstype for x in disk_partitions(all=True)}
+    return [point, types.get(point, "unknown")]
 
 
 def _mount_point(root: str) -> str:

@@ -396,6 +396,7 @@ def _holders(
             holders[index] += restarting.intersection(saved.homes[saved.block_of(index)])
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - heard
+        unheard.update(x for x, seat in catalog.reach().seats.items() if "lacks_a_drive" in seat)
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, bad, unheard
 

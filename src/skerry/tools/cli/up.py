@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from skerry.cluster.local import machine_memory
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
+from skerry.io.store import mounts
 from skerry.io.store.cluster import ClusterStore
 from skerry.system.linux import end_with_parent
 from skerry.system.watchdog import attempts
@@ -21,13 +23,14 @@ from skerry.tools.cli._options import count, option
 
 _PORTS_EACH = 200
 _HEADS = 3
+_DATA = "~/.skerry/data"
 _PATIENCE = 180.0
 
 
 @click.command("up")
 @count("--machines", default=2, help="How many.")
 @count("--cores", help="Of each. By default its share, or at least 4.")
-@option("--data", default="~/.skerry/data", metavar="DIR", help="Machine k saves in DIR/machine-k.")
+@option("--data", default=_DATA, metavar="DIR", help="Machine k saves in DIR/machine-k.")
 @_options.port("--port", default=7400, help=f"The first. Each machine takes {_PORTS_EACH}.")
 @_options.secret_file
 def main(machines: int, cores: int | None, data: str, port: int) -> None:
@@ -38,6 +41,10 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     """
     _options.require_ray()
     secret.read_or_create(secret.location())
+    if not os.path.exists(
+        data := os.path.abspath(os.path.expanduser(data))
+    ) and data != os.path.expanduser(_DATA):
+        mounts.check_new(data, f"run `mkdir -p {shlex.quote(data)}`")
     firsts, nodes = range(port, port + machines * _PORTS_EACH, _PORTS_EACH), []
     address = ",".join(f"127.0.0.1:{first}" for first in firsts[:_HEADS])
     cores = cores or max(4, len(os.sched_getaffinity(0)) // machines)
@@ -45,7 +52,7 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     try:
         for k, first in enumerate(firsts):
             command = python_command("skerry.cli", "node", f"--head={address}")
-            command += [f"--data={os.path.expanduser(data)}/machine-{k}", f"--name=local-{k}"]
+            command += [f"--data={data}/machine-{k}", f"--name=local-{k}"]
             command += [f"--ports={first}-{first + _PORTS_EACH - 1}", f"--cores={cores}"]
             command += [f"--memory={int(0.85 * machine_memory() / machines)}"]
             nodes.append(subprocess.Popen(command, process_group=0, preexec_fn=_end_with_us))
@@ -81,7 +88,9 @@ def _end_with_us() -> None:
 def _wait_for_all(address: str, nodes: list[subprocess.Popen[bytes]]) -> None:
     for _ in attempts(_PATIENCE, pause=0.3):
         if any(node.poll() is not None for node in nodes):
-            raise MeshError("a machine did not start. If its ports are taken, give another --port")
+            raise MeshError(
+                "a machine did not start, and has said why. If its ports are taken, give another --port"
+            )
         with contextlib.suppress(MeshError, OSError):
             if len(Finder(address).status(patience=0).machines) == len(nodes):
                 return

@@ -83,6 +83,8 @@ class Disk:
         if method == "contents":
             versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
+        if method == "seat" and isinstance(self._volume, Folders) and self._volume.away():
+            return self._voter.seat() | {"lacks_a_drive": True}
         if method in Voter.READS:
             with browsing():
                 return self._voter.answer(method, *arguments)

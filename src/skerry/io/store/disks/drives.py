@@ -55,7 +55,7 @@ class Folders(Folder):
                 self._refuse_in_use(part)
         locked = set(map(os.path.realpath, [str(self._root), *given]))
         gone = []
-        for path in filter(os.path.isdir, listed * is_ours):
+        for path in itertools.filterfalse(is_blank, listed * is_ours):
             if (real := os.path.realpath(path)) in locked:
                 continue
             if self._is_anothers(Folder(path, self._is_private)) or not claim(Path(path)):
@@ -194,12 +194,16 @@ class Folders(Folder):
 
     def _parts(self, key: str) -> list[Folder]:
         first, *others = self._all if key.startswith("versions") else [self]
-        return [first, *(x for x in others if not (x._has_failed() or self._is_anothers(x)))]
+        return [first, *(x for x in others if not (_is_away(x) or self._is_anothers(x)))]
+
+    def away(self) -> list[Path]:
+        """The further folders whose drives have failed, or are not mounted."""
+        return [part._root for part in self._all[1:] if _is_away(part)]
 
     @cached_property
     def _all(self) -> list[Folder]:
         owner, listed = self._listed()
-        others = filter(os.path.isdir, listed) if owner is None or self._is_at(owner) else ()
+        others = listed if owner is None or self._is_at(owner) else ()
         return [Folder(path, self._is_private) for path in (str(self._root), *others)]
 
     def _listed(self) -> tuple[str | None, list[str]]:
@@ -241,6 +245,16 @@ class Folders(Folder):
                 errors.append(error)
         if len(errors) == len(parts):
             raise errors[0]
+
+
+def is_blank(folder: str | Path) -> bool:
+    """Whether no server has used it. So it looks where a drive is not mounted."""
+    names = NODE_FILE, _OTHERS, "versions", "records"
+    return not any(os.path.lexists(os.path.join(folder, name)) for name in names)
+
+
+def _is_away(part: Folder) -> bool:
+    return is_blank(part._root) or part._has_failed()
 
 
 def is_further_drive(path: Path) -> bool:
