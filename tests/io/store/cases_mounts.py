@@ -307,7 +307,6 @@ def file_is_begun_on_a_drive_that_has_no_room_for_it():
                 assert not store("rm", servers.url, "x")[0]
 
 
-@known_bug
 @case("promise", seconds=60)
 def serve_asks_for_a_name_that_it_has_been_given():
     """A disk's `.node` is damaged. `skerry store serve` says to give `--name`, and refuses even so.
@@ -327,7 +326,6 @@ def serve_asks_for_a_name_that_it_has_been_given():
         servers.start("a")
 
 
-@known_bug
 @case("lost", seconds=150)
 def server_that_restarts_without_slurms_controller_forgets_its_rack():
     """One server restarts while Slurm's controller is down. Later saves have both copies in its

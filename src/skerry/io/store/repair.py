@@ -346,6 +346,11 @@ def advice_on_racks(view: View) -> str:
             f"saves, and perhaps loads, stop while it is off. To outlive any rack, a store needs "
             f"two machines in each of three racks"
         )
+    if view.racks and (unknown := sorted(view.seats.keys() - view.racks.keys())):
+        return (
+            f"these disks name no rack, so a rack that they are in may have every copy of a save: "
+            f"{', '.join(unknown)}. Start each again with --rack"
+        )
     return ""
 
 

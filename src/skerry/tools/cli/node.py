@@ -46,8 +46,9 @@ def main(head: str, data: list[Path], interface: str, ports: range, name: str, *
     it, unless home folders are shared. Then, in Python: sk.Mesh((4, 8), cluster="alpha,beta")
     """
     _options.require_ray()
-    heads, rest["rack"] = parse_places(head, ports[0]), own_rack(rest["rack"])
+    heads = parse_places(head, ports[0])
     address, folder = own_address(interface, heads), claim_all(data)
+    rest["rack"] = own_rack(rest["rack"], folder)
     name = lasting_name(folder, address, ports, name)
     _options.exit_on_signals()
     secret_file = secret.location().absolute()

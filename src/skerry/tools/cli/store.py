@@ -212,16 +212,19 @@ def serve(
     disks: str, name: str | None, data: list[Path], rack: str | None, repair_after: float
 ) -> None:
     """Serve this machine's disk. Run it on each machine of the store, under one account."""
-    rack = own_rack(rack)
     standalone.refuse_second_address(places := standalone.parse_places(disks))
     here, folder = standalone.own_place(places, name), claim_all(data)
-    if (known_as := lasting_name(folder, here.name, None, None)) != here.name:
+    try:
+        known_as = lasting_name(folder, here.name, None, None)
+    except ValueError:  # It is damaged. Only then may `--name` replace it.
+        known_as = lasting_name(folder, here.name, None, name)
+    if known_as != here.name:
         raise ValueError(
             f"the store knows {folder} as {known_as}; "
             f"list it as {known_as}={here.host}:{here.port} on every machine"
         )
     key = disk_secret(secret.read_or_create(secret.location()))
-    standalone.serve(places, here, folder, key, repair_after, rack)
+    standalone.serve(places, here, folder, key, repair_after, own_rack(rack, folder))
 
 
 @main.command()
