@@ -11,8 +11,6 @@ import os
 import random
 from pathlib import Path
 
-from psutil import disk_partitions
-
 from skerry.errors import StoreError
 from skerry.system.linux import mount_of
 
@@ -87,8 +85,9 @@ def _note_for(root: str) -> Path:
 
 def _mount(root: str) -> list[str]:
     """Its mount point, and the type of what is mounted there."""
-    point, types = _mount_point(root), {x.mountpoint: x.fstype for x in disk_partitions(all=True)}
-    return [point, types.get(point, "unknown")]
+    number = str(mount_of(Path(point := _mount_point(root))))
+    lines = map(str.split, Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
+    return [point, next((x[x.index("-") + 1] for x in lines if x[0] == number), "unknown")]
 
 
 def _mount_point(root: str) -> str:

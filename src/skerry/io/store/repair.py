@@ -414,7 +414,7 @@ def _clear_old_drafts(catalog: Catalog, saved: Saved, listing: stock.Listing) ->
 def _sound_copies(
     catalog: Catalog, saved: Saved, found: Sequence[Copy], fix: bool
 ) -> tuple[list[Copy], list[Copy], set[str]]:
-    """With them come the bad ones, which include any on a bad sector, and the disks that could not say."""
+    """With them come the bad ones, as on a bad sector, and the disks that could not say."""
     turns = defaultdict[str, Iterator[int]](itertools.count)
     found = sorted(found, key=lambda copy: next(turns[copy[0]]))  # so that all disks read at once
     calls = [(disk, "is_sound", *saved.file(index)) for disk, index in found]

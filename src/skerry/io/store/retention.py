@@ -14,6 +14,7 @@ from skerry.io.store.disks.keys import (
     pinned_version,
     split_version,
     this_holder,
+    version_folder,
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format import format2

@@ -88,9 +88,7 @@ def _end_with_us() -> None:
 def _wait_for_all(address: str, nodes: list[subprocess.Popen[bytes]]) -> None:
     for _ in attempts(_PATIENCE, pause=0.3):
         if any(node.poll() is not None for node in nodes):
-            raise MeshError(
-                "a machine did not start, and has said why. If its ports are taken, give another --port"
-            )
+            raise MeshError("a machine did not start. If its ports are taken, give another --port")
         with contextlib.suppress(MeshError, OSError):
             if len(Finder(address).status(patience=0).machines) == len(nodes):
                 return

@@ -1,5 +1,6 @@
 """The voter's documents, and the records of replaced versions, as JSON with a checksum."""
 
+import contextlib
 import errno
 import json
 import zlib

@@ -1,0 +1,59 @@
+"""Where a save stands among those of its name that reached the store before it did.
+
+It must outrank every save that had returned when it began, whatever the clocks say. But it may have
+been slow to arrive, and then must not outrank one that began meanwhile. Each disk says how long ago
+it first heard of a save, and the saver knows how long it has taken. Both are spans of one steady
+clock, so no two machines need agree on the time.
+"""
+
+import secrets
+import time
+from collections.abc import Callable, Collection
+from typing import NamedTuple
+
+from skerry.io.store.protocol.terms import Document, counter_of, stamp
+from skerry.io.store.protocol.voter import merged
+
+_TOGETHER = 1.0  # seconds. Saves that begin so near to each other may be ordered either way
+
+
+class Unordered(Exception):
+    """A save has been committed that seems to have begun later, but no disk can vouch for that."""
+
+
+def steady_clock() -> float:
+    """It also runs while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Start(NamedTuple):
+    """The moment at which a save was called."""
+
+    stamp: str  # by its driver's clock
+    waited: Callable[[], float]  # the seconds since
+
+    @classmethod
+    def now(cls) -> "Start":
+        began = steady_clock()
+        return cls(stamp(time.time_ns(), secrets.token_hex(4)), lambda: steady_clock() - began)
+
+    def stays_below(self, entries: Collection[Document], majority: int, asked: float) -> bool:
+        """Whether it keeps its stamp, though these entries show a higher one.
+
+        They were `asked` for when it had waited so long. Raises `Unordered`.
+        """
+        known, waited = merged(entries), self.waited()
+        version = known["record"]["version"] if known["record"] else ""
+        is_committed = version > self.stamp
+        if not is_committed and max(known["promised"], known["stamp"]) > self.stamp:
+            return False  # No record so low can be taken any more.
+        rival = counter_of(version if is_committed else known["reserved"])
+        ages = [age for x in entries for counter, age in x.get("heard", ()) if counter == rival]
+        if any(age > waited for age in ages):
+            return False
+        if sum(age < asked for age in ages) >= majority:  # So it cannot have returned before.
+            return True
+        seems_later = _TOGETHER < (rival - counter_of(self.stamp)) / 1e9 < waited
+        if seems_later and is_committed:
+            raise Unordered
+        return seems_later  # It has not returned, so to be wrong loses no confirmed save.
