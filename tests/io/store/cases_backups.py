@@ -216,7 +216,6 @@ def last_rsync_of_a_stopped_store_misses_a_commit():
         assert int(sk.load("state")[0]) == last
 
 
-@known_bug
 @case("lost")
 def abandoned_save_lets_an_earlier_one_replace_a_later():
     """Three saves of one name begin in turn. The second is killed, and cleared away. The first then
@@ -244,7 +243,6 @@ def abandoned_save_lets_an_earlier_one_replace_a_later():
         assert (found := int(sk.load("state")["v0"][0, 0])) == 3, f"save {found} has won"
 
 
-@known_bug
 @case("lost")
 def one_failed_listing_lets_an_older_save_replace_a_damaged_record():
     """A name is rightly refused, as its only current record is damaged. One listing of that disk

@@ -197,7 +197,6 @@ def suspended_in_its_save(saver, disk):
     saver.send_signal(signal.SIGSTOP)
 
 
-@known_bug
 @case("lost", seconds=90)
 def save_returns_though_rm_has_removed_it():
     """K5. Someone removes a name's old version to make room, while a job is saving the new one.
@@ -249,7 +248,6 @@ def slow_saver_sets_the_link_back_for_a_moment():
             del held
 
 
-@known_bug
 @case("wrong", seconds=90)
 def save_that_began_in_an_outage_replaces_a_later_one():
     """K28. A save begins while the servers restart. It replaces one that began later, and returned.

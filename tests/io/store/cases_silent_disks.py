@@ -60,7 +60,6 @@ class Lab(contextlib.ExitStack):
             shell(f"ip neigh replace 10.7.0.{k + 1} lladdr 02:00:00:00:00:99 dev wire")
 
 
-@known_bug
 @case("lost")
 def one_silent_disk_lets_a_save_replace_a_later_one_that_has_returned():
     """P45, P4. An ordinary fault: one of three disk servers is paused or cut off, while two scripts

@@ -31,7 +31,8 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.protocol import manifests, membership, records, salvaging
-from skerry.io.store.protocol.terms import Busy, NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.protocol.terms import Busy, NoQuorum, Roster, Round, counter_of, stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
 KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
@@ -54,6 +55,7 @@ class Scenario(NamedTuple):
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
     unseated: str = ""  # the disks that have lost their roster at the start
+    timed: bool = False  # the disks say how long ago they heard of each save
 
 
 class History(NamedTuple):
@@ -89,6 +91,20 @@ def saver(roster: Roster | str, nonce: str) -> Actor:
         version = yield from records.reserve(own, KEY, 0, nonce)
         yield "written", version
         found = yield from records.commit(own, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def latecomer(roster: Roster, clock: int, nonce: str) -> Actor:
+    """It began a second ago, and so may stay below a save that has reached the disks since."""
+
+    def act() -> Generator[Any, Any, None]:
+        version = yield from records.reserve_from(
+            roster, KEY, Start(stamp(clock, nonce), lambda: 1)
+        )
+        yield "written", version
+        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
         yield "returned", found
 
     return act
@@ -272,6 +288,8 @@ def _messages(
         after, answer = _deliver(state.disks[index], request.method, _text(request.arguments))
         if not index and request.method in scenario.refused:
             after, answer = state.disks[0], None
+        if scenario.timed and request.method == "reserve" and answer:
+            answer = _with_ages(answer, process.earlier)
         outcomes = [("", after, answer, None)]
         if answer is not None and not process.lost and state.forgot in (None, disk):
             outcomes += [
@@ -295,6 +313,14 @@ def _messages(
                     processes=_with(state.processes, who, moved),
                 ),
             )
+
+
+@cache
+def _with_ages(answer: str, earlier: frozenset[str]) -> str:
+    """The worst that a disk can truly say: every save is new, unless it had already ended."""
+    entry, old = json.loads(answer), set(map(counter_of, earlier))
+    counters = {counter_of(entry["reserved"]), counter_of(entry["stamp"])}
+    return _text(entry | {"heard": [(x, 2 * (x in old)) for x in sorted(counters)]})
 
 
 def _noted(state: State, who: int, event: str, subject: Any) -> State:
@@ -549,7 +575,7 @@ def _next(actor: Actor, past: tuple[str, ...]) -> Any:
         request = next(procedure)
         for replies in past:
             request = procedure.send(json.loads(replies))
-    except (StopIteration, NoQuorum, records.Overtaken):
+    except (StopIteration, NoQuorum, records.Overtaken, Unordered):
         return None
     return request
 

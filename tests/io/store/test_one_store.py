@@ -251,7 +251,8 @@ def test_a_removal_leaves_waiting_saves_in_their_order(tmp_path, disks, arrivals
 @pytest.mark.parametrize("disks", ["A", "ABC"])
 def test_a_removal_still_takes_a_save_that_is_being_written(tmp_path, disks):
     save(store := store_at(tmp_path, disks), 0)
-    save(store, 1, between=lambda: store_at(tmp_path, disks).remove("x"))
+    with pytest.raises(sk.StoreError, match="was removed while"):
+        save(store, 1, between=lambda: store_at(tmp_path, disks).remove("x"))
     assert load(store) is None
     save(store, 2)
     assert load(store) == 2

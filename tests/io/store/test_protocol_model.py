@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from skerry.io.store.protocol import manifests, records
+from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
 from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
 from tests.io.store import model
@@ -25,6 +26,18 @@ def retrying(disks, other, **options):
     roster = model.roster_of(disks)
     second = saver(roster, "1") if other == "save" else cleaner(roster, stamp(2, "9"))
     return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
+
+
+def coming_late(disks, **options):
+    """The first saver's clock is ahead."""
+    roster = model.roster_of(disks)
+    actors = model.latecomer(roster, 9, "9"), model.latecomer(roster, 5, "1")
+    return Scenario(disks, disks, actors, timed=True, **options)
+
+
+def lifting(disks):
+    roster = model.roster_of(disks)
+    return Scenario(disks, disks, (model.retrier(roster, "3"), cleaner(roster, stamp(5, "9"))))
 
 
 def loading(disks):
@@ -72,6 +85,8 @@ SMALL = {
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
+    "a late save after a crash, on 3": lambda: coming_late("ABC", in_turn=True),
+    "a late save and another at once, on 2": lambda: coming_late("AB"),
     "a save and its cleaner, on 2": lambda: cleaning("AB"),
     "a second attempt and a later save, on 2": lambda: retrying(
         "AB", "save", in_turn=True, snapshots=True
@@ -92,6 +107,7 @@ LARGE = {
     "a save and its cleaner, on 3": lambda: cleaning("ABC"),
     "a second attempt and another save at once, on 2": lambda: retrying("AB", "save"),
     "a second attempt and a later save, on 3": lambda: retrying("ABC", "save", in_turn=True),
+    "a second attempt and a later save's cleaner, on 2": lambda: lifting("AB"),
     "a save and a load": lambda: loading("ABC"),
     "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
     "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),
@@ -211,3 +227,9 @@ def test_it_catches_collecting_too_eagerly(monkeypatch):
     monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
     with pytest.raises(Violation):
         explore(cleaning("AB"))
+
+
+def test_it_catches_a_late_save_that_trusts_the_clocks(monkeypatch):
+    monkeypatch.setattr(Start, "stays_below", lambda *_: True)
+    with pytest.raises(Violation, match="outdated"):
+        explore(coming_late("AB", in_turn=True))

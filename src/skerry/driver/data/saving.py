@@ -27,6 +27,7 @@ from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layou
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
+from skerry.io.store.protocol.order import Start
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
@@ -88,14 +89,14 @@ class Place:
     for hours before it reaches the store, and one that begins meanwhile must still win."""
 
     def __init__(self) -> None:
-        self._stamp, self._is_pending = "", False
+        self._start, self._stamp, self._is_pending = Start.now(), "", False
         self._ended = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
 
     def keep(self, program: Program, name: str) -> None:
         """Take one at once, in the background."""
 
         def take(store: Store) -> None:
-            self._stamp = store.take_place(name)
+            self._stamp = store.take_place(name, self._start)
             self._ended.put(True)
 
         is_real = program.checkpoints and not program.closed and not dry_run.here()
@@ -110,9 +111,9 @@ class Place:
             with contextlib.suppress(queue.Empty):
                 self._ended.get(timeout=_FOR_A_PLACE)
 
-    def stamp(self) -> str:
-        """It is empty until the store has answered."""
-        return self._stamp
+    def stamp(self) -> str | Start:
+        """Until the store has answered, there is only the moment at which the save began."""
+        return self._stamp or self._start
 
 
 def save(
@@ -222,7 +223,7 @@ def _commit(
     name: str,
     values: Mapping[Label, Value],
     stamps: list[str] | None = None,
-    place: Callable[[], str] = str,
+    place: Callable[[], str | Start] = str,
     times: Times | None = None,
     copies: int | None = None,
 ) -> Version:

@@ -7,7 +7,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from skerry.errors import StoreError
@@ -20,16 +20,18 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.owners import Person
 from skerry.io.store.protocol import membership, records, salvaging
 from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.succession import check_seats
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
+    Document,
     NoQuorum,
     Procedure,
     Roster,
     Unfounded,
 )
-from skerry.io.store.protocol.voter import is_from_before_salvage
+from skerry.io.store.protocol.voter import has_records_of, is_from_before_salvage
 from skerry.io.store.recollection import Recollection
 from skerry.io.store.site import GROUP, Groups, Site
 from skerry.io.store.versions import (
@@ -64,7 +66,8 @@ class Access:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
-        self.place: Callable[[], str] = str  # gives the stamp that it took as it began, if any
+        # This gives the stamp that it took as it began, or else that moment, if either is known.
+        self.place: Callable[[], str | Start] = str
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
@@ -302,15 +305,18 @@ class Access:
                 if self._is_checkpoint:
                     view = view._replace(roster=Roster(PROVISIONAL + nonce()))
             else:
-                self._need_no_doubts(view.roster)
+                self._need_no_doubts(*view)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
-    def _need_no_doubts(self, roster: Roster) -> None:
+    def _need_no_doubts(self, roster: Roster, seats: Mapping[str, Document]) -> None:
         """A change of the roster writes over every damaged record."""
         try:
             census = self.fleet.run(records.look_up_all(roster))
         except NoQuorum:
+            able = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
+            if len(able) >= roster.to_read and not any(seats[x]["next"] for x in able):
+                raise  # They are enough for a change, and one of them has not shown its records.
             return  # The change says what it lacks.
         if keys := self.in_doubt(census):
             raise NoQuorum(f"records/{min(keys)} {IN_DOUBT}")

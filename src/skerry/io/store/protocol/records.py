@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from skerry.io.store.protocol import succession
+from skerry.io.store.protocol.order import Start, Unordered
 from skerry.io.store.protocol.terms import (
     Document,
     NoQuorum,
@@ -23,6 +24,7 @@ from skerry.io.store.protocol.terms import (
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
+_LIFT = 1000  # counts, which are nanoseconds to a clock
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
 
@@ -46,31 +48,49 @@ class Overtaken(Exception):
 
 def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
     """A stamp above that of every earlier save, finished or not. The clock only saves a round."""
-    taken = stamp(clock, nonce)
-    replies = yield from ask(roster.members, "reserve", roster, key, taken)
-    _need(len(replies), max(roster.to_read, roster.to_write), roster)
-    known = merged(replies.values())
-    if (highest := max(known["reserved"], known["promised"], known["stamp"])) > taken:
-        taken = stamp(counter_of(highest) + 1, nonce)
+    return (yield from reserve_from(roster, key, Start(stamp(clock, nonce), float)))
+
+
+def reserve_from(roster: Roster, key: str, start: Start) -> Procedure[str]:
+    """The same for a save that began a while ago, and stays below any that has begun since."""
+    taken, asked = start.stamp, start.waited()
+    known = merged(entries := (yield from _take(roster, key, taken)))
+    highest = max(known["reserved"], known["promised"], known["stamp"])
+    if highest > taken and not start.stays_below(entries, roster.to_write, asked):
+        taken = stamp(counter_of(highest) + 1, taken.partition("-")[2])
         replies = yield from ask(roster.members, "reserve", roster, key, taken)
         _need(len(replies), roster.to_write, roster)
     return taken
 
 
 def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str) -> Procedure[str]:
-    """A stamp for another attempt at the save that took `earlier`.
+    """A stamp for another attempt at the save that took `earlier`. Raises `Unordered`.
 
-    It is the very next stamp, so a save that began in between still wins. But if a save that
-    began later has been abandoned, no record so low can ever be taken, and it starts anew.
+    It is the very next stamp, so a save that began in between still wins. But if one that began
+    later has been abandoned, no record so low can ever be taken. This one is then lifted a little
+    way above that, unless it would pass a third. Should the abandoned one wake, it can tell a
+    lifted stamp, and passes it again.
     """
-    if taken := next_after(earlier):
-        replies = yield from ask(roster.members, "reserve", roster, key, taken)
-        _need(len(replies), max(roster.to_read, roster.to_write), roster)
-        known = merged(replies.values())
-        version = (known["record"] or NOTHING)["version"]
-        if version > taken or max(known["promised"], known["stamp"]) < taken:
-            return taken
-    return (yield from reserve(roster, key, clock, nonce))
+    if not (taken := next_after(earlier)):
+        return (yield from reserve(roster, key, clock, nonce))
+    known = merged((yield from _take(roster, key, taken)))
+    version, bar = (known["record"] or NOTHING)["version"], max(known["promised"], known["stamp"])
+    if (counter := counter_of(taken) + _LIFT) in map(counter_of, (known["reserved"], version)):
+        counter += 1
+    elif version > taken or bar < taken:
+        return taken
+    elif bar < known["reserved"] < stamp(counter_of(bar) + _LIFT + 1, ""):
+        raise Unordered
+    else:
+        counter = counter_of(bar) + _LIFT
+    yield from _take(roster, key, taken := stamp(counter, nonce))
+    return taken
+
+
+def _take(roster: Roster, key: str, taken: str) -> Procedure[list[Document]]:
+    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+    _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    return list(replies.values())
 
 
 def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure[str]:
