@@ -119,7 +119,6 @@ with sk.Mesh(1, store=sys.argv[1]):
 """
 
 
-@known_bug
 @case("hang", seconds=200)
 def one_slow_voter_holds_every_save_for_many_minutes():
     """One disk of three takes 2 s for a sync. Four jobs' saves of 80 bytes each take 6 to 8

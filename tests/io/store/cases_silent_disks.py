@@ -96,7 +96,6 @@ def one_silent_disk_lets_a_save_replace_a_later_one_that_has_returned():
             assert int(sk.load("state")[0]) == 2, "the save that began 3 s earlier has won"
 
 
-@known_bug
 @case("promise", seconds=240)
 def a_machine_that_is_switched_off_holds_up_every_step_of_a_save():
     """P212, and own-disks.md: "A machine that is switched off costs each mesh one wait of 8 s". An

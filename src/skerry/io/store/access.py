@@ -101,7 +101,8 @@ class Access:
                     view = self._restore_roster(view)
                 elif not (self.founds or self.store.is_begun_by_a_save):
                     raise self._no_store()
-            self._view = view
+            self._view, members = view, view.roster.members
+            fleet.quorum = members, max(self.copies, len(members) - view.roster.spare)
         return self._view
 
     def _no_store(self) -> Unfounded:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
-from skerry.io.store.disks.hurry import Hurry
+from skerry.io.store.disks.hurry import LAG, USUAL_LAG, Hurry
 from skerry.io.store.disks.link import MANY, DiskAddress, Links
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of, needs_no_look_up
@@ -16,6 +16,7 @@ from skerry.system.threads import in_background, in_parallel
 _T = TypeVar("_T")
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
+_VOTES = "reserve", "put_manifest", "accept", "pin"  # writes that not every voter need take
 _MOMENT = 2.0  # seconds for a disk that has been silent to show that it is back
 
 
@@ -38,6 +39,9 @@ class Fleet:
         self._hurries: dict[str, Hurry] = {}  # by method
         self.linger = math.inf  # seconds; see `hurrying`
         self.late = set[str]()  # those of the silent that were only left behind
+        # The voters, and how many of them a hurried operation needs if the others lag.
+        self.quorum: tuple[Sequence[str], int] = (), 0
+        self._lag = 0.0
         self.patience = 0.0
         self.silent = set[str]()
         # Since when, and in which method. A stuck disk may still answer the others.
@@ -117,10 +121,14 @@ class Fleet:
         """From now on no disk can be spared, so each call waits this long for one that pauses."""
         self.patience, self._open = patience, {}
 
-    @contextlib.contextmanager
-    def hurrying(self, method: str, is_enough: Callable[[dict[str, Any]], bool]) -> Iterator[Hurry]:
+    def hurrying(
+        self, method: str, is_enough: Callable[[dict[str, Any]], bool]
+    ) -> contextlib.AbstractContextManager[Hurry]:
         """Meanwhile a disk counts as silent if it is `linger` behind enough others' answers."""
-        hurry = Hurry(self.linger, is_enough)
+        return self._using(method, Hurry(self.linger, is_enough))
+
+    @contextlib.contextmanager
+    def _using(self, method: str, hurry: Hurry) -> Iterator[Hurry]:
         if self.linger < math.inf:
             self._hurries[method] = hurry
         try:
@@ -170,7 +178,15 @@ class Fleet:
 
     def ask(self, disks: Sequence[str], method: str, *arguments: Any) -> dict[str, Any]:
         """The answers of those that did as they were asked."""
-        results = self.each([(disk, method, *arguments) for disk in disks])
+        calls = [(disk, method, *arguments) for disk in disks]
+        voters, needed = self.quorum
+        if method in _VOTES and self.linger < math.inf and disks == voters and needed < len(voters):
+            hurry = Hurry(max(USUAL_LAG, LAG - self._lag), lambda answers: len(answers) >= needed)
+            with self._using(method, hurry):
+                results = self.each(calls)
+            self._lag += hurry.lag
+        else:
+            results = self.each(calls)
         return {d: result for d, result in zip(disks, results) if not isinstance(result, OSError)}
 
     def ask_many(

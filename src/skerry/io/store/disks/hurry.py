@@ -8,6 +8,8 @@ from typing import Any
 from skerry.system.threads import in_background
 
 HURRIED = 0.1  # seconds for which a small save or a load lingers
+LAG = 4.0  # seconds for which one voter may hold up all the writes of such a save together
+USUAL_LAG = 0.5  # of each write, which is not counted
 _SLOWEST_PACE = 1.0  # seconds that the others' own slowness may add to a straggler's time
 
 
@@ -19,6 +21,7 @@ class Hurry:
         self._linger, self._is_enough = linger, is_enough
         self._answers: dict[str, Any] = {}
         self.left = set[str]()  # behind
+        self.lag = 0.0  # seconds spent on answers that were not needed
         self._began = self._last = time.monotonic()
 
     def wait_for(self, disk: str, call: Callable[[], Any]) -> Any:
@@ -44,5 +47,8 @@ class Hurry:
             else:
                 if error:
                     raise error
+                lag = time.monotonic() - self._last - USUAL_LAG
+                if lag > 0 and self._is_enough(self._answers.copy()):
+                    self.lag += lag
                 self._answers[disk], self._last = answer, time.monotonic()
                 return answer

@@ -10,9 +10,11 @@ from typing import Any, NamedTuple
 from skerry.io.store.disks.disk import Disk
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
+from skerry.system.watchdog import attempts
 from skerry.units import MiB
 
 PROTOCOL = 4  # Each request begins with it, as in "4/seat". Those of protocol 1 had no number.
+_UNREACHABLE = errno.EHOSTUNREACH, errno.EHOSTDOWN, errno.ENETUNREACH, errno.ENETDOWN
 _KEPT = 3  # idle connections to one disk
 MANY = 2000  # small requests that may go as one
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates
@@ -23,9 +25,11 @@ EACH_PERSON = Limits(
 
 
 class _Link(rpc.Client):
+    patience = 0.0
+
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         try:
-            return super().call(numbered(method), *arguments, into=into)
+            return self._call_if_reachable(numbered(method), arguments, into)
         except OSError as error:
             # Every operation begins with one of these, which no server of this protocol forbids.
             if method in ("seat", "disks") and str(error).endswith(
@@ -33,6 +37,17 @@ class _Link(rpc.Client):
             ):
                 raise _mismatch(server=1, caller=PROTOCOL) from None
             raise
+
+    def _call_if_reachable(self, request: str, arguments: Any, into: memoryview | None) -> Any:
+        """A machine that is switched off is silent, though the network may say so on its behalf."""
+        for _ in attempts(self.patience, pause=0.2):
+            try:
+                return super().call(request, *arguments, into=into)
+            except OSError as error:
+                if error.errno not in _UNREACHABLE:
+                    raise
+                why = error.strerror
+        raise TimeoutError(f"it does not answer: {why}")
 
     def trim(self) -> None:
         """Close the connections that only a burst of calls has needed."""
@@ -80,7 +95,9 @@ class DiskAddress(NamedTuple):
     def link(self, crowd: int = 0, patience: float = 0.0) -> _Link:
         assert self.server
         proof = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
-        return _Link(self.server, proof, link_name(self.name), crowd, patience)
+        link = _Link(self.server, proof, link_name(self.name), crowd, patience)
+        link.patience = patience
+        return link
 
     def __repr__(self) -> str:
         return self.name

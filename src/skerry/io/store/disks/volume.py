@@ -16,11 +16,11 @@ from typing import Any, NamedTuple, Protocol
 
 from skerry.io.store.disks import beneath, direct, warm
 from skerry.io.store.disks.keys import VERSION_FILE, draft_of
-from skerry.io.store.disks.stalls import advance
+from skerry.io.store.disks.stalls import STUCK_AFTER, advance, stuck
 from skerry.io.store.disks.tree import Tree
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
-from skerry.system.watchdog import Watchdog
+from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import KiB, MiB
 
 Bytes = Any  # anything with the buffer protocol
@@ -113,6 +113,7 @@ class Folder(Tree):
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         super().__init__(root, is_private)
         self._here = threading.local()  # a thread's state within `locked`
+        self._writing = threading.Lock()
         self._is_slow, self._run = False, secrets.token_hex(8)
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
@@ -327,6 +328,24 @@ class Folder(Tree):
         The holder is whoever has the only folder in `writers`, and every replacement is a rename
         out of that folder. So once another has removed it, the old holder can change nothing.
         """
+        with self._queueing(), self._holding_the_turn():
+            yield
+
+    @contextlib.contextmanager
+    def _queueing(self) -> Iterator[None]:
+        """A server's threads are never suspended alone, so none takes another's turn."""
+        waiting = Watchdog(STUCK_AFTER)
+        while not self._writing.acquire(timeout=TICK):
+            if waiting.expired():
+                raise stuck()
+        try:
+            yield
+        finally:
+            self._writing.release()
+
+    @contextlib.contextmanager
+    def _holding_the_turn(self) -> Iterator[None]:
+        advance()
         # If the disk is only slow, writers must not take the lock from one another for ever.
         losses = getattr(self._here, "losses", 0)
         turn = self._here.turn = self._take_turn(_TURN * 2**losses)
