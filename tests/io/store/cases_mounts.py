@@ -428,7 +428,6 @@ def job_that_starts_during_a_restore_is_told_that_nothing_is_saved():
     assert not isinstance(found, FileNotFoundError), found
 
 
-@known_bug
 @case("lost", seconds=120)
 def containers_on_one_host_are_given_both_copies():
     """K2. Two servers are in containers with networks of their own, on one host. That host is lost.

@@ -89,6 +89,7 @@ class Access:
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
             view, fleet = self._survey(), self.fleet
+            fleet.note_kernels(self.surveyed.view.seats)
             is_whole = view.seats.keys() == fleet.addresses.keys() and not fleet.unlisted
             if self.salvages and is_whole:
                 members = View(Roster(), view.seats).wanted(machine_of=fleet.machine_of)
@@ -101,8 +102,8 @@ class Access:
                     view = self._restore_roster(view)
                 elif not (self.founds or self.store.is_begun_by_a_save):
                     raise self._no_store()
-            self._view, members = view, view.roster.members
-            fleet.quorum = members, max(self.copies, len(members) - view.roster.spare)
+            self._view, voters = view, view.roster.members
+            fleet.quorum = voters, max(self.copies, len(voters) - view.roster.spare)
         return self._view
 
     def _no_store(self) -> Unfounded:

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from skerry.io.store.disks.hurry import LAG, USUAL_LAG, Hurry
 from skerry.io.store.disks.link import MANY, DiskAddress, Links
-from skerry.io.store.protocol.terms import Procedure
+from skerry.io.store.protocol.terms import Document, Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
 
@@ -32,6 +32,7 @@ class Fleet:
     ) -> None:
         self.addresses: dict[str, DiskAddress] = {}
         self.machines: dict[str, str] = {}  # of each disk; one that is left out has its own
+        self._kernels: dict[str, str] = {}  # at each address
         self.check = check  # may raise, to end a wait for `each`
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._open: dict[str, Any] = {}
@@ -65,7 +66,16 @@ class Fleet:
             self._open.pop(disk, None)
 
     def machine_of(self, disk: str) -> str:
-        return self.machines.get(disk, disk)
+        address = self.machines.get(disk, disk)
+        return self._kernels.get(address, address)
+
+    def note_kernels(self, seats: Mapping[str, Document]) -> None:
+        """Containers have addresses of their own, but are lost with the host that they share."""
+        kernels = {
+            self.machines.get(disk, ""): x["kernel"] for disk, x in seats.items() if "kernel" in x
+        }
+        if len(set(kernels.values())) > 1:  # Otherwise they stand in for machines.
+            self._kernels = self._kernels | kernels
 
     def count_machines(self, disks: Iterable[str]) -> int:
         """Copies are counted so, since the disks of one machine are lost together."""

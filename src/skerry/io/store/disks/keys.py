@@ -124,11 +124,14 @@ def _start_of(pid: int) -> str | None:
     return None if fields[0] == "Z" else fields[19]
 
 
+def boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text()
+
+
 @cache
 def _machine() -> str:
     """It is the same for two processes only if a process number means the same to both."""
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
-    space = os.readlink("/proc/self/ns/pid")
+    boot, space = boot_id(), os.readlink("/proc/self/ns/pid")
     return hashlib.sha256(f"{socket.gethostname()} {boot} {space}".encode()).hexdigest()[:16]
 
 

@@ -12,6 +12,7 @@ from skerry.cluster import helpers
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.guard import Guard
+from skerry.io.store.disks.keys import boot_id
 from skerry.io.store.disks.link import (
     EACH_PERSON,
     TRUSTED,
@@ -62,6 +63,7 @@ class DiskServer:
         labels: Mapping[str, object] | None = None,
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
+        self._labels["kernel"] = boot_id()
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         self._links = Links()
         credentials = tls.issue(secret, link_name(name))
