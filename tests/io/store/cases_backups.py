@@ -308,7 +308,6 @@ def save_takes_over_the_link_of_a_store_within_its_folder():
     assert zarr.open_group("lab/ann/result", mode="r")["data"][0] == 1, "it is the outer store's"
 
 
-@known_bug
 @case("wrong")
 def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     """K4. One of two disks is put back from a backup, and its server is the first to start.

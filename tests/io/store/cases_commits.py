@@ -299,7 +299,6 @@ def one_names_doubt_stops_the_saves_of_all():
             sk.save(sk.ones(10), "another")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def three_faults_undo_a_removal():
     """S1. One disk missed a removal, a second is emptied, and the third's record is damaged.
@@ -327,7 +326,6 @@ def three_faults_undo_a_removal():
         assert not back, f"these had been removed, and load: {back}"
 
 
-@known_bug
 @case("lost", seconds=120)
 def pins_of_a_live_reader_lapse_while_the_servers_are_down():
     """S2. The servers are off for eight days. As they start, they remove what a notebook has

@@ -251,7 +251,6 @@ def buckets_paths_that_differ_after_a_hash_sign_are_one_store():
                 assert gives("result", x), f"{url} gives what was saved in the other"
 
 
-@known_bug
 @case("lost", seconds=90)
 def served_disks_opened_as_a_folder_give_the_older_version():
     """A folder of stand-in disks is served for a while, and then opened as a folder again.

@@ -198,7 +198,6 @@ def lists_in_different_orders_leave_nobody_to_repair():
         assert comes(servers.all_ok, 25), f"with --repair-after 3, after 25 s: {servers.states()}"
 
 
-@known_bug
 @case("lost", seconds=120)
 def salvage_chooses_other_voters_and_misses_their_pins():
     """S3. The rosters are purged, and `repair` removes a version that a suspended script has
@@ -226,7 +225,6 @@ def salvage_chooses_other_voters_and_misses_their_pins():
             reader.send_signal(signal.SIGCONT)
 
 
-@known_bug
 @case("wrong", seconds=90)
 def verify_passes_a_removal_that_only_one_disk_has():
     """S6. One of two disks is put back from before a removal. `verify` passes, and the other is

@@ -15,6 +15,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     GROUPS,
     split_version,
+    version_folder,
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.owners import Person
@@ -120,6 +121,9 @@ class Access:
             self._restore_only_roster(view)
         elif self.salvages:
             members = view.wanted(machine_of=self.fleet.machine_of)
+            for pins in self.fleet.ask(sorted(view.seats.keys() - {*members}), "pins").values():
+                if pins:  # That disk may have been a voter.
+                    self.fleet.ask(members, "pin", list(pins), list(pins.values()))
             self.fleet.run(salvaging.salvage(view, members, nonce()))
         else:
             raise NoQuorum(
@@ -325,13 +329,24 @@ class Access:
 
     def in_doubt(self, census: records.Census) -> set[str]:
         """The keys whose damaged record must not be mended yet. The few sound copies may be out of
-        date, as there are chunks of a later save."""
+        date, as there are chunks of a later save, or a voter has removed the version they name."""
         if not census.doubtful:
             return set()
         self.widen()
-        held = self.fleet.ask(list(self.view().seats), "versions")
+        roster, seats = self.view()
+        held = self.fleet.ask(list(seats), "versions")
+        voters = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
+        if not held.keys() >= set(voters):
+            return census.doubtful
         versions = (split_version(folder) for folders in held.values() for folder in folders)
-        return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
+        keys = {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
+        for key in census.doubtful:
+            record = census.entries[key]["record"] or records.NOTHING
+            folder = version_folder(key, record["version"])
+            # Since format 2, every voter is given a version's manifest.
+            if isinstance(record["arrays"], dict) and any(folder not in held[x] for x in voters):
+                keys.add(key)
+        return keys
 
     def _enrol(self, view: View) -> None:
         """Tell new disks that have no vote whose they are, or another store would take their

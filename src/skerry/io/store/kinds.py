@@ -12,6 +12,7 @@ from collections.abc import Collection
 from enum import Enum
 
 from skerry.errors import StoreError
+from skerry.io.store.disks.drives import NODE_FILE
 from skerry.io.store.disks.volume import Folder
 
 INSIDE = ".skerry"  # a plain folder keeps everything here, and links each name to its version
@@ -25,6 +26,11 @@ class Kind(Enum):
 
 def stand_ins(root: str) -> list[str]:
     return list(filter(STAND_IN.fullmatch, os.listdir(root) if os.path.isdir(root) else ()))
+
+
+def has_been_served(root: str) -> bool:
+    """Whether its stand-in disks have been machines' own, where each person has a namespace."""
+    return any(os.path.exists(f"{root}/{name}/{NODE_FILE}") for name in stand_ins(root))
 
 
 def kind_of(root: str) -> Kind | None:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Sequence
+from functools import partial
 
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.access import IN_DOUBT, PROVISIONAL
@@ -198,6 +199,19 @@ class Lookup(Retention):
 
         return self.persist("reach the store", attempt)
 
+    def unsafe_removals(self) -> list[str]:
+        """Just after `versions`, the keys whose removal could be undone by the loss of a machine.
+        As in any read, it is first offered to the voters that have missed it."""
+        unsafe = []
+        for key in sorted(self.census.uneven - self.census.doubtful) if self.copies > 1 else ():
+            record = self.census.entries[key]["record"]
+            if record and record["version"] and record["arrays"] is None:
+                self._read("list the store", partial(records.look_up, key=key))
+                held = self._read("list the store", partial(records.versions_by_member, key=key))
+                if sum(x >= record["version"] for x in held.values()) < self.copies:
+                    unsafe.append(key)
+        return unsafe
+
     def retired(self) -> list[tuple[Version, float]]:
         """The versions that only pins keep, each with the seconds since one was last renewed."""
         doing = "list the store"
@@ -282,7 +296,9 @@ class Lookup(Retention):
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         """A name that this person has never used may be one from before names had owners."""
         name = self.person.parse(text)
+        committed = self.store.committed.get(name.key, "")  # first, as another thread may be saving
         record = self._record(doing, name)
+        is_behind = record["version"] < committed
         if name == (text, self.person.name) and not record["version"]:
             record = self._record(doing, name := Name(text, ""))
         is_anothers = record["arrays"] is not None and name.space != self.person.name
@@ -292,6 +308,11 @@ class Lookup(Retention):
             raise StoreError(
                 f"cannot {doing}: the disks have chunks that were saved under that name, but its "
                 f"record is missing. `skerry store verify` says more"
+            )
+        if is_behind:
+            raise StoreError(
+                f"cannot {doing}: the disks that answer have gone back to before this mesh last "
+                f"changed it. Start the others. If the store was restored, open the mesh again"
             )
         if record["arrays"] is None or not self.person.may_read(name, record):
             unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))

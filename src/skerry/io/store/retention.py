@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
 
 from skerry.errors import StoreError
-from skerry.io.store.access import Access
+from skerry.io.store.access import PIN_LAPSES, Access
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     kept_key,
@@ -147,13 +147,16 @@ class Retention(Access):
             raise NoQuorum("too few disks answered to tell which versions are being read")
         for name, age in (item for reply in replies.values() for item in reply.items()):
             ages[name] = min(age, ages.get(name, age))
+        alive = {name: is_holder_alive(name) for name in ages}
+        silent = {name for name in ages if alive[name] is None and ages[name] >= self.pin_lapses}
+        if self.pin_lapses == PIN_LAPSES:  # Otherwise a person has said when they lapse.
+            silent = self.store.surely_lapsed(silent)
         lapsed = []
         for name in sorted(ages, key=ages.__getitem__):
-            is_alive = is_holder_alive(name)
-            if ages[name] < self.pin_lapses if is_alive is None else is_alive:
-                versions.setdefault(pinned_version(name), ages[name])
-            else:
+            if alive[name] is False or name in silent:
                 lapsed.append(name)
+            else:
+                versions.setdefault(pinned_version(name), ages[name])
         if lapsed:
             self.fleet.ask(list(replies), "unpin", lapsed)
         return versions

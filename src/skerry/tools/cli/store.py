@@ -262,6 +262,7 @@ def _show(
 
     versions = [catalog.find(name) for name in names] or catalog.versions()
     unreadable = {} if names else catalog.ruins_met()
+    removals = [] if names else catalog.unsafe_removals()
     if not (versions or unreadable):
         print("nothing is saved in this store", file=sys.stderr)
     own = [version for version in versions if not _is_only_shared(store, version)]
@@ -276,16 +277,26 @@ def _show(
             else:
                 version, state = _look_at(catalog, version, deep)
             say(version, state, _note_on(catalog, version, versions))
-    for key, why in unreadable.items():
-        if not store.person.is_guest or is_owned_by(key, store.person.name):
-            states.append(state := _state_without_record(catalog, key, why))
-            print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
+    states += _show_unlisted(catalog, unreadable, removals)
     for old in _old_versions(catalog, names, deep):
         say(*old)
     if unsafe := [state for state in states if state != _SAFE]:
         _advise(catalog, unsafe)
     _warn_of_racks(catalog)
     return int(bool(unsafe))
+
+
+def _show_unlisted(catalog: Catalog, ruins: Mapping[str, str], removals: list[str]) -> list[str]:
+    """The keys that have no version to show, and yet are not in order. Returns their states."""
+    person, states = catalog.person, []
+    for key in *ruins, *removals:
+        if not person.is_guest or is_owned_by(key, person.name):
+            state = "AT RISK: only one machine knows that it was removed, or who may read it"
+            states.append(
+                _state_without_record(catalog, key, ruins[key]) if key in ruins else state
+            )
+            print(catalog.name_in_chunks(key) or key, "?", "?", states[-1], sep="\t")
+    return states
 
 
 def _old_versions(
