@@ -3,6 +3,7 @@
 import logging
 import socket
 import sys
+from pathlib import Path
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
@@ -25,5 +26,5 @@ def main() -> None:
     DiskServer(name, folder, disk_secret(key), listener, labels={"rack": rack})
     store = ClusterStore(heads)
     store.is_a_daemons = True
-    Scrubber(store.catalog, float(grace), on_duty=is_head)
+    Scrubber(store.catalog, float(grace), on_duty=is_head, own=Path(folder))
     sys.stdin.read()

@@ -151,7 +151,6 @@ def up_begins_a_second_store_under_a_missing_mount():
     assert not isinstance(found, FileNotFoundError), found
 
 
-@known_bug
 @case("promise", seconds=60)
 def refused_save_uses_up_the_room_that_rm_needs():
     """Another program fills the disk, a job's save is refused, and now `skerry store rm` fails too.

@@ -77,7 +77,6 @@ def damaged_spare_copy_passes_verify_and_then_stands_in_for_a_lost_one():
             assert gives("thesis", x), f"verify, repair, verify gave {verdicts}; {loaded('thesis')}"
 
 
-@known_bug
 @case("promise", seconds=150)
 def restarts_of_the_first_server_put_off_repair_for_ever():
     """A lost machine's copies are never made while the first server of the list keeps restarting.
@@ -110,7 +109,6 @@ def restarts_of_the_first_server_put_off_repair_for_ever():
         assert is_repaired(), f"40 s after the loss, with --repair-after 8: {servers.states()}"
 
 
-@known_bug
 @case("promise", seconds=150)
 def read_only_disk_keeps_its_vote_and_the_next_loss_stops_all_saves():
     """A disk that has turned read-only is never reported or replaced, so the store has none to
@@ -178,7 +176,6 @@ def restarting_racks_in_turn_stops_loads():
             assert gives("x", x), "a load is refused with two racks of three up"
 
 
-@known_bug
 @case("promise", seconds=90)
 def lists_in_different_orders_leave_nobody_to_repair():
     """S2. Each server lists the others first, and itself last. No lost copy is ever made again.

@@ -315,6 +315,17 @@ class Access:
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
+    def note_unfit(self) -> None:
+        """Find the voters that answer, but have missed records since they can write none."""
+        view = self.view()
+        if view.roster.spare and self.fleet.run(records.look_up_all(view.roster)).uneven:
+            voters = [x for x in view.roster.members if x in view.seats and view.can_vote(x)]
+            # The lowest ballot binds nobody, but is written.
+            outcomes = self.fleet.each([(disk, "prepare", view.roster, "") for disk in voters])
+            for disk, outcome in zip(voters, outcomes):
+                if isinstance(outcome, OSError) and outcome.errno in _UNWRITABLE:
+                    self.store.unfit[disk] = time.monotonic() + _UNFIT_FOR
+
     def _need_no_doubts(self, roster: Roster, seats: Mapping[str, Document]) -> None:
         """A change of the roster writes over every damaged record."""
         try:

@@ -10,10 +10,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from errno import EIO
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store import copies, stock
+from skerry.io.store.absences import Absences
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
@@ -246,6 +248,8 @@ def repair(
     """
     if not catalog.persist("repair the store", catalog.view).roster.epoch:
         return {}
+    with contextlib.suppress(NoQuorum):
+        catalog.note_unfit()
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
@@ -456,6 +460,8 @@ class Scrubber:
     Args:
         grace: Seconds for which each disk may be absent before its vote and chunks are moved.
         on_duty: Asked before each look, so that of many machines only one does the work.
+        own: The folder of this machine's disk. It keeps how long each other has been absent, so
+            that a restart does not begin their `grace` again.
     """
 
     def __init__(
@@ -463,9 +469,10 @@ class Scrubber:
         open_catalog: Callable[[], contextlib.AbstractContextManager[Catalog]],
         grace: float,
         on_duty: Callable[[], bool] = lambda: True,
+        own: Path | None = None,
     ) -> None:
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
-        self._last_seen: dict[str, float] = {}
+        self._absences = Absences(own)
         self._scrubbed = self._due = time.monotonic()
         self._has_scrubbed = False
         self._was_safe = False  # The last pass left no copy to be made.
@@ -485,7 +492,8 @@ class Scrubber:
             pause = _INTERVAL
             try:
                 if not self._on_duty():
-                    self._last_seen, self._disks = {}, {}
+                    self._disks = {}
+                    self._absences.forget()
                 else:
                     with self._open_catalog() as catalog:
                         catalog.gives_way = True
@@ -533,12 +541,10 @@ class Scrubber:
 
     def _look(self, catalog: Catalog) -> None:
         now, view = time.monotonic(), catalog.view()
-        seen = self._last_seen = (
-            dict.fromkeys([*view.absent, *catalog.fleet.addresses], now) | self._last_seen
-        )
-        seen |= dict.fromkeys(view.seats, now)
-        catalog.excused = frozenset(disk for disk in seen if now - seen[disk] < self._grace)
-        restarting = catalog.excused.difference(view.seats)
+        away = self._absences.count({*view.absent, *catalog.fleet.addresses}, view.seats)
+        self._absences.keep({disk: min(span, self._grace) for disk, span in away.items()})
+        restarting = frozenset(disk for disk in away if away[disk] < self._grace)
+        catalog.excused = restarting.union(view.seats if self._grace else ())
         held = catalog.fleet.ask(list(view.seats), "versions")
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
         disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}

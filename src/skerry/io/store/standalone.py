@@ -175,7 +175,7 @@ _ASK = "If you are new, ask whoever runs the store for the output of `skerry sto
 def serve(
     places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: float, rack: str
 ) -> None:
-    """Serve one disk for ever. The first of the list that answers also repairs the store."""
+    """Serve one disk for ever. The first by name that answers also repairs the store."""
     store, turns = Listed(places, key), threading.Semaphore(4)
     store.is_a_daemons = True
 
@@ -193,7 +193,7 @@ def serve(
         with contextlib.closing(Fleet([])) as fleet:
             store.locate(fleet)
             # The nearest is asked first, so that no server is called by all the others.
-            earlier = (place.name for place in reversed(places[: places.index(own)]))
+            earlier = sorted((x.name for x in places if x.name < own.name), reverse=True)
             return not any(fleet.ask([name], "seat") for name in earlier)
 
     services: dict[str, Callable[[], object]] = {
@@ -204,7 +204,7 @@ def serve(
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
     DiskServer(own.name, str(folder), key, listener, services, labels=labels)
-    repair.Scrubber(store.catalog, grace, on_duty=is_first)
+    repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()
 

@@ -365,15 +365,18 @@ class Folder(Tree):
         with self._entry(_BALLAST) as (root, name):
             with contextlib.suppress(OSError):
                 self._put_by_spare()
+            kept = 0
             with contextlib.suppress(FileNotFoundError):
-                if os.lstat(name, dir_fd=root).st_size >= size:
+                kept = os.lstat(name, dir_fd=root).st_size
+            while size > kept:  # What a write has left of it must be taken back, though it is less.
+                try:
+                    with self._for_writing(draft := f"{name}.draft") as fd:
+                        os.posix_fallocate(fd, 0, size)
+                    os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
                     return
-            try:
-                with self._for_writing(draft := f"{name}.draft") as fd:
-                    os.posix_fallocate(fd, 0, size)
-                os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
-            except OSError:
-                beneath.remove(root, draft)
+                except OSError as error:
+                    beneath.remove(root, draft)
+                    size = size - max(size // 8, 4 * KiB) if error.errno in FULL else 0
 
     def _put_by_spare(self) -> None:
         """It raises only if there is no room."""
