@@ -415,6 +415,8 @@ def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
         return f"NOT CHECKED: {why}"
     if absent := catalog.persist("list the store", catalog.view).absent:
         return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
+    if error := catalog.census.unread.get(key):
+        return f"NOT CHECKED: {error}. If that lasts, delete the file, and then `rm --force {key}`"
     if why == MANIFEST_AWAY:
         return f"{_UNHEARD}: {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"

@@ -10,7 +10,7 @@ from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Folder, Volume
 from skerry.io.store.protocol.terms import Document
-from skerry.io.store.protocol.voter import SEAT, Refused
+from skerry.io.store.protocol.voter import SEAT, Refused, Unread
 
 _MOST_SPACES = 1024
 _FOLDER, RETIRED = "records", "retired"
@@ -44,7 +44,7 @@ class StoredDocuments:
                     raise
         if self._has_copies and key != SEAT:
             raise Refused(f"{_path(key)} is damaged")
-        raise OSError(errno.EIO, f"Input/output error in {_path(key)}")
+        raise Unread(errno.EIO, f"Input/output error in {_path(key)}")
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()
