@@ -6,7 +6,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -180,10 +180,8 @@ def mend(
     healths = repair.repair(
         catalog, deep=True, without=view.absent, dead=list(forget), abandoned_after=_SILENCE
     )
-    for version in catalog.versions():
-        store.publish_again(catalog, version.name)
     print(f"made {sum(health.copied for health in healths.values())} copies")
-    return _show(store, catalog, names, deep=False)
+    return _show(store, catalog, names, deep=False, read=healths)
 
 
 @main.command()
@@ -214,16 +212,19 @@ def serve(
     disks: str, name: str | None, data: list[Path], rack: str | None, repair_after: float
 ) -> None:
     """Serve this machine's disk. Run it on each machine of the store, under one account."""
-    rack = own_rack(rack)
     standalone.refuse_second_address(places := standalone.parse_places(disks))
     here, folder = standalone.own_place(places, name), claim_all(data)
-    if (known_as := lasting_name(folder, here.name, None, None)) != here.name:
+    try:
+        known_as = lasting_name(folder, here.name, None, None)
+    except ValueError:  # It is damaged. Only then may `--name` replace it.
+        known_as = lasting_name(folder, here.name, None, name)
+    if known_as != here.name:
         raise ValueError(
             f"the store knows {folder} as {known_as}; "
             f"list it as {known_as}={here.host}:{here.port} on every machine"
         )
     key = disk_secret(secret.read_or_create(secret.location()))
-    standalone.serve(places, here, folder, key, repair_after, rack)
+    standalone.serve(places, here, folder, key, repair_after, own_rack(rack, folder))
 
 
 @main.command()
@@ -240,16 +241,28 @@ def join() -> None:
     print(f"the store will know you as {standalone.install(sys.stdin.read())}")
 
 
-def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
-    """List the versions, old ones that are being read included. 1 if any is not safe."""
+def _show(
+    store: Store,
+    catalog: Catalog,
+    names: list[str],
+    deep: bool,
+    read: Mapping[str, repair.Health] = {},
+) -> int:
+    """List the versions, old ones that are being read included. 1 if any is not safe.
+
+    `read` has what a reading of every copy has just found, which their sizes would not show.
+    """
     states = []
 
     def say(version: Version, state: str, note: str | None) -> None:
+        if state == _SAFE and version.folder in read and not read[version.folder].is_safe:
+            state = _state(_inspect(catalog, version, deep=True))
         print(_line(version, state, note))
         states.append(state)
 
     versions = [catalog.find(name) for name in names] or catalog.versions()
     unreadable = {} if names else catalog.ruins_met()
+    removals = [] if names else catalog.unsafe_removals()
     if not (versions or unreadable):
         print("nothing is saved in this store", file=sys.stderr)
     own = [version for version in versions if not _is_only_shared(store, version)]
@@ -264,16 +277,26 @@ def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
             else:
                 version, state = _look_at(catalog, version, deep)
             say(version, state, _note_on(catalog, version, versions))
-    for key, why in unreadable.items():
-        if not store.person.is_guest or is_owned_by(key, store.person.name):
-            states.append(state := _state_without_record(catalog, key, why))
-            print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
+    states += _show_unlisted(catalog, unreadable, removals)
     for old in _old_versions(catalog, names, deep):
         say(*old)
     if unsafe := [state for state in states if state != _SAFE]:
         _advise(catalog, unsafe)
     _warn_of_racks(catalog)
     return int(bool(unsafe))
+
+
+def _show_unlisted(catalog: Catalog, ruins: Mapping[str, str], removals: list[str]) -> list[str]:
+    """The keys that have no version to show, and yet are not in order. Returns their states."""
+    person, states = catalog.person, []
+    for key in *ruins, *removals:
+        if not person.is_guest or is_owned_by(key, person.name):
+            state = "AT RISK: only one machine knows that it was removed, or who may read it"
+            states.append(
+                _state_without_record(catalog, key, ruins[key]) if key in ruins else state
+            )
+            print(catalog.name_in_chunks(key) or key, "?", "?", states[-1], sep="\t")
+    return states
 
 
 def _old_versions(
@@ -382,6 +405,8 @@ def _state(health: repair.Health) -> str:
         return f"AT RISK: {health.short} {of_all} have {have}{why}"
     if health.crowded:
         return f"AT RISK: {health.crowded} {of_all} have all their copies in one rack"
+    if health.damaged:
+        return f"AT RISK: {health.damaged} spare copies of its chunks are damaged"
     return _SAFE
 
 
@@ -390,6 +415,8 @@ def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
         return f"NOT CHECKED: {why}"
     if absent := catalog.persist("list the store", catalog.view).absent:
         return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
+    if error := catalog.census.unread.get(key):
+        return f"NOT CHECKED: {error}. If that lasts, delete the file, and then `rm --force {key}`"
     if why == MANIFEST_AWAY:
         return f"{_UNHEARD}: {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"

@@ -18,8 +18,9 @@ import hashlib
 import itertools
 import math
 import os
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+import threading
+from collections import Counter, OrderedDict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -39,13 +40,15 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
-from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Conflict, Volume
+from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Volume, atomically
 from skerry.io.store.format import shards
-from skerry.io.store.protocol.terms import MOVED, Document, Roster
+from skerry.io.store.protocol.order import steady_clock
+from skerry.io.store.protocol.records import NOTHING
+from skerry.io.store.protocol.terms import MOVED, Document, Roster, counter_of
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
-_MOST_CONFLICTS = 32
+_MOST_HEARD = 10_000  # saves whose arrival is remembered
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -67,6 +70,7 @@ class Disk:
         self._documents = StoredDocuments(self._volume, has_copies=is_private)
         self._voter = Voter(self._documents)
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
+        self._heard, self._hearing = OrderedDict[tuple[str, int], float](), threading.Lock()
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -84,6 +88,8 @@ class Disk:
         if method == "contents":
             versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
+        if method == "seat" and isinstance(self._volume, Folders) and self._volume.away():
+            return self._voter.seat() | {"lacks_a_drive": True}
         if method in Voter.READS:
             with browsing():
                 return self._voter.answer(method, *arguments)
@@ -91,7 +97,22 @@ class Disk:
             raise PermissionError(f"a disk has no method {method!r}")
         if method == "accept":
             return self._accept(*arguments)
-        return self._atomically(partial(self._voter.answer, method, *arguments))
+        reply = atomically(self._volume, partial(self._voter.answer, method, *arguments))
+        if method == "reserve" and reply != MOVED:
+            return reply | {"heard": self._hear(reply, *arguments[1:])}
+        return reply
+
+    def _hear(self, entry: Document, key: str, stamp: str) -> list[tuple[int, float]]:
+        """Note a save's arrival. Returns the counters of the entry's latest saves, each with the
+        seconds since it first came here, if that is known; see order.py."""
+        with self._hearing:
+            if stamp > entry["stamp"]:
+                self._heard.setdefault((key, counter_of(stamp)), steady_clock())
+            if len(self._heard) > _MOST_HEARD:
+                self._heard.popitem(last=False)
+            counters = map(counter_of, (entry["reserved"], (entry["record"] or NOTHING)["version"]))
+            known = [x for x in set(counters) if (key, x) in self._heard]
+            return [(x, steady_clock() - self._heard[key, x]) for x in known]
 
     def _get(
         self,
@@ -108,12 +129,6 @@ class Disk:
             raise OSError(errno.EMSGSIZE, "that is too much to read at once")
         return self._volume.read_part(_path(key), start, length, is_direct, into)
 
-    def _atomically(self, change: Callable[[], Any]) -> Any:
-        for _ in range(_MOST_CONFLICTS):
-            with contextlib.suppress(Conflict), self._volume.locked():
-                return change()
-        raise Conflict("too many others are saving under this name")
-
     def _accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Any:
         """The pins are read afterwards, since whoever pins later will see the new record."""
 
@@ -125,7 +140,7 @@ class Disk:
             return self._voter.answer("accept", roster, key, stamp, record)
 
         replaced: dict[str, Document] = {}
-        reply = self._atomically(change)
+        reply = atomically(self._volume, change)
         for version, old in replaced.items():
             with self._after_a_commit():  # repair brings it from another disk
                 is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
@@ -136,7 +151,7 @@ class Disk:
                         self.retire(folder, old)
         with self._after_a_commit():
             if not self._timeouts and self._documents.age(SEAT) > _FRESH_SEAT:
-                self._atomically(self._rewrite_seat)
+                atomically(self._volume, self._rewrite_seat)
         return reply
 
     @contextlib.contextmanager
