@@ -357,6 +357,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
@@ -597,16 +598,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
-- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Partly fixed.**
+- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
 - [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)
 - [A cut during `local_map` is not recovered from](bugs/cut-during-local-map.md)
-- [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md). **Open.**
+- [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md)
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
-- [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md). **Open.**
+- [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
 - [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md). **Open.**
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
@@ -624,7 +625,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Assigning values at points takes memory for every element](bugs/points-take-a-table.md). **Open.**
 - [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bugs/quantity-refused-needlessly.md). **Open.**
-- [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md). **Partly fixed.**
+- [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md)
 - [A repair clears the last roster, and then takes the store for unmounted](bugs/repair-misses-the-roster-it-cleared.md)
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
