@@ -161,7 +161,9 @@ class Array(Handle, Methods):
         return self._as_numpy(dtype, copy or is_called_by("sklearn"))
 
     def _as_numpy(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
-        elements = np.asarray(self.to_numpy(), dtype)
+        # In any other order than NumPy's, a caller who asks for that would get a writable copy.
+        is_fortrans = self.ndim > 1 and self._is_contiguous("F")
+        elements = np.asarray(self.to_numpy(), dtype, "F" if is_fortrans else "K")
         if not copy and elements.dtype == self.dtype and not self._is_scalar:
             copies.protect(elements, getattr(self, "ticks", self))
         return elements

@@ -164,7 +164,8 @@ def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Ar
     axis = normalize_axis_index(axis, x.ndim)
     if ufunc in MONOID_OF:
         return statistics.scan(MONOID_OF[ufunc], x._get(), axis, dtype, include_initial=False)
-    return _lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)
+    # It must not be a transposed view, as that decides whether a reshape of it is a copy.
+    return Array(_lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)._get())
 
 
 def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any = None) -> Array:

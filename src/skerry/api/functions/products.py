@@ -215,7 +215,7 @@ def kron(a: Any, b: Any, /) -> Array:
     return products.reshape([m * n for m, n in zip(a.shape, b.shape, strict=True)])
 
 
-@operation
+@operation_with(order=lambda result, *_, axis=-1: True if (axis + 1) % result.ndim else None)
 def cross(a: Any, b: Any, /, *, axis: int = -1) -> Array:
     u, v = (moveaxis(as_array(x), axis, 0) for x in (a, b))
     if len(u) != 3 or len(v) != 3:

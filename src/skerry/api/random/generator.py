@@ -344,7 +344,7 @@ class Generator:
         if replace and p is None:
             index = self.integers(length, size=shape)
         elif replace:
-            ends = p.cumsum()
+            ends = _sum_of_fractions(p.astype(float), is_running=True)
             index = searchsorted(ends / ends[-1], self.random(shape), side="right")
         elif math.prod(shape) > length:
             raise ValueError("Cannot take a larger sample than population when replace is False")
@@ -403,12 +403,12 @@ def _shared_out(counts: Array, weights: Array, share: Callable[..., Array]) -> A
     return pairs.reshape(*counts.shape, weights.shape[-1])[..., :length].copy()
 
 
-def _sum_of_fractions(x: Array) -> Array:
+def _sum_of_fractions(x: Array, is_running: bool = False) -> Array:
     """Along the last axis, of numbers from 0 to 1. They are added as integers, in two halves, so
     that the order of adding, and so the mesh, can change no bit."""
     scale = 2.0 ** min(52, 62 - x.shape[-1].bit_length())
-    halves = x * scale, x * scale % 1 * scale
-    high, low = (half.astype(np.int64).sum(-1, keepdims=True) for half in halves)
+    halves = (half.astype(np.int64) for half in (x * scale, x * scale % 1 * scale))
+    high, low = (half.cumsum(-1) if is_running else half.sum(-1, keepdims=True) for half in halves)
     return (high + low / scale) / scale
 
 
