@@ -26,6 +26,7 @@ EXTRAS = "xarray", "netcdf", "s3"
 EVERY_EXTRA = *EXTRAS, "bench", "dev", "examples", "mpi", "packages", "ray"
 TOOLS = (
     "pytest pytest-timeout pytest-xdist hypothesis psutil scipy fsspec moto[s3] flask flask-cors"
+    " h5netcdf"
 )
 # What leans hardest on other libraries and on Python itself.
 SAMPLE = """
