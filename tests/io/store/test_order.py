@@ -1,0 +1,65 @@
+"""A save that is slow to reach the store keeps its place, and never hides behind a clock."""
+
+import contextlib
+import time
+
+import pytest
+
+import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.protocol.terms import stamp
+from skerry.io.store.protocol.voter import BLANK_ENTRY
+from tests.io.store.test_crashes import load, save, store_at
+
+SECOND = 10**9
+
+
+@pytest.mark.parametrize(
+    ("rivals_clock", "is_committed", "ages", "stays"),
+    [
+        (3, True, [5, 5], True),
+        (3600, True, [5, 5], True),
+        (3, True, [60, 60], False),
+        (3, True, [5, 5, 60], False),
+        (3, False, [60], False),
+        (3, True, [5], None),
+        (3, True, [], None),
+        (3, False, [], True),
+        (3600, True, [], False),
+        (0.5, True, [], False),
+    ],
+)
+def test_a_save_that_began_eight_seconds_ago(rivals_clock, is_committed, ages, stays):
+    rival = stamp(counter := int(rivals_clock * SECOND), "1")
+    entry = BLANK_ENTRY | {"reserved": rival}
+    if is_committed:
+        entry |= {"stamp": rival, "record": {"version": rival}}
+    entries = [entry, *(entry | {"heard": [(counter, age)]} for age in ages)]
+    with pytest.raises(Unordered) if stays is None else contextlib.nullcontext():
+        assert Start(stamp(0, "1"), lambda: 8).stays_below(entries, 2, asked=8) == stays
+
+
+def test_a_late_save_raises_if_no_disk_can_say_when_the_other_began(tmp_path):
+    start = Start(stamp(time.time_ns() - 5 * SECOND, "0" * 8), lambda: 3600)
+    save(store := store_at(tmp_path, "A"), 2)
+    with pytest.raises(sk.StoreError, match="must not replace"):
+        save(store, 1, place=lambda: start)
+    assert load(store) == 2
+
+
+@pytest.mark.parametrize("wakings", [(1, 2), (2, 1)])
+def test_two_saves_that_were_given_up_keep_their_order(tmp_path, wakings):
+    def give_up():
+        with store.catalog() as catalog:
+            repair.tidy(catalog, abandoned_after=-1.0)
+        raise KeyboardInterrupt
+
+    save(store := store_at(tmp_path, "AB"), 0)
+    stamps = {1: [], 2: []}
+    for number in stamps:
+        with pytest.raises(KeyboardInterrupt):
+            save(store, number, give_up, stamps=stamps[number])
+    for number in wakings:
+        save(store, number, stamps=stamps[number])
+    assert load(store) == 2
