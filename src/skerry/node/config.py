@@ -129,6 +129,7 @@ def claim_all(folders: Sequence[Path]) -> Path:
             others.remove(folder)
             continue
         if is_blank(folder):
+            mounts.check_mounted(str(folder), remedy)
             mounts.check(str(folder), "", remedy, socket.gethostname())
         _refuse_others_files(folder)
         claim(folder)

@@ -320,3 +320,14 @@ def test_the_metadata_of_odd_arrays_is_found_sound(tmp_path):
         odd = {"none": sk.ones((0, 3)), "é/x": sk.asarray(True), "z": sk.ones(3, dtype="complex64")}
         sk.save(odd | {"half": sk.ones(3, dtype="float16")}, "x")
     assert main(["store", "verify", str(tmp_path)]) == 0
+
+
+def test_no_store_is_begun_below_a_listed_mount_that_is_missing(tmp_path, monkeypatch):
+    (point := tmp_path / "scratch").mkdir()
+    (table := tmp_path / "fstab").write_text(f"a / ext4\n# b {tmp_path} nfs\nc {point} nfs\n")
+    monkeypatch.setattr("skerry.io.store.mounts._TABLE", table)
+    with pytest.raises(sk.StoreError, match="scratch is not mounted"):
+        save(open_store(point / "saves"), 1)
+    assert not list(point.iterdir())
+    save(store := open_store(tmp_path / "saves"), 1)
+    assert load(store) == 1

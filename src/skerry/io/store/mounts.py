@@ -14,6 +14,7 @@ from pathlib import Path
 from skerry.errors import StoreError
 from skerry.system.linux import mount_of
 
+_TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
 
 
@@ -44,6 +45,23 @@ def check_new(root: str, how_to_begin: str) -> None:
             f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
             f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
         )
+    check_mounted(root, how_to_begin)
+
+
+def check_mounted(root: str, how_to_begin: str) -> None:
+    """Raise if this machine lists a mount above a folder, and has not made it."""
+    try:
+        lines = [line.split() for line in _TABLE.read_text(errors="replace").splitlines()]
+    except OSError:
+        return
+    for words in (x for x in lines if len(x) > 1 and x[0][0] != "#" and x[1][0] == "/"):
+        point = Path(words[1].replace(r"\040", " "))
+        if any(Path(name).is_relative_to(point) for name in _names_of(root)):
+            if _mount_point(str(point)) != os.path.realpath(point):
+                raise StoreError(
+                    f"there is no store at {root}, and {point} is not mounted, though it is in "
+                    f"{_TABLE}. Mount it. If this is the right place even so, {how_to_begin}"
+                )
 
 
 def remember(root: str, identity: str, host: str = "") -> None:
