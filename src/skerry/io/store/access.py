@@ -7,7 +7,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from skerry.errors import StoreError
@@ -26,7 +26,6 @@ from skerry.io.store.protocol.succession import check_seats
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
-    Document,
     NoQuorum,
     Procedure,
     Roster,
@@ -311,7 +310,7 @@ class Access:
                 if self._is_checkpoint:
                     view = view._replace(roster=Roster(PROVISIONAL + nonce()))
             else:
-                self._need_no_doubts(*view)
+                self._need_no_doubts(view.roster, dead)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
@@ -326,15 +325,14 @@ class Access:
                 if isinstance(outcome, OSError) and outcome.errno in _UNWRITABLE:
                     self.store.unfit[disk] = time.monotonic() + _UNFIT_FOR
 
-    def _need_no_doubts(self, roster: Roster, seats: Mapping[str, Document]) -> None:
+    def _need_no_doubts(self, roster: Roster, dead: Sequence[str]) -> None:
         """A change of the roster writes over every damaged record."""
         try:
             census = self.fleet.run(records.look_up_all(roster))
         except NoQuorum:
-            able = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
-            if len(able) >= roster.to_read and not any(seats[x]["next"] for x in able):
-                raise  # They are enough for a change, and one of them has not shown its records.
-            return  # The change says what it lacks.
+            if set(dead).isdisjoint(roster.members):
+                raise  # The disk that has not shown its records might yet take part in the change.
+            return  # The change needs fewer disks than a read, and says what it lacks.
         if keys := self.in_doubt(census):
             raise NoQuorum(f"records/{min(keys)} {IN_DOUBT}")
 
