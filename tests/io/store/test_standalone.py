@@ -200,7 +200,7 @@ def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, m
     def save_while_sharing_with(readers):
         def share_first(*arguments, commit=Catalog._commit):
             bob._store.share("x", readers)
-            commit(*arguments)
+            return commit(*arguments)
 
         with monkeypatch.context() as patch:
             patch.setattr(Catalog, "_commit", share_first)

@@ -56,12 +56,12 @@ def check_mounted(root: str, how_to_begin: str) -> None:
         return
     for words in (x for x in lines if len(x) > 1 and x[0][0] != "#" and x[1][0] == "/"):
         point = Path(words[1].replace(r"\040", " "))
-        if any(Path(name).is_relative_to(point) for name in _names_of(root)):
-            if _mount_point(str(point)) != os.path.realpath(point):
-                raise StoreError(
-                    f"there is no store at {root}, and {point} is not mounted, though it is in "
-                    f"{_TABLE}. Mount it. If this is the right place even so, {how_to_begin}"
-                )
+        is_above = any(Path(name).is_relative_to(point) for name in _names_of(root))
+        if is_above and _mount_point(str(point)) != os.path.realpath(point):
+            raise StoreError(
+                f"there is no store at {root}, and {point} is not mounted, though it is in "
+                f"{_TABLE}. Mount it. If this is the right place even so, {how_to_begin}"
+            )
 
 
 def remember(root: str, identity: str, host: str = "") -> None:
