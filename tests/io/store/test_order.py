@@ -27,6 +27,8 @@ SECOND = 10**9
         (3, True, [], None),
         (3, False, [], True),
         (3600, True, [], False),
+        (0.5, False, [], True),
+        (3600, False, [], False),
         (0.5, True, [], False),
     ],
 )

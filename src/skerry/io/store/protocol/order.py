@@ -53,7 +53,8 @@ class Start(NamedTuple):
             return False
         if sum(age < asked for age in ages) >= majority:  # So it cannot have returned before.
             return True
-        seems_later = _TOGETHER < (rival - counter_of(self.stamp)) / 1e9 < waited
-        if seems_later and is_committed:
+        later_by = (rival - counter_of(self.stamp)) / 1e9  # if the two clocks agree
+        if is_committed and _TOGETHER < later_by < waited:
             raise Unordered
-        return seems_later  # It has not returned, so to be wrong loses no confirmed save.
+        # If it has not returned, to be wrong loses no confirmed save.
+        return not is_committed and 0 <= later_by < waited
