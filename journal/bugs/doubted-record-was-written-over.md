@@ -20,6 +20,10 @@ A record is also doubted if a voter lacks the version that it names, or does not
 
 A mesh must be opened again after its store is restored. A removal whose version is pinned, or a change of readers, still leaves no such trace.
 
+## What else was tried
+
+The first fix failed, since repair copied the removed version back to the voter that lacked it, and so ended the doubt. It now leaves doubted names alone.
+
 ## Tests
 
 - `tests/io/store/cases_commits.py`: `three_faults_undo_a_removal`

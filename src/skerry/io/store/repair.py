@@ -254,7 +254,10 @@ def repair(
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
     healths, current = dict[str, Health](), catalog.recorded()
+    doubted = catalog.persist("repair the store", partial(catalog.in_doubt, catalog.census))
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
+    # To copy such a version back would hide that it may have been removed.
+    current = [x for x in current if split_version(x.folder)[0] not in doubted]
     for version in current:  # A driver may have died just after its commit.
         catalog.store.publish(version.name, version.folder)
     queue = _in_fair_order([*current, *(old for old, _ in catalog.retired())])
