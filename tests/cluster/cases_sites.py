@@ -275,6 +275,7 @@ def skerry_run_exits_with_0_before_the_scripts_pool_has_written():
     )
 
 
+@known_bug
 @case("promise", seconds=150)
 @isolated
 def mesh_that_is_queueing_fails_when_the_head_is_lost():

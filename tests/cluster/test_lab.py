@@ -102,7 +102,7 @@ INJECTION = """
         for fd in pathlib.Path("/proc").glob("[0-9]*/fd/*"):
             with contextlib.suppress(OSError, ValueError):
                 if "socket" in os.readlink(fd):
-                    owner = syscalls.pidfd_open(int(fd.parts[2]))
+                    owner = os.pidfd_open(int(fd.parts[2]))
                     copy = ctypes.CDLL(None).syscall(438, owner, int(fd.name), 0)
                     os.close(owner)
                     with socket.socket(fileno=copy) as link:

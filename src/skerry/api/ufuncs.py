@@ -90,7 +90,8 @@ def _is_weak_in_at() -> bool:
 
 
 def _at(ufunc: np.ufunc, target: Any, key: Any, new: Any = None) -> None:
-    new = np.asarray(new) if is_weak(new) and not _is_weak_in_at() else new
+    if is_weak(new) and not _is_weak_in_at() and np.result_type(target, new).kind in "fc":
+        new = np.asarray(new)
     on_mesh = as_array(target) if type(target) is np.ndarray else target
     subscripts.ufunc_at(ufunc, on_mesh, key, new, wait=True)
     if on_mesh is not target:

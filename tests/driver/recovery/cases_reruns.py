@@ -304,7 +304,6 @@ def rerun_misses_that_a_kernel_in_c_was_compiled_again():
     assert (mean := run_job()) == 3, f"the second run gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_a_variable_that_workers_inherit():
     """A function finds its table under `$XDG_DATA_HOME`. The second run has another folder there,

@@ -19,7 +19,6 @@ RESUMED = """
 """
 
 
-@known_bug
 @case("wrong", seconds=60)
 def resumed_job_ignores_a_changed_variable_of_the_environment():
     """P137: a value is used again only if all behind it is the same, "and the environment". Plain

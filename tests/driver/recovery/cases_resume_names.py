@@ -190,7 +190,6 @@ def a_driver_that_lost_its_resume_name_removes_its_heirs_checkpoint():
             )
 
 
-@known_bug
 @case("promise", seconds=240)
 def the_checkpoints_of_resume_leave_a_job_with_no_successors():
     """P130. An ordinary fault: one worker dies in a job that has both `resume=` and "recover", as a

@@ -29,7 +29,6 @@ from skerry.system.threads import in_background
 _log = logging.getLogger("skerry")
 
 ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answer
-_ASKED = Waiting("it has just been asked for")
 
 
 class Engine(NamedTuple):
@@ -67,14 +66,9 @@ class Allocation:
         self._search: threading.Thread | None = None  # once the first holder has been lost
         self._found = queue.SimpleQueue[Channel]()
         self._is_closed = False
-        self.state: Waiting | Granted | Ended = _ASKED
+        self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
         self.wanted, self.ends = False, math.inf
         self.end_is_told = False  # its end has been given as the cause of a failure
-
-    @property
-    def _is_queueing(self) -> bool:
-        """A head has taken the request, and so will its successor."""
-        return self._engine.is_quick and isinstance(self.state, Waiting) and self.state != _ASKED
 
     def hear(self, within: float = 0.0) -> None:
         if isinstance(self.state, Ended):
@@ -82,18 +76,10 @@ class Allocation:
         if isinstance(self.state, Granted) and not self._found.empty():
             rejoin = Rejoin(self._request, self.state)
             self._links.append(_Link(self._found.get(), rejoin, self._patience))
-        elif self._is_queueing and not self._found.empty():
-            for link in self._links:  # Its holder could wake, and grant machines as well.
-                hang_up(link.channel)
-            self._links = [_Link(self._found.get(), self._request, self._patience)]
-            self._search = None
         errors = [self._hear(link, within) for link in list(self._links)]
         if not all(errors):
             return
         if isinstance(self.state, Granted) and self.state.title:
-            self._seek_holder()
-        elif self._is_queueing:
-            self.state = Waiting(f"{self._engine.holder} was lost, and has not come back")
             self._seek_holder()
         else:
             self.state = Ended(f"{self._engine.holder} was lost: {errors[-1]}")
@@ -157,7 +143,7 @@ class Allocation:
             if self._is_closed:
                 self.close()
 
-        if not (self._search or self._is_queueing):
+        if not self._search:
             _log.warning("skerry: %s was lost; workers elsewhere go on", self._engine.holder)
         if not (self._search and self._search.is_alive()) and self._found.empty():
             self._search = in_background(seek)

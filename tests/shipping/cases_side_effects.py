@@ -1,0 +1,155 @@
+"""Functions that print, keep state or use scratch files, and scripts with threads."""
+
+import contextlib
+import ctypes.util
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, known_bug, main
+
+
+def blocks():
+    return sk.zeros((800, 1000)).rechunk((100, 1000))
+
+
+def replace_table_before(number, function, age=0):
+    """The script replaces the table while that block waits, by one that is `age` seconds old."""
+
+    def gated(block, block_id=None):
+        if block_id[0] == number and not os.path.exists("go"):
+            os.mkdir("waits")
+            while not os.path.exists("go"):
+                time.sleep(0.02)
+        return function(block)
+
+    def change():
+        while not os.path.exists("waits"):
+            time.sleep(0.02)
+        np.save("new.npy", [2.0])
+        os.utime("new.npy", (time.time() - age,) * 2)
+        os.replace("new.npy", "table.npy")
+        Path("go").touch()
+
+    np.save("table.npy", [1.0])
+    os.utime("table.npy", (1e9, 1e9))
+    threading.Thread(target=change, daemon=True).start()
+    # The default audit catches these, as the change touches a block that it samples.
+    with sk.Mesh(1, audit=0), contextlib.suppress(RuntimeError):
+        found = np.unique(sk.map_blocks(gated, blocks(), dtype=float).persist().to_numpy())
+        assert len(found) == 1, f"one array has both versions: {found}"
+
+
+@known_bug
+@case("wrong", 60)
+def function_that_prints_mixes_two_versions_of_a_file():
+    """P8, P145. A function logs a line and reads a table, which another replaces during a block.
+
+    Cause: `Opener._take` takes ANY write call of the thread (a print, a log, its own export), or
+    any subprocess, as proof that the function wrote each input with a new mtime. The file is then
+    in `written` for good, and on behalf of all the workers. A gap in the fix, not a regression.
+    """
+
+    def add(block):
+        if TRIGGER:
+            print("one more block", flush=True)
+        return block + np.load("table.npy")[0]
+
+    replace_table_before(1, add)
+
+
+@known_bug
+@case("wrong", 60)
+def function_with_a_temporary_folder_mixes_two_versions_of_a_file():
+    """P8, P145. A function copies its input, under the same name, into a TemporaryDirectory.
+
+    Cause: `_names_in` ignores `dir_fd`, so rmtree's `unlink("table.npy", dir_fd=)` counts as a
+    write to ./table.npy, which is then no input. `os.remove` was not watched before the fix.
+    """
+
+    def add(block):
+        with tempfile.TemporaryDirectory() as folder:
+            copy = shutil.copy("table.npy", folder if TRIGGER else f"{folder}/other.npy")
+            return block + np.load(copy)[0]
+
+    replace_table_before(1, add, age=3600)
+
+
+@known_bug
+@case("wrong", 60)
+def trial_leaves_made_up_data_in_a_module_that_the_function_imports():
+    """P1, P40. The function imports the user's module inside its body, and has no dtype=.
+
+    Cause: on trial, `Snapshot._enter` returns before the stand-ins are put in `sys.modules`, so the
+    copy gets the script's real module. What that remembers goes to the workers with the next call.
+    """
+    Path("mine.py").write_text("memo = {}\ndef norm(b): return b / memo.setdefault(0, b.max())\n")
+    sys.path.insert(0, os.getcwd())
+    __import__("mine")
+
+    def norm(block):
+        import mine
+
+        return mine.norm(block)
+
+    with sk.Mesh(2):
+        given = {} if TRIGGER else {"dtype": float}
+        results = [sk.map_blocks(norm, sk.full(100, 5.0), **given) for _ in range(2)]
+        assert (got := float(results[1].max())) == 1, got
+
+
+@known_bug
+@case("promise", 60)
+def function_that_unpacks_each_day_to_one_scratch_file_is_refused():
+    """REGRESSION: right at 444eece. P40. Each block has a program (cp -p, tar, gunzip, rsync -a)
+    fetch its day to the worker's scratch file. Nobody else touches it, and persist() is called.
+
+    Cause: `_has_changed` looks at mtime, which those programs set back. ctime would show it."""
+    for k in range(8):
+        np.save(f"day{k}.npy", [k])
+        os.utime(f"day{k}.npy", (1e9 + k, 1e9 + k))
+
+    def add(block, block_id=None):
+        scratch = f"scratch-{os.getpid()}.npy"
+        subprocess.run(["cp", *["-p"] * TRIGGER, f"day{block_id[0]}.npy", scratch], check=True)
+        return block + np.load(scratch)[0]
+
+    with sk.Mesh(2):
+        assert float(sk.map_blocks(add, blocks(), dtype=float).persist().mean()) == 3.5
+
+
+@known_bug
+@case("promise", 60)
+def run_closes_the_mesh_under_a_thread_if_the_script_ends_with_sys_exit():
+    """P230. The script ends with `sys.exit(0)`, as in `sys.exit(main())`, while its thread has yet
+    to write. Nothing is written, and the status is 0. A gap in the fix, not a regression.
+
+    Cause: in tools/cli/run.py, SystemExit leaves the ExitStack before the look for threads."""
+    Path("job.py").write_text(
+        "import skerry as sk, sys, threading\nx = sk.ones(100)\n"
+        "threading.Timer(2, lambda: sk.to_zarr(x, 'out.zarr')).start()\n" + "sys.exit(0)" * TRIGGER
+    )
+    status = subprocess.call([sys.executable, "-m", "skerry", "run", "job.py", "--mesh", "2"])
+    assert os.path.exists("out.zarr"), f"no output, and status {status}"
+
+
+@known_bug
+@case("promise", 60)
+def dry_run_hides_shared_libraries():
+    """REGRESSION, mild: right at 444eece. P42. `find_library` silently gives None in the block.
+
+    Cause: old_files.py refuses `ldconfig -p` with an OSError, which ctypes swallows."""
+    with sk.Mesh(2, dry_run=TRIGGER):
+        assert ctypes.util.find_library("m")
+
+
+if __name__ == "__main__":
+    main()
