@@ -168,6 +168,7 @@ The developers, readers and testers in these entries are models. None of their r
 
 ## Tests and reviews
 
+- [Work that is kept aside](work-kept-aside.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -281,6 +282,28 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [An append took a NetCDF 4 file from a writer that had no lock](bugs/writer-without-a-lock.md)
+- [A write deleted a folder that a killed writer had swapped away](bugs/stranger-in-a-lobby.md)
+- [Servers wrote under the mount points of missing drives](bugs/server-wrote-under-a-mount-point.md)
+- [A server forgot its rack while Slurm was silent](bugs/server-forgot-its-rack.md)
+- [Served disks gave an older version when opened as a folder](bugs/served-disks-opened-as-a-folder.md)
+- [A save returned though `rm` had removed it](bugs/save-returned-after-rm.md)
+- [A second `rsync` missed a commit](bugs/rsync-missed-a-commit.md)
+- [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
+- [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
+- [A live reader's pins were lost](bugs/live-pins-were-lost.md)
+- [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md). **Open.**
+- [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
+- [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
+- [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
+- [A dry run's block destroyed files through programs and Arrow](bugs/dry-run-programs-and-arrow.md)
+- [An older record came back in the place of a damaged or restored one](bugs/doubted-record-was-written-over.md)
+- [A damaged spare copy passed `verify`, and then stood in for a lost one](bugs/damaged-spare-copy.md)
+- [A worker's copy of a store emptied it, or read something else](bugs/copy-of-a-store-is-another-store.md)
+- [A half-restored store, or a disk of a copy, passes for the store](bugs/copies-that-pass-for-the-store.md). **Open.**
+- [Containers on one host were given both copies](bugs/containers-passed-for-machines.md)
+- [Two buckets' paths that differed after a `#` were one store](bugs/bucket-url-with-a-hash.md)
+- [Opening a backup removed its only whole version](bugs/backup-lost-its-only-version.md)
 - [zarr's new methods went round our wrappers, and two writers of a shard lost a region](bugs/zarrs-new-methods-went-round.md)
 - [Our own HDF5 paths took layouts that they did not know](bugs/hdf5-layouts-we-did-not-know.md)
 - [A dry run's block destroys older files through netCDF4, h5py, Parquet or a thread](bugs/block-destroys-old-files.md)
@@ -357,6 +380,43 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
+- [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
+- [A web server's failures passed for absence, and its versions came apart from the bytes](bugs/version-apart-from-its-bytes.md)
+- [Verify reads the page cache and passes a copy that is damaged on its drive](bugs/verify-reads-the-page-cache-and-passes-a-copy-that-is-damaged-on-its-drive.md). **Open.**
+- [`verify` passed bad headers, and records with too few copies](bugs/verify-passed-weak-records.md)
+- [A write through a cache gave its other readers blanks](bugs/vanishing-cache-entry.md)
+- [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)
+- [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
+- [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
+- [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md). **Open.**
+- [Times behaved unlike NumPy's beside xarray and pandas](bugs/times-unlike-numpys-in-xarray.md)
+- [Variables and PyYAML's tables did not reach the workers](bugs/state-that-stayed-in-the-script.md)
+- [A second run gave the stale result of a function](bugs/stale-results-of-functions.md). **Open.**
+- [SciPy's linear algebra was taken for NumPy's](bugs/scipys-linalg-taken-for-numpys.md)
+- [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
+- [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
+- [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
+- [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
+- [A NetCDF file that was copied over and opened again gave its old values](bugs/old-handle-answers-for-a-new-file.md)
+- [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md). **Open.**
+- [A name's link led to a half-removed or older version](bugs/link-to-a-half-removed-version.md)
+- [A subclass of an interpolator converted its points twice](bugs/interpolators-subclass-ran-twice.md)
+- [Three filters had too short a halo](bugs/halos-were-too-short.md)
+- [A cubic `interp` beside land depended on the placement](bugs/gap-spoilt-a-workers-block.md)
+- [Python 3.14 hid swapped collectives, and refused lazy annotations](bugs/functions-on-python-3-14.md)
+- [Function with a temporary folder mixes two versions of a file](bugs/function-with-a-temporary-folder-mixes-two-versions-of-a-file.md). **Open.**
+- [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md). **Open.**
+- [Some formulas were those of an older NumPy](bugs/formulas-of-an-older-numpy.md)
+- [Files that were opened together shared their attributes](bugs/files-opened-together-share-attributes.md)
+- [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md). **Open.**
+- [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
+- [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
+- [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
+- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md). **Open.**
+- [Terms were added before they were promoted](bugs/added-before-promotion.md)
+- [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
@@ -492,6 +552,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
+- [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
+- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md). **Open.**
+- [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bugs/endless-handshake.md)
 - [A file that a colleague left in the current folder ran as me](bugs/imports-from-current-folder.md)
@@ -515,6 +578,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
+- [One slow or switched-off voter held up every save](bugs/slow-voter-held-every-save.md)
+- [A remote or silent file could hold a script, or end its mesh](bugs/remote-file-holds-the-script.md)
+- [Meshes that fitted did not start, or got less than they asked for](bugs/meshes-on-unequal-machines.md). **Open.**
+- [A recovery never ended once a log had given way to spill](bugs/feed-from-an-emptied-log.md)
+- [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md). **Partly fixed.**
@@ -542,6 +611,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [A mesh cancelled the job that had been given its number](bugs/slurm-number-given-again.md)
+- [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
+- [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
+- [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md). **Open.**
+- [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md). **Open.**
+- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
 - [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
@@ -597,6 +672,56 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md). **Open.**
+- [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
+- [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
+- [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md). **Open.**
+- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
+- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
+- [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
+- [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
+- [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md). **Open.**
+- [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
+- [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
+- [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
+- [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
+- [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
+- [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
+- [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
+- [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md). **Open.**
+- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
+- [Repair never came, or could not be made](bugs/repair-that-never-came.md)
+- [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md). **Open.**
+- [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**
+- [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
+- [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md). **Open.**
+- [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
+- [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
+- [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md). **Open.**
+- [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
+- [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
+- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
+- [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md). **Open.**
+- [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md). **Open.**
+- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md). **Open.**
+- [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
+- [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
+- [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
+- [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md). **Open.**
+- [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md). **Open.**
+- [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
+- [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
+- [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
+- [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
+- [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
+- [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md). **Open.**
+- [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md). **Open.**
+- [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md). **Open.**
+- [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)
+- [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
+- [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**
+- [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md). **Open.**
+- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)

@@ -1,6 +1,6 @@
 # Meshes that fitted did not start, or got less than they asked for
 
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 Found by a model tester.
 
@@ -19,3 +19,7 @@ Small machines are left out if that ends a shortage, and parts may be uneven. On
 ## Tests
 
 `one_machine_with_little_memory_keeps_a_mesh_off_an_idle_cluster`, `mesh_with_a_spare_queues_for_ever_on_idle_machines_of_unequal_size`, `mesh_is_given_fewer_machines_than_it_asked_for`, `mesh_that_gave_way_comes_back_on_half_its_memory_and_fails`, `mesh_that_is_queueing_fails_when_the_head_is_lost`.
+
+## Still failing
+
+`mesh_that_is_queueing_fails_when_the_head_is_lost`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -1,6 +1,6 @@
 # Two drivers held one name, and a checkpoint went too soon
 
-Kind: promise. State: fixed.
+Kind: promise. State: open.
 
 Found by a model tester.
 
@@ -29,3 +29,7 @@ A few more requests as a mesh opens, and one for each checkpoint.
 - `two_scripts_that_start_together_both_hold_one_resume_name`
 - `a_driver_that_lost_its_resume_name_removes_its_heirs_checkpoint`
 - `a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint`
+
+## Still failing
+
+`a_driver_that_lost_its_resume_name_removes_its_heirs_checkpoint`, `a_resumed_job_waits_for_as_long_as_one_disks_clock_was_set_back`, `a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint`, `handler_that_closes_the_mesh_during_wait_removes_its_checkpoint`, `rerun_waits_for_a_dead_driver_as_long_as_the_clock_went_back`, `two_meshes_that_open_together_both_get_one_name`, `two_scripts_that_start_together_both_hold_one_resume_name`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -14,7 +14,6 @@ from tests.support.cases import TRIGGER, case, known_bug, main
 SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
 
 
-@known_bug
 @case("promise")
 def add_at_counts_into_unsigned_integers():
     """P12. REGRESSION. `np.add.at(counts, index, 1)` raises UFuncTypeError for every unsigned
@@ -27,7 +26,6 @@ def add_at_counts_into_unsigned_integers():
         assert counts.to_numpy().tolist() == [2, 0, 1]
 
 
-@known_bug
 @case("wrong")
 def adding_a_data_array_in_place_gives_a_data_array():
     """P12, P41. REGRESSION. After `total += da`, NumPy has written `total` AND bound the name to a
@@ -90,7 +88,6 @@ def dates_can_be_moved_in_place_by_a_timedelta_index():
         np.testing.assert_array_equal(np.asarray(dates), days + steps.values)
 
 
-@known_bug
 @case("promise")
 def a_web_store_whose_head_lacks_the_etag_can_be_read():
     """P41, P53. REGRESSION. A server gives Last-Modified always, but an ETag only with GET (or none

@@ -141,7 +141,6 @@ def run_closes_the_mesh_under_a_thread_if_the_script_ends_with_sys_exit():
     assert os.path.exists("out.zarr"), f"no output, and status {status}"
 
 
-@known_bug
 @case("promise", 60)
 def dry_run_hides_shared_libraries():
     """REGRESSION, mild: right at 444eece. P42. `find_library` silently gives None in the block.

@@ -215,7 +215,6 @@ def damage_every_copy_and_repair(where, disks):
         assert status or gives("x", noise(200, 200)), f"it does not load; repair gave 0: {said}"
 
 
-@known_bug
 @case("wrong")
 def repair_says_ok_and_exits_with_0_for_a_save_that_it_found_lost():
     """P50, P93, P210: `repair` exits with 1 unless every name is `ok`, which means sound.
@@ -228,7 +227,6 @@ def repair_says_ok_and_exits_with_0_for_a_save_that_it_found_lost():
     damage_every_copy_and_repair("./s", ["s/.skerry"])
 
 
-@known_bug
 @case("wrong")
 def repair_says_ok_for_a_damaged_copy_that_it_had_no_room_to_mend():
     """P50, P5: `ok` means that the save would outlive any one machine.

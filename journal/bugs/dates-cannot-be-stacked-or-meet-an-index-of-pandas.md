@@ -1,0 +1,24 @@
+# Dates cannot be stacked or meet an index of pandas
+
+Kind: promise. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+P159: dates and durations take arithmetic and joining. Anything else raises `TypeError`.
+
+Plain use. `t + TimedeltaIndex` raises `RecursionError`, and `t - DatetimeIndex` raises
+`AttributeError`. `hstack`, `vstack`, `append`, `sk.array` and `//=` raise `TypeError`.
+
+Cause: the operators leave pandas's indexes to pandas, which takes our array for one of its own.
+`_HANDLERS` in api/times.py has only `concat` and `stack`, and `TimeArray` has only four of the
+in-place operators. The control uses NumPy's array.
+
+## What has been tried
+
+No fix is in the library.
+
+## Tests
+
+`tests/api/cases_numpys_ways.py`: `dates_cannot_be_stacked_or_meet_an_index_of_pandas`.

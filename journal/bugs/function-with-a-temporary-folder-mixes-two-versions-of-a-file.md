@@ -1,0 +1,20 @@
+# Function with a temporary folder mixes two versions of a file
+
+Kind: wrong. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+P8, P145. A function copies its input, under the same name, into a TemporaryDirectory.
+
+Cause: `_names_in` ignores `dir_fd`, so rmtree's `unlink("table.npy", dir_fd=)` counts as a
+write to ./table.npy, which is then no input. `os.remove` was not watched before the fix.
+
+## What has been tried
+
+No fix is in the library.
+
+## Tests
+
+`tests/shipping/cases_side_effects.py`: `function_with_a_temporary_folder_mixes_two_versions_of_a_file`.

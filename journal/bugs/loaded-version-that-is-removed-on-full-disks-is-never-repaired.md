@@ -1,0 +1,22 @@
+# Loaded version that is removed on full disks is never repaired
+
+Kind: lost. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+P46, P211: a loaded version stays readable, and is repaired, though its name is removed.
+
+Trigger: `rm` is run while the disks are full. Then room is made, one machine is lost, `repair`
+exits with 0, and a second is lost. `ls` never shows the old version, which keeps its room.
+Cause: `Disk._accept` writes `retired/` outside the lock, so without the ballast, and
+`_after_a_commit` swallows ENOSPC. Repair knows a pinned old version only by that file.
+
+## What has been tried
+
+No fix is in the library.
+
+## Tests
+
+`tests/io/store/cases_operators.py`: `loaded_version_that_is_removed_on_full_disks_is_never_repaired`.

@@ -1,0 +1,20 @@
+# Run closes the mesh under a thread if the script ends with sys exit
+
+Kind: promise. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+P230. The script ends with `sys.exit(0)`, as in `sys.exit(main())`, while its thread has yet
+to write. Nothing is written, and the status is 0. A gap in the fix, not a regression.
+
+Cause: in tools/cli/run.py, SystemExit leaves the ExitStack before the look for threads.
+
+## What has been tried
+
+No fix is in the library.
+
+## Tests
+
+`tests/shipping/cases_side_effects.py`: `run_closes_the_mesh_under_a_thread_if_the_script_ends_with_sys_exit`.

@@ -1,0 +1,20 @@
+# Undecoded counts keep their fill value
+
+Kind: promise. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+P41, P121. REGRESSION. A packed file is opened with mask_and_scale=False, masked, and its
+gaps filled with its own _FillValue. Writing is refused. `checked_for_encoding` takes floats
+with scale_factor in attrs for ones that xarray has just packed, though the _FillValue is in
+attrs.
+
+## What has been tried
+
+No fix is in the library.
+
+## Tests
+
+`tests/integrations/cases_encodings_and_operands.py`: `undecoded_counts_keep_their_fill_value`.
