@@ -44,10 +44,11 @@ _hosts: list[int] = []
 
 
 class Pinned(local.AgentProcess):
-    def __init__(self, settings: AgentSettings, *more: Any) -> None:
-        super().__init__(settings, *more)
-        core = _hosts.pop() if settings.generation else WORKING[settings.machine]
-        os.sched_setaffinity(self.pid, [core])
+    def tell(self, settings: AgentSettings) -> None:
+        if settings.ranks:
+            core = _hosts.pop() if settings.generation else WORKING[settings.machine]
+            os.sched_setaffinity(self.pid, [core])
+        super().tell(settings)
 
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:
@@ -115,5 +116,6 @@ if __name__ == "__main__":
     given = parser.parse_args()
     logging.getLogger("skerry").setLevel(logging.ERROR)
     local.AgentProcess = Pinned
+    local._StandIns.idle_cores = lambda *_: 1
     with tempfile.TemporaryDirectory(dir=given.store) as given.store:
         main(given)

@@ -132,6 +132,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [A fault costs what it broke](mending.md)
 - [Three kinds of recovery, and what keeps them apart](three-kinds-of-recovery.md)
 - [Successors: repeating one machine's work, and not everyone's](successors.md)
+- [Cutting a successor's fixed costs](quicker-successors.md)
 - [Successors on 16 real machines](losses-on-sixteen-machines.md)
 - [A job gets further, however often its machines are taken](getting-further.md)
 - [A mesh outlives its head](outliving-the-head.md)
@@ -154,10 +155,13 @@ The developers, readers and testers in these entries are models. None of their r
 - [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
 - [The lean save, hidden halos and fewer rounds, on 16 machines](sixteen-machines.md)
 - [What the main job lost at its real size, and where its time goes at "medium"](main-job-at-size.md)
+- [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [The main job at 3 TB, with the lean save and successors](three-terabytes-again.md)
+- [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
 - [1,024 workers on one computer, and 4,096 on 32 machines](4096-workers.md)
 - [512 workers on one computer: a target that was missed](fixed-costs-of-a-worker.md)
 - [Everyday operations in memory, beside the best peer](everyday-in-memory.md)
+- [Everyday operations again: copies, tiles and sorts](copies-tiles-and-sorts.md)
 - [What refusing in place of guessing cost](cost-of-refusing.md)
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
@@ -251,6 +255,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Testing the fixes to NetCDF and delayed writes](readings/netcdf-fixes.md)
 - [What four testers found at e6a87bc](testers.md)
 - [Reading the looks' open files and sweeper, and the buffers of spill](readings/handles-and-buffers.md)
+- [A reading of writes in strips, swapped transposes and bracketed quantiles](readings/strips-swaps-and-brackets.md)
 - [Trying to break the fixes to the store, to cancelling and to comparisons](readings/store-cancels-comparisons.md)
 - [A reading of the fixes to region writes and to looks at other clients](readings/regions-and-remote-looks.md)
 - [A reading of the checks that are made as a dataset is opened](readings/opening-checks.md)
@@ -355,6 +360,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
@@ -509,10 +515,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [An opening that had been given up could hold the NetCDF reader for ever](bugs/abandoned-opening-took-the-reader.md)
+- [A save took minutes to fail if every server kept hanging up](bugs/dropped-calls-add-up.md)
+- [A cancelled worker went on lowering a huge stage](bugs/lowering-outlasts-a-cancellation.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
-- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md). **Partly fixed.**
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
+- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md)
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -589,20 +598,29 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md). **Partly fixed.**
+- [Ctrl-C at the last moment of opening a mesh leaves its workers running](bugs/interrupted-opening-keeps-workers.md). **Open.**
+- [An array that came from the store, or from an assignment, was never given up](bugs/unasked-array-was-not-given-up.md)
+- [With half a shard, the main job spilled its input and computed its forecast five times](bugs/turn-cut-in-the-wrong-place.md)
+- [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
+- [A successor cannot begin from a save that has been replaced](bugs/successor-from-a-replaced-save.md). **Open.**
+- [A reader that waited for a core was taken for a silent file](bugs/starved-reader-taken-for-silent.md)
+- [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
+- [Each round of a halo decoded a file again, and a dry run did not count it](bugs/halo-rounds-decode-again.md)
+- [The audit kept a job from being checkpointed before its time limit](bugs/audit-outlasts-the-time-limit.md)
+- [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
-- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
+- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md)
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)
 - [A cut during `local_map` is not recovered from](bugs/cut-during-local-map.md)
-- [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md). **Open.**
+- [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md)
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
-- [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md). **Open.**
-- [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
-- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md). **Open.**
+- [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
+- [Reading a huge chunk passed the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md)
+- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md)
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
-- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md). **Partly fixed.**
+- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md)
 - [An explanation makes a lost roster again](bugs/look-remakes-a-roster.md)
 - [A few moves still hold two shards](bugs/moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bugs/note-of-a-load-is-sent.md)
@@ -613,16 +631,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Two waiting saves lose their order if a later one is saved and removed](bugs/outranked-saves-lose-their-order.md)
 - [pandas's warnings can name our wrapper in place of the script](bugs/pandas-warnings-name-our-wrapper.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bugs/persist-runs-a-chunked-function-again.md)
-- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md). **Open.**
+- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md)
 - [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bugs/quantity-refused-needlessly.md). **Open.**
-- [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md). **Partly fixed.**
+- [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md)
 - [A repair clears the last roster, and then takes the store for unmounted](bugs/repair-misses-the-roster-it-cleared.md)
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
-- [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md). **Open.**
+- [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
-- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
+- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md)
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)
 - [Both kinds of store could win the race to found one](bugs/both-kinds-won-a-race.md)

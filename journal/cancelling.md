@@ -69,3 +69,9 @@ No worker was replaced, and each result had the undisturbed run's checksum when 
 - Work is lost back to the last value that every rank still holds. In `x = step(x)` that may be the start.
 - An `asarray` too large for the lineage, on a mesh with no store, is lost if its last use had begun.
   Before, Ctrl-C could not lose it. Letting such a stage end first would mostly avoid that.
+
+## A Ctrl-C that waited for the next signal
+
+Once, at a load of 130 on 32 cores, `test_ctrl_c_ends_an_audit_and_other_arrays_do_not_wait_for_it` slept until its alarm, and both handlers then ran together.
+So the signal had come, but had not woken the user's `time.sleep`. I take it for Python's own race, in which a signal lands just before the system call. It was not reproduced, and nothing was changed.
+Waking the main thread every second would close it, but would interrupt the system calls of users' compiled code.

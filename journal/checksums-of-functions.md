@@ -33,4 +33,4 @@ A sort of each of 50,000 lines, 8 GB in all, streamed on four workers of a loade
 
 - A package's ufunc in C is audited, but gets no checksums. Its cells would make one time series of `erf(x)` read whole rows of the file.
 - A streamed function that gives two results for equal operands at different places is refused, though no element has changed.
-- With `spill=False`, tiles can still be smaller than a chunk; see [bug-function-called-for-every-tile.md](bugs/function-called-for-every-tile.md). That is the scheduler's doing.
+- With `spill=False`, tiles could be far smaller than a chunk, which is now fixed; see [bug-function-called-for-every-tile.md](bugs/function-called-for-every-tile.md). That was the scheduler's doing.

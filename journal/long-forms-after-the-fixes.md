@@ -34,3 +34,34 @@ On a machine whose load passed 200, 231 of the 232 that need no large mesh passe
 
 Of the reproductions from earlier audits, three fail as they do at 212931b: one needs `bottleneck`, and two are documented differences. One file of them did not run, as it imports the tests.
 `files_open_in_parallel_beside_a_dask_client` failed once. Its script then failed in 5 runs of 40, in 4 at 212931b, and in 4 with Dask's arrays in place of ours. [xarray's opening is not safe on threads](../docs/data.md).
+
+## Only what `--thorough` adds, from 811812b9 to c6ea25d7
+
+It adds or enlarges 3,788 tests, of 178 functions. In under two hours on a busy machine, 2,568 ended, of 175 functions. **So it has still not run whole.** Of those, 10 failed.
+
+| Failure | Cause |
+|---|---|
+| `chain_of_long_operations_that_is_saved_outlives_the_time_limit` | [The audit made the checkpoint late](bugs/audit-outlasts-the-time-limit.md). It passed at 1df7273, and is fixed |
+| `test_interrupting_cells_at_random_moments_stops_their_work_and_no_more` | **Not known.** After about the 64th Ctrl-C, the next cell had no reply for 60 s, on starved cores. We got no stack. Over 800 more interrupts did not repeat it, nor did 1,630 without Skerry |
+| `test_every_step`, for three replacements through fsspec whose writer is killed | The test, which demanded a takeover that is now refused. It now demands that the refusal changes nothing, and that the write succeeds once the lease has gone. A second reader checked that, and they pass |
+| `test_a_tenth_of_the_memory_changes_no_bit` | The test met the documented refusal of a long FFT. It now excuses that as the campaign does, and passes |
+| `test_the_main_job_finishes_with_the_same_bits[cut off-machine]` | Ray did not start in time on starved cores, before any fault |
+| `test_fits_and_covariances_store_no_copy_of_the_data[polyfit of a field]` | **Not known.** It added 12.0 MB against 10.5, in one run of five. At 1df7273 it failed in one of two |
+| `an_all_to_all_of_512_workers_holds_under_two_shards` | **Open, and against P9.** It held 2.04 shards in two runs, and 2.06 at 1df7273. The cause was not traced |
+| `signal_at_every_moment_of_opening_a_mesh` | **Open.** Ctrl-C just as `Mesh._resume` is entered leaves the new mesh's workers running. We saw only the first of its two faults |
+
+These did not end, or not in all their cases:
+
+| Test | Ended |
+|---|---|
+| `test_machines_in_network_namespaces_fail_recover_and_rejoin` | 4 of 5 |
+| `signal_at_every_moment_of_a_write` | 0 of 1 |
+| `signal_at_every_moment_of_a_recovery` | 0 of 1 |
+| `signal_at_every_moment_of_closing` | 0 of 1 |
+| `test_a_random_program_under_random_blows_equals_numpy` | 30 of 40 |
+| `test_harm_at_any_moment_of_a_write` | 1 of 2 |
+| `test_every_step` | 52 of 255 |
+| `test_every_plan_matches_numpy` | 114 of 1,110 |
+| `test_every_piece_arrives` | 2 of 6 |
+| `test_stages_batches_memory_cancels_and_kills_change_no_bit` | 1 of 2 |
+| `test_files_thin_slices_and_memory_limits_change_no_bit` | 1 of 2 |

@@ -106,6 +106,8 @@ the better choice, so the count overstates the fault.
 The general campaign of [random programs](random-programs.md), which also writes its results, finds more: 20 of 20,573 of those over files were refused under a
 larger limit with `spill=False`. Seed 24400212 is of another kind than those above. Our guess is that a writer's slab grows with the limit, before the scheduler sees it.
 
+Since then, [whatever can surely be computed again gives way](bugs/unasked-array-was-not-given-up.md), however many steps it takes.
+
 ## A dry run beside the real one
 
 The random programs set a dry run's counts beside the workers', and about a sixth of those over files differed. Nearly all had one of two causes. A real

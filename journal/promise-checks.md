@@ -978,7 +978,7 @@ Seeds 12101, 12102, 12104, 12109 and 12111 were upgraded from 1df7273. Seeds 121
 | 12103 | **P138.** [A second mesh took the name of a live job](bugs/name-free-between-commit-and-pin.md) | Fixed |
 | 12108 | **P21,** reported under P139. A worker that was stopped for 0.09 s at a time, and kept answering, was said to have been stopped for 15 s. So it is at 1df7273 | Fixed in 4a8d679c |
 | 12107, 12108 | Four successors failed because the save that they began from had been replaced. The values were right | Left, and recovery.md says so |
-| 12116 | A lost machine is logged only once its successor has started. On a starved core that was after 26.5 s, where 30 are allowed | **Open.** No limit has been passed yet |
+| 12116 | A lost machine is logged only once its successor has started. On a starved core that was after 26.5 s, where 30 are allowed | Fixed in d32227ef |
 
 ### Found in the checks
 
@@ -1081,7 +1081,7 @@ There was no wrong value, lost save or hang. **But these runs were not clean.**
 
 - **12204.** The audit had a rack off for 28 s, past `--repair-after=20`, so the voters went from six to four. It took the next rack about a second after that one was back, before it had its votes again.
   Every load was then refused, with four sound disks up, until the audit gave up. The servers' log had warned of it. We count that as two losses at once, so the check now waits for the votes, and reports P49 if they take over 30 s.
-  An operator who restarts racks in turn could meet the same. WAITRUN
+  An operator who restarts racks in turn could meet the same. racks.md now says so.
 - **12252.** A probe gave up queueing after 30 s. The five drivers' meshes had booked 23 of the 24 cores, and it needed three. The world is too small for that draw, and we left it so.
 - **12210,** the lane of named meshes, never began, since 1df7273 has no `resume=`. Its first saves now go without.
 - **The `unreached`.** In 12202 three sleepers got successors, but none was seen alive as it was woken. In 12254 a suspicion started no successor, probably as that job had no spare; Slurm lanes are no longer asked for one.
@@ -1096,3 +1096,103 @@ There was no wrong value, lost save or hang. **But these runs were not clean.**
 | A worker that woke beside its successor | None, and one each in 12106 and 12108 | Not counted |
 
 Not checked: real machines, a second driver on another machine, a successor below another agent, racks from Slurm's topology, and that copies stay in their groups.
+
+Three more runs followed the last fixes, on cores of their own. The first and the last were upgraded.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 12301 | 64bb39d7 | `racks` | 2.5 | 460 | 21 | 4.3 | 2 | 2.6, 7.8 | None |
+| 12302 | 64bb39d7 | `models` | 3 | 539 | 99 | 16.5 | 2 | 6.9, 26.9 | unreached: 1 |
+| 12311 | 64bb39d7 | The campaign: `resume`, `local` | 4.5 | 1,561 | 44 | 17.9 | 2, 2 | 2.2, 17.9; 2.3, 16.3 | None |
+
+They had 28 successors, 53 restarts, 6 resumed runs, and 2 workers that woke beside their successors. In 12302 neither of two slowed machines was replaced; we did not look for the cause.
+
+## The checks of reserves, barred saves and kept files
+
+A model ran these, and no person has reviewed them. It wrote none of the library. No seed was repeated. The columns are as above.
+
+### Three more kinds of planted fault
+
+No plant had yet stood for a changed script, a wrong value after a cancelled halo, or a woken worker that writes. These had one driver each, and shared three cores with other tests.
+
+| Plant | Seed | Calls, faults | Found |
+|---|---|---|---|
+| A resumed key takes `minimum` for `maximum` | 13191 | 183, 15 | P137: 14 |
+| It leaves out a function's code and closure | 13192 | 175, 16 | P137: 5 |
+| The driver remembers kept halos across a cancel | 13193 | 64, 27 | **Nothing.** We did not see whether it ever acted |
+| A worker that is cancelled within a stage with a halo takes its result for finished | 13194 | 55, 22 | **Nothing,** though it acted 7 times. Probably another rank had dropped its part, or the result was never read |
+| Every rank keeps that result | 13195 | 39, 16 | P26: 2 |
+| A worker that wakes writes its latest chunks in place | 13196 | 55, 29 | **Nothing.** The one sleeper in a write to Zarr lost its driver before the file was read |
+| The same, with only sleepers in such writes | 13197 | 89, 21 | P71: 5 |
+| None, with those same faults, at 61087322 | 13199 | 81 calls | Nothing, as it should be |
+
+In 13197 the chunks could not be decoded, presumably as the sleeper was ended half way through one. So 13199 was run to rule out the library. Seed 13198 was meant for that, and did not start, for a bad patch of ours.
+
+A sleeper used to wake within seconds of its successor's start, when a late write may only repeat the same bytes. It now sleeps until its file has been written again. **An ordinary run still seldom draws that case.**
+
+### Readings
+
+| Change | What was tried | Result |
+|---|---|---|
+| A file that a package keeps | Eight ways to change it or leave it, between two reads | With `audit=0`, three mixed its versions. A swapped folder and a moved link are now refused. A deleted file is [an open bug](bugs/files-out-of-sight.md) |
+| A barred save is written again | 250 saves on one to five disks, beside loads, and a repair that gives up every save and loses many of its messages | 86 second attempts. None of 3,700 loads was too old. The protocol's model lacks the second attempt |
+| Giving up arrays that were stored unasked | 114 programs over nine kinds of source, with kills and saves over the source | 56 gave one up. None was wrong. One whose file is then replaced raises |
+
+We also read every altered line of the tests from 444eece0 to 819abd8d. One fault test is a little looser: `suspect_falsely` excuses one agent that has forked nothing, so a successor that hung before its first fork would pass for a reserve.
+
+**P62 is still broken as it is written, by choice.** Replicating `(Shard(0), Replicate())` on 2x4 moves 7 times the array, where 1df7273 moved 4. An all-to-all of 8 MB on 8x16 moves 1.81, against 0.99.
+The first could be mended if the last gather also read the original source. The second cannot, since a worker that forwards receives what it does not need.
+
+### The runs
+
+Two came before the last changes, upgraded from 1df7273, on three cores that they shared with other tests.
+
+| Seed | Commit | World, or lanes | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 13101 | b9083cae | `servers` | 2.5 | 406 | 34 | 3.1 | 3 | 5.7, 16.4 | None |
+| 13111 | 1ad88ca9 | The campaign: `local` | 3 | 289 | 7 | 17.8 | 3 | 6.4, 46.0 | `unreached`: 3 |
+
+The rest had the library of c6ea25d7, and the worlds were upgraded. No two shared a core, but up to three long tests moved among all sixteen.
+
+| Seed | World, or lane | Minutes | Calls | Faults | Longest to an error, s | Cores | Queued, ms | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 13201 | `cluster` | 2.5 | 597 | 44 | 3.2 | 3 | 1.5, 11.7 | None |
+| 13202 | `heads` | 2.5 | 416 | 23 | 19.6 | 3 | 0.8, 5.9 | None |
+| 13203 | `rivals` | 2.5 | 598 | 45 | 5.7 | 3 | 1.0, 5.1 | None |
+| 13204 | `models` | 2.5 | 589 | 84 | 16.0 | 2 | 7.1, 28.7 | `unreached`: 2 |
+| 13205 | `servers` | 2.5 | 445 | 33 | 16.1 | 2 | 5.6, 17.3 | None |
+| 13206 | `slurm` | 2.5 | 299 | 12 | 0.3 | 2 | 4.5, 18.5 | None |
+| 13207 | `pair` | 2.5 | 565 | 38 | 3.1 | 2 | 7.5, 18.0 | None |
+| 13208 | `standins` | 2.5 | 575 | 45 | 2.9 | 2 | 10.0, 42.5 | None |
+| 13209 | `folder` | 2.5 | 479 | 33 | 2.2 | 2 | 8.1, 19.7 | None |
+| 13210 | `bucket` | 2.5 | 315 | 34 | 15.5 | 2 | 4.7, 24.0 | None |
+| 13211 | `racks` | 2.5 | 626 | 24 | 0.6 | 2 | 2.6, 8.6 | None |
+| 13212 | `reruns` | 2.5 | 508 | 31 | 0.0 | 2 | 3.4, 7.9 | None |
+| 13213 | `hall` | 2.5 | 475 | 15 | 1.4 | 2 | 2.8, 33.8 | None |
+| 13214 | `crowd` | 2.5 | 203 | 24 | 1.8 | 2 | 19.2, 250.6 | None |
+| 13215 | `queue` | 2.5 | 596 | 3 | 0.0 | 2 | 0.5, 3.5 | None |
+| 13221 | The campaign: `cluster-spares` | 3 | 496 | 11 | 16.9 | 3 | 0.7, 6.3 | `unreached`: 1 |
+| 13222 | The campaign: `cluster` | 3 | 431 | 11 | 20.1 | 3 | 0.8, 6.9 | None |
+| 13223 | The campaign: `cluster-mpi` | 3 | 721 | 12 | 8.0 | 3 | 0.2, 3.2 | `unreached`: 1 |
+| 13224 | The campaign: `local` | 3 | 383 | 8 | 17.3 | 2 | 3.2, 19.8 | `unreached`: 2 |
+| 13225 | The campaign: `files` | 3 | 520 | 14 | 16.3 | 2 | 2.3, 14.6 | `unreached`: 2 |
+| 13226 | The campaign: `spill` | 3 | 542 | 14 | 17.1 | 2 | 2.8, 16.5 | `unreached`: 5 |
+| 13227 | The campaign: `slurm` | 3 | 406 | 5 | 21.0 | 2 | 0.2, 7.9 | None |
+| 13228 | The campaign: `resume` | 3 | 432 | 11 | 17.8 | 2 | 2.1, 19.9 | `unreached`: 1 |
+| 13229 | The campaign: `s3` | 3 | 456 | 10 | 18.1 | 2 | 1.4, 9.3 | `unreached`: 1 |
+| 13230 | The campaign: `mpi` | 3 | 631 | 16 | 17.2 | 3 | 0.4, 7.1 | `unreached`: 2 |
+
+No promise was violated. Seeds 13204 and 13221 had no false alarm. In the first, both short pauses came within 3 s of another fault. The other `unreached` are jobs that a lone, short lane never finished, and we did not look for why.
+
+| Path | The history | The campaign |
+|---|---|---|
+| Successors; those that failed; restarts | 56; 7; 83 | 21; 23; 64 |
+| Reserves | 44 | 18 |
+| False alarms; slow machines | 4; 1 | 2; 0 |
+| Resumed runs; loans | 20; 5 | 2; none |
+| A worker that woke beside its successor | 1 | Not counted |
+
+The records do not say why a successor failed. Of the campaign's 23, ten came in or within 8 s of a `cut_off`, and three of a false suspicion. Only five had overlapping faults.
+In the previous check's last runs, 6 of its 11 failed, and 7 of the history's 44.
+
+Not checked: real machines, a real loss of power, P11 at its size, and P146 and P147 from outside.

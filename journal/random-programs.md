@@ -179,7 +179,40 @@ a line of over a million elements, or `slab_alignment`, which saves a factored a
 ## After the compiled kernels and the shifted plans
 
 2,004 programs from seed 8100000, on a busy machine, gave no wrong value and no differing bits. One dry run was too low: seed 8101089 transposes a Zarr array into a store under a limit of 15,668 bytes,
-and read 116,736 bytes where 73,728 were predicted. It fails alike at 1df7273. It was not traced, and has no test.
+and read 116,736 bytes where 73,728 were predicted. It fails alike at 1df7273. It is [fixed](bugs/halo-rounds-decode-again.md).
 
 `make suites` found two things at the same commit. `isclose` had lost NumPy's warning of a tolerance that is not finite, since scalars were typed by an example.
 And xclim crashed on NumPy's own arrays, as tests had filled Numba's cache at once. Both are mended, and those two tests were run again. The rest of all five parts passed, and so did `make nfs`.
+
+## Making the campaign cheaper
+
+We wanted 10,000 programs in 25 minutes of 24 cores, which is 3.6 processor-seconds each. **We missed that: they take 8.8.**
+These are single runs on a busy computer, in processor-seconds for each program. They had the same 10 archived, 12 general and 6 staged programs.
+
+| Each with those above | Archived | General | Staged |
+|---|---|---|---|
+| Before | 22.4 | 3.3 | 4.2 |
+| New agents are forked from a process that has made their imports; the driver's are frozen | 20.2 | 2.3 | 3.5 |
+| No sweeps of limits; the verifier builds no text unless it fails; garbage is collected less often | 13.2 | 2.3 | 2.9 |
+| Debian's Python, which is built with profiles | 12.7 | 2.3 | 3.0 |
+
+The unfused mesh still starts as a user's does, so every program also meets workers that must import what they need.
+
+**What is left is the library's own planning under tiny limits.** An archived program's 22 dry runs make about 1,800 schedules, and take 11 s.
+Of 37 programs, none planned the same batch twice, so a larger cache would gain nothing. Half of the time in the passes is for batches that differ only in their limits, but the passes read those.
+
+- `--sweep 10` gives those dry runs to one program in ten. That checks less, so it is off, and the report now counts each check. The 125 programs from seed 91000000 took 6.3 s each with it, and 8.8 without. None failed.
+- A job keeps about 0.8 cores busy, and there was one job to three cores. There is now one to each.
+
+*Wrong guesses.* That starting meshes was most of the cost. That workers which poll, when they believe that they have cores of their own, would waste many: a general program took 2.14 s with 24 cores in sight, and 2.17 with three.
+
+## After the strips, the swaps and the new evictions
+
+At c6ea25d7, 6,000 general programs from seed 9100000, 2,675 staged ones from 9200000 and 700 archived ones from 9300000 had run when this was written. Seven checks failed. None has a test, and only the first two were traced.
+
+| Seeds | What failed |
+|---|---|
+| 9202668 | A stage gave other bytes when it was run in another way. The check had cut the dimension of a segmented sum that its map keeps whole, and passes without that cut. The result was right |
+| 9101877 | A result of `float16`, which printed as all NaN, had other bits under a limit of 172 bytes. Only those of NaNs differ, and it fails at 1df7273 too |
+| 9300358 | It was accepted under 10.4 MB, and refused under 14.2 |
+| 9300170, 9300360, 9300636, 9300659 | A dry run's prediction of what would be moved, computed or refused |

@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 from skerry.system.opens import traced
@@ -39,10 +40,25 @@ def test_a_copy_that_waits_for_ever_is_given_up():
         Path(__file__).read_text()
         threading.Event().wait()
 
-    assert traced(call, 2) == ({__file__: os.O_RDONLY | os.O_CLOEXEC}, False)
+    assert traced(call, 2) == ({__file__: os.O_RDONLY | os.O_CLOEXEC}, False, 0)
 
 
 def test_a_trace_is_whole_only_if_the_call_needed_nothing_that_it_cannot_follow(tmp_path):
     assert traced(lambda: (tmp_path / "log").write_text("1") == 1, 60).is_whole
     assert not traced(lambda: False, 60).is_whole
     assert not traced(lambda: os.system("true") is not None, 60).is_whole
+
+
+def test_a_program_that_the_copy_asks_for_leaves_no_process(tmp_path):
+    def others_here():
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                found += [process.name] * ((process / "cwd").readlink() == tmp_path)
+        return found
+
+    assert not traced(lambda: os.chdir(tmp_path) or os.system("true") == 0, 60).is_whole
+    end = time.monotonic() + 30
+    while others_here() and time.monotonic() < end:
+        time.sleep(0.05)
+    assert not others_here()

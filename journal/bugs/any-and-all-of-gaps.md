@@ -14,7 +14,7 @@ Found by the tester who wrote [this review](../readings/formulas-and-loops.md).
 
 ## Fix
 
-The numbers are counted apart from the flags. One difference is left: with `min_count=0`, a group with no members gets `fill_value`, where the default engine here ignored that. With no `fill_value`, `all` of such a group is false, where that engine has true.
+The numbers are counted apart from the flags. One difference was left, and is [now fixed](truth-of-empty-groups.md): with `min_count=0`, a group with no members gets `fill_value`, where the default engine here ignored that. With no `fill_value`, `all` of such a group is false, where that engine has true.
 
 ## Tests
 

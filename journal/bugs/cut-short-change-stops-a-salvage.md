@@ -1,6 +1,6 @@
 # A store is not salvaged if its last roster was being changed
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by [a reading of the salvage](../readings/stamps-and-lists.md).
 
@@ -13,10 +13,10 @@ They advise `--forget` if the data is gone, but it is not. Nothing wrong was loa
 
 Enough disks have the old roster for a read, so `salvaging.give_up_roster` keeps it. `succession.check_seats` then rightly refuses it.
 
-## What a fix needs
+## Fix
 
-None was tried. That refusal should count as a reason to give the roster up. Delete the rosters that are left, and repair again.
+That refusal now counts as a reason to give the roster up. The next roster's members must all be there, and as many of them must know each name as a read of it needs, just as for the old one.
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `repair_salvages_a_store_whose_last_roster_was_being_changed`.
+In `tests/io/store/cases_rosters_and_order.py`: `repair_salvages_a_store_whose_last_roster_was_being_changed`.

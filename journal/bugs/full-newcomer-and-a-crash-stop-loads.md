@@ -1,6 +1,6 @@
 # One of a pair cannot load, if the other crashes as they take in a disk that cannot write
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the fixes to changes of roster.
 
@@ -13,10 +13,13 @@ Nothing is lost. Adding a machine and running `repair --forget` with both the ot
 
 A change marks each new disk, but this one could not take the mark. So it looks like one that took part and was emptied, and [such reads are refused](disk-missed-the-end-of-a-change.md).
 
-## What a fix needs
+## Fix
 
-A change would have to leave out a new disk that did not take its mark. That alters the protocol, and was not tried. To undo the refusal would bring back a wrong answer, which is worse.
+A change leaves out a new disk that did not take its mark, if two members remain. That is only the proposer's choice of value, so no voter changes. To undo the refusal would have brought back a wrong answer.
+
+The first try ended the change instead, for its caller to choose again. The test failed, as it needs a proposal to be made.
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_store.py`: `one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk`.
+In `tests/io/store/cases_store.py`: `one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk`.
+The protocol's model tries a save beside a newcomer that can write nothing, in 7,638 states.

@@ -19,7 +19,7 @@ what a step had written, and the step would then read that and write over it.
 Operands are checked again after a step, also those beneath a streamed value. What a step writes is protected by one rule: a checksum is taken from memory that the disk cannot touch,
 or else the file is checked afterwards against a sum that was. It is kept in four ways.
 
-- **A shield** (`worker/shields.py`), for anything that is written in any order or many times: exchanges, indexing, products, factorisations, scans, windows, histograms, users' functions,
+- **A shield** (`worker/spill/shields.py`), for anything that is written in any order or many times: exchanges, indexing, products, factorisations, scans, windows, histograms, users' functions,
   and a stage's totals and shared buffers. The file is mapped privately, so that writes stay in the worker's memory. Between pieces of work, the step's own thread writes those
   pages back. It first checks what they replace, and takes the new checksum from memory. All of the file is checked as the step ends. Scratch files and donated operands are shielded too.
   The pager cannot free such pages, so a step must say that it `trims`: that it writes little between calls of `spill.trim`.

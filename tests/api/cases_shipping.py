@@ -773,7 +773,7 @@ def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
         assert (found := y[1500].to_numpy()[0]) == 1501, found
 
 
-def rows_have_one_version(read):
+def rows_have_one_version(read, later="2"):
     """Two far rows need the file, which changes between their reads. Neither is audited."""
     with sk.Mesh(2, audit=0), contextlib.suppress(RuntimeError):
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000))
@@ -786,7 +786,7 @@ def rows_have_one_version(read):
             vectorize=True,
         )
         assert y[777, 0] == 778
-        Path("offset").write_text("2")
+        Path("offset").write_text(later)
         return y[1777, 0].item() == 1778
     return True
 
@@ -803,10 +803,8 @@ def file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version():
     assert rows_have_one_version(functools.cache(lambda: pyarrow.OSFile("offset").read()))
 
 
-@known_bug
 @case("wrong")
 def file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version():
-    """Cause: the function's fresh copy still meets the package's insides as the block left them."""
     import pyarrow
 
     def read():
@@ -815,6 +813,13 @@ def file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version():
         return sys.offset
 
     assert rows_have_one_version(read)
+
+
+@known_bug
+@case("wrong")
+def file_that_is_looked_at_but_never_read_has_one_version():
+    """Cause: a block is traced only if it has called `read`, and `stat` has no audit event."""
+    assert rows_have_one_version(lambda: os.path.getsize("offset"), later="02")
 
 
 if __name__ == "__main__":

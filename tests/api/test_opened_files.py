@@ -6,6 +6,7 @@ import socket
 import socketserver
 import sqlite3
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -169,3 +170,69 @@ def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
     doubled = pytest.importorskip("numba").njit(lambda x: 2 * x, parallel=True)
     y = applied(lambda: doubled(np.ones(9))[0], rows)
     assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
+
+
+def keeper(path, read):
+    def call():
+        if path.parent.name not in vars(sys):
+            vars(sys)[path.parent.name] = int(read(str(path)))
+        return vars(sys)[path.parent.name]
+
+    return call
+
+
+@pytest.mark.parametrize("later", [1777, slice(None)], ids=["another row", "all"])
+def test_a_file_that_is_kept_in_a_package_may_not_change(rows, tmp_path, later):
+    (path := tmp_path / "offset").write_text("1")
+    y = applied(keeper(path, lambda name: pyarrow.OSFile(name).read()), rows)
+    assert y[777, 0] == 778
+    path.write_text("2")
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="offset, which has changed"):
+            y[later].to_numpy()
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_nor_may_its_folder_be_swapped_for_an_older_one(rows, tmp_path, is_link):
+    def put_in_place(version):
+        if is_link:
+            folder.symlink_to(version)
+        else:
+            (tmp_path / version).rename(folder)
+
+    folder = tmp_path / f"data-{is_link}"
+    for version in "12":
+        (tmp_path / version).mkdir()
+        (tmp_path / version / "offset").write_text(version)
+    put_in_place("1")
+    y = applied(keeper(folder / "offset", lambda name: pyarrow.OSFile(name).read()), rows)
+    assert y[777, 0] == 778
+    folder.rename(tmp_path / "old")
+    put_in_place("2")
+    with pytest.raises(RuntimeError, match="offset, which has changed"):
+        y[1777].to_numpy()
+
+
+def test_a_file_that_is_kept_in_a_package_serves_any_reads_while_it_stays(rows, tmp_path):
+    (path := tmp_path / "offset").write_text("1")
+    y = applied(keeper(path, lambda name: pyarrow.OSFile(name).read()), rows)
+    assert [y[777, 0].item(), y[1777, 0].item()] == [778, 1778]
+
+
+def test_a_programs_answer_that_is_kept_in_a_package_has_no_version(rows, tmp_path):
+    (path := tmp_path / "offset").write_text("1")
+    y = applied(keeper(path, lambda name: subprocess.check_output(["cat", name])), rows)
+    assert y[777, 0] == 778
+    with pytest.raises(RuntimeError, match="whose version Skerry cannot know"):
+        y.to_numpy()
+
+
+def test_a_file_that_a_package_has_kept_open_may_not_change(archive, rows, tmp_path):
+    (path := tmp_path / "offset").write_text("1")
+    descriptor = keeper(path, lambda name: os.open(name, os.O_RDONLY))
+    applied(descriptor, rows).to_numpy()
+    y = applied(lambda: int(os.pread(descriptor(), 1, 0)), sk.open_zarr(archive))
+    assert y[777, 0] == 778
+    path.write_text("2")
+    with pytest.raises(RuntimeError, match="offset, which has changed"):
+        y[1777].to_numpy()

@@ -121,3 +121,12 @@ def test_gaps_are_found_in_times_of_the_other_byte_order(mesh, dtype, use_flox):
     with xr.set_options(use_flox=use_flox):
         assert x.groupby("g").last(skipna=True).values.astype(int).tolist() == [128, 5]
     assert x.ffill("t").values.astype(int).tolist() == [1, 128, 128, 700, 5]
+
+
+@pytest.mark.parametrize("dtype", [">M8[s]", ">m8[s]"])
+def test_times_of_the_other_byte_order_keep_it_and_count_rightly(mesh, dtype):
+    given = np.array([1, 128, -(2**63), 700, -5]).astype(dtype)
+    x = sk.asarray(given)
+    assert x.dtype == x[::-1].dtype == dtype
+    for f in (np.sort, np.argsort, np.nanmax, np.nanmin, np.diff, np.isnat):
+        np.testing.assert_array_equal(np.asarray(f(x)), f(given))

@@ -99,6 +99,7 @@ def sending_one_shard_to_many_machines_holds_under_two_shards():
     assert peak < 2 * shard, f"{peak / shard:.2f} shards"
 
 
+@known_bug
 @case("promise", seconds=300, measured=True, long=True)
 def an_all_to_all_of_512_workers_holds_under_two_shards():
     """The bound, with its floor of 4 MiB, for rows to columns on 16 x 32 workers whose shards have

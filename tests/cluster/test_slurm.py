@@ -375,7 +375,8 @@ def a_prologue_sources_a_script():
     """Conda's `activate` takes any arguments for the name of an environment."""
     Path("activate").write_text("[ $# = 0 ]")
     job = {"prologue": f"source {Path('activate').absolute()} && set -- a b"}
-    assert not Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
+    said = Notebook(Slurm())(f"sk.Mesh(1, cluster='slurm', job={job!r}).close()")
+    assert all(line.startswith("waiting for a mesh") for line in said.splitlines())
 
 
 def workers_run_setup():

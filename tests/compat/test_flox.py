@@ -180,3 +180,17 @@ def test_a_group_with_too_few_numbers_is_neither_true_nor_false(mesh, func, dtyp
     pairs = np.arange(6) // 2
     found, expected = (flox.groupby_reduce(x.data, pairs, **options)[0] for x in (ours, ice))
     np.testing.assert_array_equal(np.asarray(found), expected, strict=True)
+
+
+@pytest.mark.parametrize("func", ["any", "all"])
+@pytest.mark.parametrize("dtype", [bool, float])
+@pytest.mark.parametrize(
+    ("engine", "fill"), [(None, None), (None, np.nan), (None, 9), ("numpy", None), ("numpy", True)]
+)
+def test_an_empty_group_is_as_true_as_the_callers_engine_has_it(mesh, func, dtype, engine, fill):
+    values, labels = np.array([1, 0, 3, 0], dtype), np.array([0, 0, 2, 3])
+    options = {"expected_groups": np.arange(5), "fill_value": fill, "min_count": 0}
+    expected, _ = flox.groupby_reduce(values, labels, func=func, engine=engine, **options)
+    for by in (labels, sk.asarray(labels)):
+        found, _ = flox.groupby_reduce(sk.asarray(values), by, func=func, engine=engine, **options)
+        np.testing.assert_array_equal(np.asarray(found), expected, strict=True)

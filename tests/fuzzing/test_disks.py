@@ -17,8 +17,8 @@ from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format import shards
 from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.places import StandIns
 from skerry.io.store.protocol.voter import Refused, Voter
+from skerry.io.store.stand_ins import StandIns
 from skerry.net import rpc, wire
 from skerry.net.channel import Channel
 

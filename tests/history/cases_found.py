@@ -40,8 +40,8 @@ errands.begin_publishing = lambda: (print(flush=True), time.sleep(600))
 """
 WAITS_FOR_AN_ANSWER = """
 import asyncio
-from skerry.io.formats.zarr import stores as zarrs
-zarrs.sync(zarrs.answered(asyncio.to_thread(input, "\\n"), "the store", seconds=10))
+from skerry.io.formats.zarr import store_calls
+store_calls.sync(store_calls.answered(asyncio.to_thread(input, "\\n"), "the store", seconds=10))
 """
 LOADS_WHEN_TOLD = """
 import skerry as sk

@@ -463,7 +463,7 @@ class Heads(Cluster):
 
     machines, newcomers, head_count, shapes = 6, 0, 2, [[2, 3], [3, 2]]
     roles, faults = ("raise", "recover", "modeller"), ("lose_head", "rest", "rest", "rest")
-    paths = "outlived a lost head", "successors"
+    paths = "outlived a lost head", "successors", "reserves"
 
     def options_of(self, k):
         return ["--cores=1", "--memory=1GiB"] * (k < self.head_count)
@@ -498,7 +498,7 @@ class Models(StandIns):
     roles, shapes = ("modeller", "sharer"), [[2, 2], [2, 3], [3, 2]]
     paths = "successors", "baselines", "false alarms", "failed successors", "slow machines"
     paths += "restarts", "kill_again", "woke beside its successor", "kill_sharer"
-    paths += ("outlived a short pause",)
+    paths += "outlived a short pause", "reserves", "kept copies"
 
 
 class Reruns(Servers):

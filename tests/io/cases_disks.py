@@ -29,8 +29,7 @@ import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.io.formats.writing import publish_steps
 from skerry.plan.steps import Task
-from skerry.worker import shields
-from skerry.worker.spill import Spill, pages_of
+from skerry.worker.spill import Spill, pages_of, shields
 from skerry.worker.stages.guarding import Guard
 from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the_descriptors
 from tests.io.formats.test_spill import status

@@ -427,7 +427,6 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
-@known_bug
 @case("promise", seconds=60)
 def values_can_be_assigned_at_two_points_of_a_spilled_array():
     """Cause: the table of which write is the latest has an entry for every element."""
@@ -437,7 +436,32 @@ def values_can_be_assigned_at_two_points_of_a_spilled_array():
         mesh.wait()
 
 
-@known_bug
+@case("promise", seconds=120, measured=True)
+def values_can_be_assigned_at_many_points_of_a_spilled_array():
+    """Then there is such a table, and it is spilled too."""
+    places = np.random.default_rng(0).integers(0, 300_000, 400_000) * 1000
+    values, expected = (np.arange(len(places)) % 127).astype("i1"), np.zeros(300_000, "i1")
+    expected[places // 1000] = values
+    with sk.Mesh(2, memory_limit=32 * MiB) as mesh:
+        base, x = idle(mesh), sk.zeros(300_000_000, dtype="i1").persist()
+        x[places] = values
+        assert np.array_equal(x[::1000].to_numpy(), expected)
+        growth = grown(mesh, base)
+    assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
+
+
+@case("promise", seconds=180, measured=True)
+def the_q_of_a_wide_block_stays_within_a_tiny_limit():
+    """It has the bits that it has with no limit."""
+    with sk.Mesh(1):
+        expected = np.linalg.qr(noise((8000, 1000))).Q.to_numpy()
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        base, q = idle(mesh), np.linalg.qr(noise((8000, 1000))).Q.persist()
+        growth = grown(mesh, base)
+        assert np.array_equal(q.to_numpy(), expected)
+    assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
+
+
 @case("promise", seconds=180, measured=True)
 def qr_of_a_wide_block_stays_within_a_tiny_limit():
     """Cause: a plan takes the block to be on disk, but the worker holds about all of it."""
@@ -448,20 +472,19 @@ def qr_of_a_wide_block_stays_within_a_tiny_limit():
     assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
-def huge_chunks_in_fortran_order_stay_within_the_limit():
-    """Cause: plans count two copies of a chunk that is read to spill, and this takes four."""
-    shape = 1, 10 * MiB  # 80 MiB
-    maps = zarr.create_array(
-        "maps", shape=(3, shape[1]), chunks=shape, dtype="f8", zarr_format=2, order="F"
-    )
-    for k in range(3):
-        maps[k] = np.random.default_rng(k).random(shape[1])
-    with sk.Mesh(1, memory_limit=(limit := 150 * MiB)) as mesh, contextlib.suppress(sk.PlanError):
-        base = idle(mesh)
-        float(sk.open_zarr("maps").persist().max())
-        assert (peak := grown(mesh, base)) <= limit + MARGIN, f"it grew by {peak // MiB} MiB"
+def huge_chunks_stay_within_the_limit():
+    """Each limit is near the least that allows its chunks: two copies, or three for zarr's own."""
+    data = np.random.default_rng(0).random((3, 10 * MiB))  # 80 MiB a row
+    zarr.create_array("fortran", data=data, chunks=(1, 10 * MiB), zarr_format=2, order="F")
+    zarr.create_array("cut", data=data, chunks=(1, 10 * MiB + 9), compressors=None)
+    for name, limit in ("fortran", 202 * MiB), ("cut", 150 * MiB):
+        with sk.Mesh(1, memory_limit=limit) as mesh:
+            base = idle(mesh)
+            assert float(sk.open_zarr(name).persist().max()) == data.max()
+            assert (peak := grown(mesh, base)) <= limit + MARGIN, f"{name}: {peak // MiB} MiB"
+    with sk.Mesh(1, memory_limit=150 * MiB, dry_run=True), pytest.raises(sk.PlanError):
+        sk.open_zarr("fortran").persist()
 
 
 @case("promise", seconds=90)
@@ -505,7 +528,6 @@ def adding_the_transposes_of_a_stack_passes_two_shards():
     assert shards < 1.5, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_write_of_one_chunk_for_each_worker_passes_two_shards():
     """The bound, for a write in which each chunk takes a part of every shard, and is as large.
@@ -517,6 +539,32 @@ def a_write_of_one_chunk_for_each_worker_passes_two_shards():
         base, x = idle(mesh), noise((4000, 4000), ROWS[:1])
         mesh.wait()
         sk.to_zarr(x, "second", chunks=(4000, 2000), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@case("promise", seconds=120, measured=True)
+def a_write_of_huge_chunks_that_are_compressed_passes_two_shards():
+    """The same if each worker keeps its own, has two, or has them all, and for Zarr's shards."""
+    ways = [{"chunks": x} for x in ((4000, 2000), (2000, 4000), (4000, 1000), (4000, 4000))]
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300))
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        for options in (*ways, {"shards": (4000, 2000), "chunks": (200, 200)}):
+            sk.to_zarr(x, "second", overwrite=True, **options)
+            shards = grown(mesh, base) / (x.nbytes / 2)
+            assert shards < 1.6, f"{shards:.2f} shards for {options}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_write_of_one_blosc_chunk_for_each_worker_passes_two_shards():
+    """Cause: Blosc can compress only a whole chunk."""
+    options = {"compressors": zarr.codecs.BloscCodec(cname="lz4")}
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), **options)
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        sk.to_zarr(x, "second", chunks=(4000, 2000), **options)
         shards = grown(mesh, base) / (x.nbytes / 2)
     assert shards < 2, f"{shards:.2f} shards"
 
@@ -545,7 +593,36 @@ def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
+@case("promise", seconds=90, measured=True)
+def combining_a_transpose_that_is_split_both_ways_passes_two_shards():
+    """The same, whichever way the result lies, and whatever its dtype."""
+    shape, both = (1000, 7, 1000), (sk.Shard(0), sk.Shard(2))
+    with sk.Mesh((2, 2)) as mesh:
+        for combine in (lambda x: x + x.T, lambda x: x.T - x, lambda x: x / x.T, lambda x: x > x.T):
+            base, x = idle(mesh), sk.random.default_rng(0).integers(1, 99, shape, placements=both)
+            data = x.persist().to_numpy()
+            x = combine(x)
+            mesh.wait()
+            shards = grown(mesh, base) / (data.nbytes / mesh.size)
+            assert shards < 2, f"{shards:.2f} shards"
+            assert np.array_equal(x.to_numpy(), combine(data))
+            del x
+            mesh.stats()  # which frees the spares
+
+
+@case("promise", seconds=180, measured=True)
+def an_all_to_all_that_is_forwarded_at_once_passes_the_floor():
+    """The bound's floor is two of these shards, the largest that go along the mesh's axes."""
+    with sk.Mesh((8, 9)) as mesh:
+        noise((4320, 4320), ROWS).persist()
+        mesh.stats()
+        base, x = idle(mesh), noise((4320, 4320), ROWS).persist()
+        x = x.redistribute(COLUMNS)
+        mesh.wait()
+        peak, shard = grown(mesh, base), x.nbytes / mesh.size
+    assert peak < 3 * shard, f"{peak / MiB:.1f} MiB"
+
+
 @case("promise", seconds=90, measured=True)
 def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
     """The limit, before Linux 6.7, on a machine so busy that the pager is late.
@@ -563,6 +640,25 @@ def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
         base, x = idle(mesh), sk.ones((3000, 100, 100)).persist()
         sk.lib.stride_tricks.sliding_window_view(-x[:, :9], 1500, 0).max(-1).persist()
         assert grown(mesh, base) <= (8 + 64) * MiB
+
+
+@case("promise", seconds=90, measured=True)
+def formulas_of_series_from_spilled_maps_need_the_pager_on_an_older_kernel():
+    """The same for a tile that is reduced, and for one that another step reads."""
+
+    def make_old(*_):
+        from skerry.worker.spill import Spill
+
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    data = np.random.default_rng(0).random((3000, 100, 100))
+    uses = (lambda x: (x * x).max(0)), (lambda x: np.sort(-x, 0)), (lambda x: np.median(x + 1, 0))
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(make_old))
+        base, x = idle(mesh), sk.asarray(data)
+        for use in uses:
+            assert np.array_equal(use(x[:, :3]).to_numpy(), use(data[:, :3]))
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
 
 
 def check_calls_on_chunks(use, **options):
@@ -608,13 +704,9 @@ def a_function_whose_result_fits_on_no_disk_is_not_refused():
             sk.map_blocks(stop, x, dtype=float).sum(axis=0).to_numpy()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_function_is_called_about_once_a_chunk_with_no_spill():
-    """The same, where its result can only be streamed.
-
-    Cause: tiles are cut smaller than a chunk, and each computes all of the chunks that it touches.
-    """
+    """The same, where its result can only be streamed."""
     check_calls_on_chunks(lambda x: x.sum(axis=0), spill=False)
 
 
@@ -665,7 +757,6 @@ def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
     check_product_of_flattened_maps((37, 6, 20000))
 
 
-@known_bug
 @case("promise", seconds=180, measured=True)
 def interpolation_by_scipy_keeps_to_the_limit():
     """Cause: each worker imports xarray, pandas and SciPy, which no plan counts."""

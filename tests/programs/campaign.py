@@ -9,10 +9,12 @@ A failure is printed as a short program. Save that in a file to run it again wit
 
 import argparse
 import collections
+import gc
 import json
 import logging
 import multiprocessing
 import os
+import random
 import re
 import resource
 import signal
@@ -27,13 +29,14 @@ from pathlib import Path
 from typing import Any
 
 import skerry as sk
+from skerry.cluster.local import machine_memory, usable_cores
 from skerry.driver import hooks
 from skerry.driver.passes import schedule
 from skerry.plan.operation import RULES
 from skerry.units import GiB
 from tests.support import verifier
-from tests.support.programs import Program, shrink
-from tests.support.programs.checks import KINDS, Check, twins
+from tests.support.programs import Program, forked_agents, shrink
+from tests.support.programs.checks import KINDS, SWEEPS, Check, twins
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
 _MIX = ["archived", "general", "staged", "archived", "general"]
@@ -53,10 +56,11 @@ class Report:
     rules: dict[str, int] = field(default_factory=dict)  # how many programs reached each
     failed: dict[str, int] = field(default_factory=dict)  # by kind, check and type of error
     failures: list[str] = field(default_factory=list)
+    checks: dict[str, int] = field(default_factory=dict)  # how many programs had each
 
     def add(self, other: "Report") -> None:
         self.failures += other.failures
-        for name in ("programs", "rules", "failed"):
+        for name in ("programs", "rules", "failed", "checks"):
             counts = collections.Counter(getattr(self, name))
             setattr(self, name, dict(counts + collections.Counter(getattr(other, name))))
 
@@ -67,23 +71,31 @@ class Report:
         missed = sorted(RULES.keys() - self.rules.keys())
         return (
             f"{sum(self.programs.values())} programs: {listed(self.programs)}\n"
+            f"Checks: {listed(self.checks)}\n"
             f"They reached {len(RULES) - len(missed)} of {len(RULES)} rules: {listed(self.rules)}\n"
             f"Not reached: {', '.join(missed) or 'none'}\n"
             f"{len(self.failures)} failed checks: {listed(self.failed)}"
         )
 
 
-def run_chunk(kind: str | None, seeds: range, shrinks: bool, ends: float) -> Report:
+def run_chunk(kind: str | None, seeds: range, shrinks: bool, ends: float, sweep: int) -> Report:
     kind = kind or _MIX[seeds.start // _CHUNK % len(_MIX)]
     shape = SHAPES[seeds.start // (_CHUNK * len(_MIX)) % len(SHAPES)]
     programs = (KINDS[kind].generate(seed) for seed in seeds if time.time() < ends)
-    # Each machine is started again after a kill, which is the largest cost of a program.
+    # Each machine is started again after a kill, so two cost more.
     across = seeds.start // _CHUNK % 3 == 0
-    return examine(kind, shape, programs, shrinks, across) if time.time() < ends else Report()
+    if time.time() >= ends:
+        return Report()
+    return examine(kind, shape, programs, shrinks, across, sweep)
 
 
 def examine(
-    kind: str, shape: tuple[int, ...], programs: Iterable[Program], shrinks: bool, across: bool
+    kind: str,
+    shape: tuple[int, ...],
+    programs: Iterable[Program],
+    shrinks: bool,
+    across: bool,
+    sweep: int = 1,
 ) -> Report:
     logging.getLogger("skerry").setLevel(logging.ERROR)
     report, rules = Report(), set[str]()
@@ -96,6 +108,9 @@ def examine(
         for program in programs:
             rules.clear()
             for name, check in KINDS[kind].checks.items():
+                if name in SWEEPS and random.Random(f"sweep {program.seed}").randrange(sweep):
+                    continue
+                report.add(Report(checks={f"{kind}/{name}": 1}))
                 test = partial(_attempt, check, meshes)
                 if failure := _failure(test, program):
                     (error, story), short = failure, program
@@ -157,11 +172,15 @@ def replay(path: Path, shrinks: bool) -> Report:
 
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    room = max(1, machine_memory() // (4 * GiB))
     parser.add_argument("--count", type=int, default=100_000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     for kind in KINDS:
         parser.add_argument(f"--{kind}", action="store_const", const=kind, dest="kind")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
+    parser.add_argument("--jobs", type=int, default=min(usable_cores(), room))
+    # The sweeps of dry runs take over half the time, and check no value. Fewer of them check less
+    # of the planner, so raise this only if time is short. See journal/random-programs.md.
+    parser.add_argument("--sweep", type=int, default=1, help="sweep limits for one program in N")
     parser.add_argument("--part", default="0/1", help="K/N takes every Nth chunk, from the Kth")
     parser.add_argument("--minutes", type=float, default=1e9, help="start no program after that")
     parser.add_argument("--no-shrink", action="store_false", dest="shrinks")
@@ -185,9 +204,10 @@ def main() -> None:
     part, parts = map(int, options.part.split("/"))
     chunks = [] if options.merge or options.replay else chunks[part::parts]
     ends = start + 60 * options.minutes
-    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn"), _begin) as pool:
         tasks = [pool.submit(replay, path, options.shrinks) for path in options.replay]
-        tasks += [pool.submit(run_chunk, options.kind, x, options.shrinks, ends) for x in chunks]
+        rest = options.shrinks, ends, options.sweep
+        tasks += [pool.submit(run_chunk, options.kind, x, *rest) for x in chunks]
         for done, task in enumerate(as_completed(tasks), 1):
             total.add(_outcome(task))
             if options.report:
@@ -198,6 +218,13 @@ def main() -> None:
                 )
     print(f"{total}\nThat took {time.time() - start:.0f} s")
     sys.exit(bool(total.failures))
+
+
+def _begin() -> None:
+    """In each of the pool's processes."""
+    forked_agents.enable()
+    gc.freeze()  # The checks collect garbage often, and need not walk the imports each time.
+    gc.set_threshold(20_000)
 
 
 def _outcome(task: Any) -> Report:

@@ -19,6 +19,7 @@ from tests.support.programs import assert_same_bits, check, generate, run, short
 from tests.support.programs.archived import generate_archived
 from tests.support.programs.archives import Trial
 from tests.support.programs.checks import KINDS, examine_archived, twins
+from tests.support.programs.conditions import unless_indivisible
 from tests.support.programs.staged import examine_staged, generate_staged
 
 
@@ -46,7 +47,7 @@ def test_a_tenth_of_the_memory_changes_no_bit(meshes, thorough):
         for seed in range(1000 if thorough else 25):
             program = generate(seed)
             ample = run(program, meshes((2, 3)))
-            with short_of_memory(other, ample):
+            with unless_indivisible(), short_of_memory(other, ample):
                 assert_same_bits(ample, run(program, other))
         assert other.stats().bytes_spilled
 

@@ -1,6 +1,7 @@
 """What must hold after every pass. The tests have `verify` shown all that the passes make."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
@@ -21,44 +22,47 @@ def verify(name: str, batch: Batch, made: Sequence[Term] | Sequence[Unit] | Sche
         else:
             for term in made:
                 assert isinstance(term, Term)
-                _verify_term(term)
+                try:
+                    _verify_term(term)
+                except AssertionError as error:
+                    raise AssertionError(f"%{term.index} = {term.step.title}: {error}") from error
     except AssertionError as error:
         raise AssertionError(f"after the pass {name!r}: {error}") from error
 
 
 def _verify_term(term: Term) -> None:
-    what = f"%{term.index} = {term.step.title}"
-    assert all(x.index < term.index for x in term.operands), f"{what} precedes an operand"
+    assert all(x.index < term.index for x in term.operands), "it precedes an operand"
     if exchange := term.exchange:
         layouts = [x.spec.layout for x in term.operands[: len(exchange.sources)]]
-        assert layouts == [x.layout for x in exchange.sources], f"{what} has other sources"
-        _verify_exchange(exchange, what)
+        assert layouts == [x.layout for x in exchange.sources], "it has other sources"
+        _verify_exchange(exchange)
     indexing = term.indexing if term.kind is not Kind.HELD else None
     if indexing is None:
-        assert not term.is_staged, f"{what} is staged, and has no map"
+        assert not term.is_staged, "it is staged, and has no map"
         return
-    assert indexing.domain[: indexing.ndim] == term.spec.layout.dims, f"{what} has another's map"
+    assert indexing.domain[: indexing.ndim] == term.spec.layout.dims, "it has another's map"
     for x, (dims, relations) in zip(term.operands, indexing.operands, strict=True):
-        assert x.spec.layout.dims == dims, f"the map of {what} is for another operand"
+        assert x.spec.layout.dims == dims, "its map is for another operand"
         for old, relation in zip(dims, relations, strict=True):
             if type(relation) is Along and len(relation.dims) == 1 and not relation.extra:
                 new = indexing.domain[relation.dims[0]]
-                assert old.lengths == new.lengths, f"{what} is not cut as its operand is"
+                assert old.lengths == new.lengths, "it is not cut as its operand is"
 
 
-def _verify_exchange(exchange: Exchange, what: str) -> None:
+@lru_cache(maxsize=1024)  # Most are the same after every pass.
+def _verify_exchange(exchange: Exchange) -> None:
     """Every index that it reads exists, and unless it is an assignment, all are written."""
     target, written = exchange.results[0].layout, 0
     for layout, maps in exchange.sources:
         count = 1
         for old, new, mapping in zip(layout.shape, target.shape, maps, strict=True):
-            assert mapping or old == new, f"{what} changes a length that it does not map"
+            assert mapping or old == new, "it changes a length that it does not map"
             for source, place in mapping.segments if mapping else ():
-                assert 0 <= source[0] < old and 0 <= source[-1] < old, f"{what} reads outside"
-                assert 0 <= place[0] <= place[-1] < new, f"{what} writes outside"
+                assert 0 <= source[0] < old and 0 <= source[-1] < old, "it reads outside"
+                assert 0 <= place[0] <= place[-1] < new, "it writes outside"
             count *= sum(len(run.target) for run in mapping.segments) if mapping else new
         written += count
-    assert exchange.onto or written == target.size, f"{what} leaves elements unwritten"
+    assert exchange.onto or written == target.size, "it leaves elements unwritten"
 
 
 def _verify_units(units: Sequence[Unit]) -> None:

@@ -397,8 +397,18 @@ def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
     return Failed(f"{monitor.name} was lost", site)
 
 
+def _await_ranks(starter: Channel, launcher: int) -> AgentSettings:
+    """A fork of the process that started it may keep their link open, so that is watched too."""
+    with contextlib.suppress(ConnectionError):
+        while os.getppid() == launcher:
+            with contextlib.suppress(TimeoutError):
+                settings: AgentSettings = starter.take(AgentSettings, TICK)
+                return settings
+    os._exit(0)
+
+
 def main() -> None:
-    starter = helpers.link_to_starter()
+    starter, launcher = helpers.link_to_starter(), os.getppid()
     try:
         settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
         if settings.source not in ("", numerics.SOURCE):
@@ -413,14 +423,14 @@ def main() -> None:
         gc.freeze()
         gc.enable()
         allow_many_files()  # a full transposition links every pair
-        agent = Agent(settings)
+        agent = Agent(settings if settings.ranks else _await_ranks(starter, launcher))
     except Exception:  # The machine may be short of ports, processes or memory.
         starter.put(Failed(f"its agent failed:\n{traceback.format_exc()}"), helpers.PATIENCE)
         os._exit(1)
     stop = Stop("the agent failed")
     try:
         with contextlib.suppress(BrokenPipeError):  # `serve` sees that the start was given up.
-            starter.put(agent.info, helpers.COLD_START)
+            starter.put(agent.info._replace(was_reserve=not settings.ranks), helpers.COLD_START)
         stop = agent.serve(starter)
     except Exception:
         # Under Ray, what an agent prints is in a file that goes with the cluster.

@@ -17,6 +17,13 @@ class Hosts:
         self._numbers = itertools.count(len(settings))
         self._lock, self._is_closed = threading.RLock(), False
 
+    @property
+    def _for_a_reserve(self) -> AgentSettings:
+        return self._settings[0, 0]._replace(ranks=())
+
+    def stand_by(self, nbytes: int) -> None:
+        """Get ready for successors whose workers will each hold so much. This returns at once."""
+
     def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
         """New agents, which share an old one's ranks. Raises `MeshError` if none can be had.
 
@@ -37,6 +44,12 @@ class Hosts:
             raise
         return outcomes
 
+    def idle_cores(self, agent: AgentKey, repeating: Sequence[AgentKey]) -> int:
+        """How many each of its workers can have, while all wait but the agents `repeating`."""
+        home, cores = self._computer(agent)
+        sharers = (x for x in repeating if self._computer(x)[0] == home)
+        return cores // sum(len(self._settings[x].ranks) for x in sharers)
+
     def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
         self.dismiss(old)
 
@@ -48,6 +61,10 @@ class Hosts:
         """No more are to be started."""
         with self._lock:
             self._is_closed = True
+
+    def _computer(self, agent: AgentKey) -> tuple[str, int]:
+        """Which it is on, and how many of its cores the mesh has."""
+        raise NotImplementedError
 
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         raise NotImplementedError

@@ -15,6 +15,7 @@ from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
 from skerry.errors import MeshError
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
+from skerry.system.linux import is_stopped
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
 from skerry.units import MiB
@@ -35,13 +36,21 @@ SHARERS = 1
 class AgentProcess(helpers.Helper):
     def __init__(self, settings: AgentSettings, look: Callable[[], object] = bool) -> None:
         """`look` is called every second while it starts, and may raise to end the wait."""
-        self._look = look
-        self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
+        self._look, self.settings = look, settings
         environment = os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set)
         environment["PYTHONHASHSEED"] = str(settings.hash_seed)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
         self.tell(settings)
+
+    def take_on(self, settings: AgentSettings) -> bool:
+        """Give a reserve its ranks. If it is unfit for them it is ended, and this is false."""
+        if self.has_ended() or is_stopped(self.pid) or settings.secret != self.settings.secret:
+            helpers.end([self], 0)
+            return False
+        self.settings = settings
+        self.tell(settings)
+        return True
 
     def has_ended(self) -> bool:
         """An agent that was killed leaves behind what its workers had started. Its process group
@@ -61,7 +70,9 @@ class AgentProcess(helpers.Helper):
         except OSError as error:
             answer = Failed(str(error))
         if isinstance(answer, Failed):
-            raise MeshError(f"{self._name} did not start its workers: {answer.reason}")
+            label, ranks = self.settings.label, self.settings.ranks
+            name = f"{label} (rank {ranks[0]} to rank {ranks[-1]})"
+            raise MeshError(f"{name} did not start its workers: {answer.reason}")
         return answer
 
 
@@ -69,13 +80,29 @@ class _StandIns(Hosts):
     def __init__(self, settings: Sequence[AgentSettings], processes: list[AgentProcess]) -> None:
         """It adds to `processes`, which the launcher ends."""
         super().__init__(settings)
-        self._processes = processes
+        self._processes, self._size = processes, sum(len(own.ranks) for own in settings)
         self._by_key = {own.key: process for own, process in zip(settings, processes, strict=True)}
+        self._reserve: AgentProcess | None = None
+
+    def stand_by(self, nbytes: int) -> None:
+        with held_back(), self._lock, contextlib.suppress(OSError):
+            if not (self._reserve or self._is_closed):
+                self._reserve = AgentProcess(self._for_a_reserve)
+                self._processes.append(self._reserve)
+
+    def close(self) -> None:
+        with self._lock:
+            super().close()
+            if self._reserve:  # It may still be at its imports.
+                self._reserve.kill()
 
     def dismiss(self, agent: AgentKey) -> None:
         with self._lock:
             if process := self._by_key.pop(agent, None):
                 in_background(helpers.end, [process], GRACE)
+
+    def _computer(self, agent: AgentKey) -> tuple[str, int]:
+        return "", cores_for(1) or min(self._size, usable_cores())
 
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         if in_place:
@@ -87,8 +114,10 @@ class _StandIns(Hosts):
         with self._lock:
             if self._is_closed:
                 raise MeshError("the mesh has ended")
-            self._by_key[settings.key] = process = AgentProcess(settings)
-            self._processes.append(process)
+            process, self._reserve = self._reserve, None
+            if not (process and process.take_on(settings)):
+                self._processes.append(process := AgentProcess(settings))
+            self._by_key[settings.key] = process
         return process.info(helpers.PATIENCE)
 
 

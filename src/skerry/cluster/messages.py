@@ -21,7 +21,10 @@ def link_name(place: int) -> str:
 
 
 class AgentSettings(NamedTuple):
-    """Given to an agent over a link on which no other user can read the secret."""
+    """Given to an agent over a link on which no other user can read the secret.
+
+    One that is given no ranks is a *reserve*. It makes its imports, and waits for other settings.
+    """
 
     machine: int
     ranks: tuple[int, ...]
@@ -60,6 +63,7 @@ class AgentInfo(NamedTuple):
     name: str
     sample: dict[str, str]  # see `numerics.sample`
     generation: int = 0
+    was_reserve: bool = False
 
     @property
     def key(self) -> AgentKey:
@@ -89,6 +93,7 @@ class Work(NamedTuple):
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
     epoch: int = 0  # see `History`. In epoch 0, nothing is logged
     notes: dict[int, Note] | None = None  # by rank, if every rank has finished it already
+    cores: int = 0  # that each worker may borrow for it, since the others are waiting
 
     def for_ranks(self, ranks: frozenset[int]) -> "Work":
         payloads = [(own & ranks, data) for own, data in self.payloads]

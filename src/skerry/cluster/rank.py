@@ -43,6 +43,7 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
+from skerry.shipping.checks.first_calls import FirstCalls
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import (
     Semaphore,
@@ -132,6 +133,7 @@ def _serve(
 ) -> None:
     rank, board, standby = monitor.rank, monitor.board, None
     done: Done | None
+    borrowed = 0
     while True:
         enter(board, State.IDLE)
         if settings.cores:
@@ -157,7 +159,8 @@ def _serve(
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 if message.setup:
-                    _run_setup(message.setup)
+                    FirstCalls.prepare = partial(_run_setup, message.setup)
+                    FirstCalls.prepare()
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable
                 channel.send(frame(Done(message.number, {rank: values.encode(room)})))
@@ -169,6 +172,8 @@ def _serve(
                 replies = {rank: values.encode(executor.inventory())}
                 channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):
+                if message.cores != borrowed:
+                    worker.cores = max(1, settings.cores, borrowed := message.cores)
                 done = _run_batch(worker, executor, standby, message)
                 worker.rests += not (messages or is_readable(channel.sock, 0))
                 channel.send(frame(done))

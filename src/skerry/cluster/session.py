@@ -355,11 +355,14 @@ class Session:
                             self._hear(relay.children[fd])
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
+                    elif self.successions.is_waiting and (failure := relay.overdue()):
+                        self._reports.append(failure)
                     if self.keeps_logs and self.failure is None:
                         self._mend()
                     if self._reports:
                         self._judge()
                     is_hurried = bool(self._reports) or self.successions.is_starting
+                    is_hurried |= self.successions.is_waiting
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
 

@@ -34,7 +34,7 @@ from skerry.cluster.messages import (
     Start,
     Work,
 )
-from skerry.cluster.pace import Laggards, Trial
+from skerry.cluster.pace import Laggards, Trial, summary
 from skerry.cluster.relay import Child, Relay, agents_below, describe, ranks_from
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
@@ -42,6 +42,7 @@ from skerry.net.transport import UNPROMOTED
 from skerry.net.wire import frame
 from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK
+from skerry.units import format_bytes
 
 _WINDOW = 16  # batches that a successor is sent ahead of those that it has finished
 _STOPPED_TICKS = 3  # after which a stopped worker is suspected
@@ -102,6 +103,8 @@ class Successions:
         self.recoveries = 0  # Successions that overlap count as one.
         self.cause: str | None = None  # of the last
         self.on_fault: Callable[[], None] = lambda: None
+        if self.history:
+            launcher.hosts.stand_by(0)
 
     @property
     def counts(self) -> Counter[str]:
@@ -112,6 +115,11 @@ class Successions:
         return any(
             not x.successors or (x.cause and x.repeats is None) for x in self._cases.values()
         )
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a successor has nothing to do until the deadline."""
+        return any(not (x.cause or x.trial) and x.finished == x.fed for x in self._cases.values())
 
     @property
     def pending(self) -> Failed | None:
@@ -131,6 +139,7 @@ class Successions:
     def note(self, done: Done) -> None:
         if self.history and done.number > self.history.before:
             self.history.note(done)
+            self.counts["kept copies"] += sum(note.kept_copies for note in done.notes.values())
 
     def forget(self) -> None:
         """No successor can repeat what has been sent so far."""
@@ -194,12 +203,27 @@ class Successions:
             if agent.key not in self._cases and self._is_possible(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
                 self._begin(agent)
+        if not self._cases:
+            self._launcher.hosts.stand_by(max((x.memory for x in news.readings), default=0))
+        self._log_progress()
         if self._cases or not self.history:
             self._laggards.forget()
         elif (slow := self._laggards.look(self.agents, news.readings)) and self._is_possible(slow):
             _log.info("skerry: %s is slow, so a successor is trying its work", describe(slow))
             self._begin(slow).trial = Trial(self.history.finished, self.history.seconds_after)
         return self._without_explained_cuts(news.readings)
+
+    def _log_progress(self) -> None:
+        for case in self._cases.values():
+            beats = (child.heartbeat for child in case.successors if child.heartbeat)
+            if readings := [reading for beat in beats for reading in beat.readings]:
+                age = time.monotonic() - case.times["suspected"]
+                last = min(readings, key=lambda x: x.position)
+                _log.debug(
+                    "skerry: after %.1f s the successors of %s are at batch %.2f, with %s; %s",
+                    *(age, describe(case.old), last.position, format_bytes(last.memory)),
+                    summary(readings),
+                )
 
     def advance(self) -> None:
         """Called whenever anything has been heard, and often while an agent `is_starting`."""
@@ -355,12 +379,19 @@ class Successions:
             if case.repeats is None and any(b"" in note.transcripts.values() for note in notes):
                 case.is_held = True
                 return
-            for child in case.successors:
-                self._relay.send(child.channel, frame(work.for_ranks(child.ranks)))
+            # A trial must be run on equal terms.
+            may_borrow = case.cause or not case.trial or work.number <= case.trial.first
+            for child, agent in case.successors.items():
+                own = work._replace(cores=self._idle_cores(agent) if may_borrow else 0)
+                self._relay.send(child.channel, frame(own.for_ranks(child.ranks)))
             case.fed += 1
         if case.repeats is not None and not case.handover and case.fed == history.sent:
             for child in case.successors:
                 child.is_in_step = True
+
+    def _idle_cores(self, agent: AgentInfo) -> int:
+        started = (x.started for x in self._cases.values() if isinstance(x.started, list))
+        return self._launcher.hosts.idle_cores(agent.key, [x.key for y in started for x, _ in y])
 
     def _is_behind(self, case: _Case) -> bool:
         return not all(child.is_in_step for child in case.successors)
@@ -373,6 +404,7 @@ class Successions:
         now, times = time.monotonic(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
+        self.counts.update("reserves" for x in case.successors.values() if x.was_reserve)
         if not self.pending:  # Not before, or a restart would count the same fault again.
             self.on_fault()
         self.recoveries, self.cause = self.recoveries + (not self.pending), case.cause.reason

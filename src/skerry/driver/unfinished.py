@@ -67,6 +67,8 @@ def copy_to(program: Program, root: Node, copies: dict[Node, Node]) -> Node:
             own = copies[node] = Node(node.step, operands, node.arguments, node.site)
             own.seen, own.is_loaded = node.seen, node.rereadable and node.name is None
             if node.name is not None:
+                # Without its lineage it could not be made again, so it must not give way.
+                own.is_asked = node.is_asked or node.is_cut or bool(node.operands)
                 program.graph.store(own, node.name)
                 program.graph.place(own, node.on_disk)
     return copies[root]

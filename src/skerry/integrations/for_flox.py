@@ -66,6 +66,8 @@ def _reduce(
     way: Function = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
     if func in ("any", "all") and x.dtype.kind in "fc":
         way = functools.partial(_by_truth, func == "all" or _is_nan_true(engine))
+    if func in ("any", "all") and not options["min_count"] and _may_lack(codes, axes, shape):
+        options["fill_value"] = _truth_of_nothing(func, engine, options.get("fill_value"))
     reduced = way(x, codes, len(axes), math.prod(shape), func, options)
     labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
     return (reduced.reshape(*reduced.shape[:-1], *shape), *labels)
@@ -76,6 +78,20 @@ def _is_nan_true(engine: Any) -> bool:
     """flox's engines disagree, and its default one depends on what is installed."""
     gap, group = np.array([np.nan]), np.array([0])
     return bool(flox.groupby_reduce(gap, group, func="any", engine=engine)[0][0])
+
+
+def _truth_of_nothing(func: str, engine: Any, fill: Any) -> Any:
+    """With no `min_count`, an empty group gets what the engine starts from, which may ignore
+    `fill`. To ask may compile that engine, for a second or so."""
+    given: Any = {"expected_groups": np.arange(2), "fill_value": fill, "min_count": 0}
+    flag, group = np.array([True]), np.array([0])
+    return flox.groupby_reduce(flag, group, func=func, engine=engine, **given)[0][1]
+
+
+def _may_lack(codes: Any, axes: Any, shape: tuple[int, ...]) -> bool:
+    """Whether some group may have no members."""
+    is_known = not isinstance(codes, Array) and len(axes) == codes.ndim
+    return not (is_known and _sizes(codes, math.prod(shape)).all())
 
 
 def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, list[Any]]:

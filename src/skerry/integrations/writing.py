@@ -21,6 +21,7 @@ from skerry.driver import dry_run
 from skerry.driver.program import sites
 from skerry.driver.program.program import Program
 from skerry.errors import PlanError
+from skerry.integrations.wrapping import holds_a_lock
 from skerry.integrations.xarray.pending_fills import PendingFill, opener_of
 from skerry.integrations.xarray.without_dask import HAS_DASK, delayed
 from skerry.io.formats import versions
@@ -111,18 +112,9 @@ def as_errand(
     programs = {x._program for x in arrays}
     for program in programs:
         program.refuse_handlers()
-    locks: list[Any] = [program.lock for program in programs]
-    locks += (lock for lock in needed if hasattr(lock, "_is_owned"))
-    if h5py := sys.modules.get("h5py._objects"):  # it holds its own while it visits a file
-        locks.append(h5py.phil)
-    if any(lock._is_owned() for lock in locks) or not drafts.is_local(path):
+    if holds_a_lock([*(x.lock for x in programs), *needed]) or not drafts.is_local(path):
         return write()
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    users = next((x for x in frames if not sites.is_library(x.f_code.co_filename)), None)
-
-    def work() -> _T:
-        sites.frame_that_waits.set(users or sites.frame_that_waits.get())
-        return write()
+    work = sites.from_this_line(write)
 
     def stop() -> None:
         for program in programs:

@@ -176,10 +176,12 @@ class _FailingAlone(NamedTuple):
         pass
 
     def __exit__(self, kind: Any, error: BaseException | None, traceback: Any) -> None:
+        if error is None:
+            return
         for earlier in chain_of(error):
             if isinstance(earlier, Cancelled):
                 earlier.has_escaped = True
-        if error is None or type(error).__module__.startswith("skerry."):
+        if type(error).__module__.startswith("skerry."):
             return
         if isinstance(error, MemoryError) or not isinstance(error, Exception):
             said = f"MemoryError: {error}" if isinstance(error, MemoryError) else repr(error)
@@ -321,8 +323,9 @@ class Restored:
 
     def __call__(self, *blocks: Any) -> Any:
         args = (self.tables[k][x] if k in self.tables else x for k, x in enumerate(blocks))
-        returned = self.function(*args, **self.kwargs)
-        if self.dtypes is None:
+        returned = self.function(*(args if self.tables else blocks), **self.kwargs)
+        is_one = isinstance(returned, np.generic) and type(self.dtypes) is list
+        if self.dtypes is None or (is_one and [returned.dtype] == self.dtypes):
             return returned
         several = isinstance(returned, tuple)
         pairs = zip(returned if several else [returned], np.ravel(self.dtypes), strict=True)

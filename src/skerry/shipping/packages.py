@@ -26,7 +26,7 @@ _REQUIRED = """
     multipledispatch narwhals networkx numpy_groupies packaging param partd patsy platformdirs pooch
     properscoring psutil pyarrow pycparser pyct pylab pyparsing pytz requests six sortedcontainers
     tblib threadpoolctl tifffile tlz toolz tornado tqdm traitlets typing_extensions tzdata urllib3
-    wrapt xhistogram yamale yaml zict zipp
+    wrapt xhistogram yamale yaml zict zipp zstandard
     """.split()  # noqa: SIM905
 # These run the user's code, and may put their own names in it, as pytest does in an `assert`.
 _RUNNERS = "IPython", "_pytest", "mpi4py", "pytest", "ray"

@@ -120,6 +120,14 @@ def is_local(file: int) -> bool:
     return not _libc.fstatfs(file, status := (ctypes.c_long * 32)()) and status[0] in kinds
 
 
+def start_writeback(file: IO[bytes]) -> None:
+    """Have the disk begin on a file now, so that a later sync has little to wait for. That sync
+    still reports any error."""
+    file.flush()
+    only_start, everything = 2, ctypes.c_int64(0)  # SYNC_FILE_RANGE_WRITE
+    _libc.sync_file_range(file.fileno(), everything, everything, only_start)
+
+
 def has_writers(file: int) -> bool | None:
     """Whether any process has a file open for writing, or None if the kernel will not say.
 
@@ -218,6 +226,13 @@ def _userfaultfd() -> int:
 def processor_time(pid: int) -> int:
     """In nanoseconds, where /proc counts only whole ticks. It reads the process's own clock."""
     return time.clock_gettime_ns(~pid << 3 | 2)  # as `clock_getcpuclockid` numbers it
+
+
+def thread_time(clock: int) -> float:
+    """What a thread's processor clock shows, or 0 if that thread has ended."""
+    with contextlib.suppress(OSError):
+        return time.clock_gettime(clock)
+    return 0.0
 
 
 def stat_of(pid: int) -> list[str]:

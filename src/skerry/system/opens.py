@@ -29,6 +29,7 @@ class _Syscalls(NamedTuple):
     seccomp: int
     openat: int
     open: tuple[int, ...]
+    read: tuple[int, ...]  # It names a file that was already open.
     unfollowed: tuple[int, ...]  # connect, execve, execveat and openat2
     # creat, truncate, those that change a name, and getppid, by which Numba refuses a copy
     skipped: tuple[int, ...]
@@ -37,15 +38,17 @@ class _Syscalls(NamedTuple):
 class Trace(NamedTuple):
     opened: dict[str, int]  # each path, with the flags of all its opens
     is_whole: bool  # The call returned True, and had asked for no program or server.
+    reads: int = 0  # by the thread that made it, as `count_of_reads` counts
 
 
 _SYSCALLS = {
     "x86_64": _Syscalls(
-        *(0xC000003E, 317, 257, (2,), (42, 59, 322, 437)),
+        *(0xC000003E, 317, 257, (2,), (0, 17, 19, 295, 327), (42, 59, 322, 437)),
         (76, *range(82, 89), 110, 258, *range(263, 267), 316),
     ),
     "aarch64": _Syscalls(
-        0xC00000B7, 277, 56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)
+        *(0xC00000B7, 277, 56, (), (63, 65, 67, 69, 286), (203, 221, 281, 437)),
+        (*range(34, 39), 45, 173, 276),
     ),
 }.get(platform.machine())
 _LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
@@ -82,9 +85,10 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
             try:
                 end_with_parent()
                 _share_no_file(but=theirs.fileno())
-                socket.send_fds(theirs, [b"."], [_hold_opens(_SYSCALLS)])
+                socket.send_fds(theirs, [b"."], [listener := _hold_opens(_SYSCALLS)])
+                os.close(listener)  # or a program that the call starts would wait on it for ever
                 # OpenMP's threads are gone, and it makes new ones only for a new thread.
-                (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
+                (thread := threading.Thread(target=_make, args=(call, theirs))).start()
                 thread.join()
             finally:
                 os._exit(0)
@@ -100,11 +104,19 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         end = time.monotonic() + seconds
         while (left := end - time.monotonic()) > 0 and (ready := poller.poll(1000 * left)):
             if ready != [(listener, select.POLLIN)]:
-                return Trace(opened, bool(ours.recv(1)))
+                reads = ours.recv(8)
+                return Trace(opened, bool(reads), int.from_bytes(reads))
             with contextlib.suppress(FileNotFoundError):  # The call was taken back.
                 path, flags = _answer(listener, _SYSCALLS)
-                opened[path] = flags | opened.get(path, 0)
+                if not path.startswith("/proc/"):  # where we count reads, and pipes seem to be
+                    opened[path] = flags | opened.get(path, 0)
     return Trace(opened, False)
+
+
+def _make(call: Callable[[], bool], answer: socket.socket) -> None:
+    before = count_of_reads("thread-self")
+    if call():
+        answer.send(max(0, count_of_reads("thread-self") - before - 1).to_bytes(8))
 
 
 def _share_no_file(but: int) -> None:
@@ -120,10 +132,10 @@ def _share_no_file(but: int) -> None:
 
 
 def _hold_opens(calls: _Syscalls) -> int:
-    """Make each open wait for an answer, on the descriptor that is returned."""
+    """Make each open and read wait for an answer, on the descriptor that is returned."""
     steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, calls.architecture), (_RETURN, 0, 0, _FAIL)]
     steps.append((_LOAD, 0, 0, 0))
-    held = calls.openat, *calls.open, *calls.unfollowed
+    held = calls.openat, *calls.open, *calls.read, *calls.unfollowed
     for outcome, numbers in (_NOTIFY, held), (_SKIP, calls.skipped):
         for number in numbers:
             steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcome)
@@ -139,6 +151,10 @@ def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
     number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
     if code in calls.unfollowed:  # It fails when the listener closes.
         raise OSError("the trace cannot follow this call")
+    if code in calls.read:
+        name = os.path.realpath(f"/proc/{thread}/fd/{ctypes.c_int(arguments[0]).value}")
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, 0, 0, _CONTINUE))
+        return name, os.O_RDONLY
     folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
     with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
         name = os.fsdecode(os.pread(memory.fileno(), _LONGEST_PATH, address).partition(b"\0")[0])

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import mmap
 from abc import abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
@@ -98,7 +99,7 @@ class Chunked(Lazy):
         """On disk, the bits of each block are added up in memory, and again at the end."""
         with spill.unshielded():
             out = memory.empty(extent(box), self.dtype)
-        if pages_of(out) is None or failure_of(out):
+        if (pages := pages_of(out)) is None or failure_of(out):
             if out.size:
                 self._decode(box, out)
             return out
@@ -107,6 +108,8 @@ class Chunked(Lazy):
             self._decode(_within(box, own), part := np.empty(extent(own), self.dtype))
             written += spill.sum_of_bits(part)
             assign(inside(out, own), part)
+            if part.nbytes > _SLAB:  # The next one's buffers would grow faster than `trim` looks.
+                pages.madvise(mmap.MADV_DONTNEED)  # The file has no shield, so nothing is lost.
         spill.seal(out)  # first, so that no damage falls between the check and the checksums
         spill.check_sum(out, written)
         spill.shield(out)

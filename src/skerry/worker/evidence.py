@@ -87,7 +87,7 @@ class Evidence:
     samples: list[Sample] = field(default_factory=list)
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
-    opener: Opener = field(default_factory=Opener)
+    opener: Opener = field(default_factory=lambda: Opener(_folder))
     file: BlockFile | None = None
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
@@ -201,10 +201,17 @@ def _send_page(worker: Worker, shards: list[Any], rank: int, application: int, p
         worker.reply = file.page(page)
 
 
+@acting
+def _tell_kept(worker: Worker, shards: list[Any], application: int) -> None:
+    if own := docket.evidence.get(application):
+        worker.reply = own.opener.kept()
+
+
 def _settle(worker: Worker, shards: list[Any], verdicts: Mapping[int, Fault | None]) -> None:
     docket.settle(verdicts)
 
 
 TESTIFY = Task(_testify, replies=True, alone=True)
 SEND_PAGE = Task(_send_page, replies=True, alone=True)
+TELL_KEPT = Task(_tell_kept, replies=True, alone=True)
 SETTLE = Task(_settle, replies=True, alone=True)

@@ -39,6 +39,7 @@ class Note(NamedTuple):
     choices: dict[int, bytes] = {}  # noqa: RUF012  See `Worker.declare`.
     awaits_verdict: bool = False  # on evidence that a successor would not have
     has_lost_log: bool = False
+    kept_copies: int = 0
 
 
 BLANK = Note()
@@ -60,9 +61,13 @@ class Repeater:
         self._awaits_verdict = False
         # An earlier worker may have made other values, in batches that left no note.
         self.may_have_differed = False
+        # If an earlier worker may have begun this batch: the disk of each saved file that it left,
+        # and that has served.
+        self.kept_copies: list[str] | None = None
 
     def begin(self, earlier: Note | None) -> None:
         self._earlier, self._mark, self._transcripts, self._choices = earlier, 0, {}, {}
+        self.kept_copies = [] if self._transport.is_repeating else None
 
     def end(self, held: Collection[int]) -> Note:
         """Raises if this batch has been repeated, and has gone otherwise."""
@@ -75,9 +80,9 @@ class Repeater:
         self._unsure = {name for name in self._unsure if name in held}
         has_shown = self._awaits_verdict or bool(self._transcripts) or reply is not None
         self._awaits_verdict = has_shown and bool(docket.evidence)
-        has_lost_log = not self._transport.log
+        has_lost_log, kept = not self._transport.log, len(self.kept_copies or ())
         return Note(
-            self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log
+            self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log, kept
         )
 
     def observe(

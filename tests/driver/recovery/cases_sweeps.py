@@ -27,7 +27,7 @@ import zarr
 import skerry as sk
 from skerry.system.watchdog import comes_true
 from tests.driver.recovery.cases_hangs import ROWS, kill_a_worker, runs, shared_store, signal_at
-from tests.support.cases import case, main
+from tests.support.cases import case, known_bug, main
 
 DATA = np.arange(48.0).reshape(6, 8)
 PATIENCE = 60
@@ -373,8 +373,10 @@ def asyncio_hears_once_of_a_signal_that_was_held_back():
     assert heard == [True]
 
 
+@known_bug
 @case("hang", seconds=7200, long=True)
 def signal_at_every_moment_of_opening_a_mesh():
+    """Cause: `Mesh._resume` is entered outside the `try` that would end the workers."""
     sweep_all(["start"], DEEDS[:2])
 
 

@@ -12,7 +12,7 @@ import zarr
 import skerry as sk
 from skerry.driver.data import saving, transfers
 from skerry.driver.recovery import checkpoints, lineage, policy
-from skerry.io.store import places
+from skerry.io.store import base, stand_ins
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -132,13 +132,13 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
 
 def unwatched(monkeypatch, store, machines):
     """A mesh whose store is neither repaired nor looked at in the background."""
-    monkeypatch.setattr(places.StandIns, "watch", lambda _: None)
+    monkeypatch.setattr(stand_ins.StandIns, "watch", lambda _: None)
     return sk.Mesh(3, machines=machines, store=store, on_failure="recover")
 
 
 @pytest.mark.parametrize("looks_in_vain", [0, 1])
 def test_a_recovery_outlasts_the_disks_servers(tmp_path, monkeypatch, looks_in_vain):
-    data, look = np.arange(1e6), places.Store.look_for_disks
+    data, look = np.arange(1e6), base.Store.look_for_disks
     with unwatched(monkeypatch, tmp_path, 3) as mesh:
         sk.save(sk.asarray(data), "state")
         saved = sk.load("state") + 1
@@ -146,7 +146,7 @@ def test_a_recovery_outlasts_the_disks_servers(tmp_path, monkeypatch, looks_in_v
         loaded = sk.load("state") * 2
         mesh.wait()
         looks = iter([bool] * looks_in_vain)
-        monkeypatch.setattr(places.Store, "look_for_disks", lambda own: next(looks, look)(own))
+        monkeypatch.setattr(base.Store, "look_for_disks", lambda own: next(looks, look)(own))
         for server in mesh._store._servers.values():
             server.kill()
             server.wait()

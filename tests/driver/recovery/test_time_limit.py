@@ -1,6 +1,7 @@
 """When a mesh gives up its job. `tests/cluster/test_slurm.py` has it do so under a real Slurm."""
 
 import math
+import os
 import time
 from types import SimpleNamespace as Stub
 
@@ -13,6 +14,7 @@ import skerry as sk
 from skerry.cluster.remote.slurm.commands import JobStatus
 from skerry.cluster.remote.slurm.job import SlurmJob
 from skerry.driver.recovery.time_limit import ShortBatches, TimeLimit
+from skerry.driver.verdicts import Verdicts
 from skerry.plan.steps import Report
 
 DATA = np.arange(2e6).reshape(2000, 1000)
@@ -32,6 +34,7 @@ def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
 
     busy = Stub(acquire=lambda blocking: False)
     program, released = Stub(lock=busy, before_next=[], graph=Stub(nbytes=0)), []
+    program.verdicts = Verdicts(None, None)
     supervisor, launcher = Stub(failure=None), Stub(can_renew=True)
     limit = TimeLimit(program, supervisor, Stub(release=release), launcher)
     begin_job(-1)
@@ -48,11 +51,44 @@ def test_a_jobs_overtime_does_not_make_the_next_seem_futile(began_with, is_futil
     session = Stub(failure=None, finished=0, busy=True, worked=0.0, secured=0.0)
     supervisor = Stub(failure=None, newest=session, current=None)
     launcher = Stub(can_renew=True, ends=time.monotonic() + 60)
-    limit = TimeLimit(Stub(), supervisor, Stub(), launcher)
+    limit = TimeLimit(Stub(verdicts=Stub()), supervisor, Stub(), launcher)
     limit.look()
     launcher.ends, session.worked = time.monotonic() - 29, began_with + 29
     limit.look()
     assert launcher.is_futile == is_futile
+
+
+@pytest.mark.parametrize(("turns", "moves"), [(0, False), (8, True)])
+def test_a_job_is_given_up_early_enough_for_the_audits_that_its_checkpoint_awaits(turns, moves):
+    session = Stub(failure=None, finished=0, busy=False, worked=0.0, secured=0.0)
+    program = Stub(lock=Stub(acquire=lambda blocking: False), before_next=[], graph=Stub(nbytes=0))
+    program.verdicts = verdicts = Verdicts(None, None)
+    launcher = Stub(can_renew=True, ends=time.monotonic() + 240)
+    limit = TimeLimit(program, Stub(newest=session, current=session), Stub(), launcher)
+    limit.look()
+    limit._ready, limit._longest_batch = launcher.ends - 3600, 20
+    for _ in range(turns):
+        verdicts.expect([verdicts.application(abs, Stub(name="step"), 0, 1, True)])
+    limit.look()
+    assert bool(program.before_next) == moves
+
+
+@pytest.mark.parametrize(
+    ("audit", "left", "is_audited"), [("auto", 0, False), ("auto", 3600, True), ("all", 0, True)]
+)
+def test_an_audit_that_was_not_asked_for_does_not_outlast_the_job(
+    tmp_path, monkeypatch, audit, left, is_audited
+):
+    def slow(rows):
+        (tmp_path / str(os.getpid())).touch()
+        time.sleep(0.3)
+        return rows
+
+    monkeypatch.setattr(TimeLimit, "look", lambda _: None)
+    with sk.Mesh(1, audit=audit) as mesh:
+        mesh._time_limit._launcher = Stub(can_renew=True, ends=time.monotonic() + left)
+        assert sk.apply_gufunc(slow, "(n)->(n)", sk.ones((1, 3)), output_dtypes=float).sum() == 3
+    assert (tmp_path / str(os.getpid())).exists() == is_audited
 
 
 def test_asking_slurm_again_does_not_forget_the_overtime():

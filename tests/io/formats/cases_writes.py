@@ -26,7 +26,7 @@ import skerry as sk
 from skerry.integrations import writing
 from skerry.io.formats.netcdf import contents
 from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import openers
 from skerry.io.formats.zarr.publish import leases, trees
 from skerry.system.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
@@ -353,13 +353,9 @@ def a_delayed_write_under_a_client_frees_its_arrays_without_the_garbage_collecto
             assert comes_true(are_freed, within=10, pause=0.2), f"{write.__name__} keeps an array"
 
 
-@known_bug
 @case("hang", seconds=60)
 def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
-    """As when one of Lustre's servers of data is down, and that of its metadata is not.
-
-    Cause: nothing tells that from the sync of a large file, which may rightly take minutes.
-    """
+    """As when one of Lustre's servers of data is down, and that of its metadata is not."""
     thaw = threading.Event()
     with (
         sk.Mesh(1),
@@ -394,7 +390,7 @@ def leave_lease(store, **told):
 def a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody():
     """Cause: where a store ignores conditions, a late deletion would spoil any write."""
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = stores.store_at("s3://ocean/sst", None, read_only=False)
+        store = openers.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=["another machine"])
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
 
@@ -411,7 +407,7 @@ def a_dead_scripts_deletion_that_the_store_is_slow_to_make_spoils_no_write():
     """Its request lands after its lease has been silent for 20 s, and has been taken over."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = stores.store_at("s3://ocean/sst", None, read_only=False)
+        store = openers.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, deleted=["sst/c/0/0"], process=process)
         with contextlib.suppress(sk.StoreError):
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")
@@ -425,7 +421,7 @@ def a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again():
     """Cause: its template deletes the very chunks that it then fills, so those are spared."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = stores.store_at("s3://ocean/sst", None, read_only=False)
+        store = openers.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, deleted=["sst/c/0/0"], process=process)
         dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w", compute=False).compute()
 
@@ -435,7 +431,7 @@ def a_dead_scripts_slow_deletion_of_metadata_spoils_no_write():
     """It could not be fenced, and lands after its lease has been silent for 20 s."""
     process = dead_process()
     with s3_server(), sk.Mesh(1), mock.patch.object(folders, "PATIENCE", 0.3):
-        store = stores.store_at("s3://ocean/sst", None, read_only=False)
+        store = openers.store_at("s3://ocean/sst", None, read_only=False)
         leave_lease(store, is_final=True, process=process)
         with contextlib.suppress(sk.StoreError):
             dataset(sst=sk.ones((4, 5))).to_zarr(store, mode="w")

@@ -161,3 +161,27 @@ def test_one_that_was_cut_short_is_refused_or_left_out(mesh, tmp_path, form):
         xr.open_mfdataset(paths, chunked_array_type="skerry", **JOIN)
     with xr.open_mfdataset(paths, chunked_array_type="skerry", errors="ignore", **JOIN) as opened:
         assert_equal(opened.ice[::2, 0].values, [0, 1, 2, 3, 4, 6, 7])
+
+
+def test_headers_are_read_a_lot_ahead(mesh, tmp_path, by_xarray, monkeypatch):
+    monkeypatch.setattr(alike, "_LOT", 1)
+    count = COUNT + 2 * len(mesh.workers) + 1
+    paths = [write(tmp_path / f"{k}.nc", k % 10) for k in range(count)]
+    check(paths, by_xarray, 1)
+
+
+def test_one_that_changes_after_its_header_was_read_ahead_is_refused(mesh, tmp_path, monkeypatch):
+    def replace(dataset):
+        if dataset.day == 0:
+            mesh.wait()
+            write(tmp_path / "new", 99).replace(paths[later])
+        return dataset
+
+    monkeypatch.setattr(alike, "_LOT", 1)
+    later = len(mesh.workers)
+    paths = [write(tmp_path / f"{k}.nc", k) for k in range(COUNT + later)]
+    with (
+        xr.open_mfdataset(paths, chunked_array_type="skerry", preprocess=replace, **JOIN) as opened,
+        pytest.raises(sk.StoreError, match="has changed since it was opened"),
+    ):
+        opened.ice[2 * later].compute()

@@ -15,7 +15,7 @@ from zarr.experimental.cache_store import CacheStore
 from zarr.storage import LocalStore, MemoryStore, WrapperStore
 
 import skerry as sk
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import staleness
 from tests.io.formats.test_publishing import objects  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -239,7 +239,7 @@ def test_our_own_reads_enter_fsspecs_caches_one_at_a_time(mesh, tmp_path, monkey
     monkeypatch.setattr(kind, "_open", watched)
     assert_array_equal(sk.open_zarr(url, "v"), days(0, 4).v)
     assert not together.is_set()
-    stores.check_cached_labels(array)
+    staleness.check_cached_labels(array)
     assert not together.is_set()
 
 

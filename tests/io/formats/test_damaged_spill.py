@@ -15,8 +15,8 @@ import skerry as sk
 from skerry.api.grouping import reduce_groups
 from skerry.ops import masks, rows
 from skerry.plan.steps import Task
-from skerry.worker import memory, shields, spill
-from skerry.worker.spill import Spill
+from skerry.worker import memory, spill
+from skerry.worker.spill import Spill, shields
 from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
 from tests.io.formats.test_spill import status
@@ -214,7 +214,7 @@ def damage_before_checksums(mesh, moment):
                     os.pwrite(file.descriptor, bytes([damaged]), place)
             return Spill.sound_checksums(self, file, runs)
 
-        old = weakref.WeakSet(spill.spill._live(spill._File))
+        old = weakref.WeakSet(spill.spill._live(spill.files.SpillFile))
         worker.reply = getattr(Spill, "readings", 0)
         Spill.sound_checksums = getattr(Spill, "sound_checksums", Spill._checksums)
         Spill._checksums, Spill.readings = damaging, 0
@@ -286,8 +286,8 @@ def take_half_of_the_descriptors(mesh):
     """Or so it seems to the worker. One stays open on each new spill file, to damage it by."""
 
     def take(*_):
-        spill.resource = SimpleNamespace(**vars(resource) | {"getrlimit": lambda _: (0, 0)})
-        spill._prepare = lambda descriptor, _: os.dup(descriptor)
+        spill.files.resource = SimpleNamespace(**vars(resource) | {"getrlimit": lambda _: (0, 0)})
+        spill.allocation.prepare = lambda descriptor, _: os.dup(descriptor)
 
     stop_the_pager(mesh)
     mesh._program.tell(Task(take))

@@ -22,7 +22,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import store_calls, stores
 from skerry.io.formats.zarr.publish import leases, object_tree, transaction, trees
 from skerry.io.formats.zarr.publish.leases import LEASES
 from skerry.io.formats.zarr.publish.object_tree import Objects
@@ -164,7 +164,7 @@ def test_a_writer_that_stops_as_it_deletes_chunks_keeps_others_only_from_those(
 def test_chunks_whose_deletion_got_no_answer_are_not_written(mesh, objects, monkeypatch, unrenewed):
     async def unanswered(tree, key, delete=Objects._delete):
         if key == "sst/c/2/0":
-            raise stores.Unanswered("the request may still land")
+            raise store_calls.Unanswered("the request may still land")
         await delete(tree, key)
 
     archive(objects)
@@ -204,7 +204,7 @@ def test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again(
         await delete(store, key)
 
     monkeypatch.setattr(stores, "delete_key", timed_out)
-    for module in folders, stores:
+    for module in folders, store_calls:
         monkeypatch.setattr(module, "now", lambda: now() + slept[0], raising=False)
     ours(-OLD).to_zarr(objects, mode="w")
     assert slept[0]

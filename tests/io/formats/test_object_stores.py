@@ -16,7 +16,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.io.formats.writing import folders
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import openers, store_calls
 from skerry.io.formats.zarr.publish import leases, object_tree, trees
 from skerry.io.formats.zarr.publish.object_tree import Objects
 from tests.io.formats.test_leases import stored, unrenewed  # noqa: F401
@@ -65,7 +65,7 @@ def gateway(s3):
 
         def store(self, below=""):
             options = s3 | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.server_port}"}
-            return stores.store_at(f"s3://ocean/{self.prefix}{below}", options, read_only=False)
+            return openers.store_at(f"s3://ocean/{self.prefix}{below}", options, read_only=False)
 
     with Server(("127.0.0.1", 0), Request) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -139,11 +139,11 @@ def test_a_late_deletion_of_metadata_is_fenced_or_keeps_others_out(
 @pytest.mark.usefixtures("unrenewed")
 def test_our_own_deletion_of_metadata_that_got_no_answer_keeps_us_out(monkeypatch):
     async def unanswered(*_):
-        raise stores.Unanswered("the request may still land")
+        raise store_calls.Unanswered("the request may still land")
 
     tree = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore()))
     monkeypatch.setattr(Objects, "_delete", unanswered)
-    with pytest.raises(stores.Unanswered), tree.claimed(""):
+    with pytest.raises(store_calls.Unanswered), tree.claimed(""):
         tree.delete("", ["zarr.json"])
     with pytest.raises(sk.StoreError, match="may yet delete"), tree.claimed(""):
         pass
@@ -169,3 +169,16 @@ def test_a_group_lists_a_member_that_was_replaced_through_a_store_of_its_own(mes
     else:
         sk.to_zarr(sk.asarray(-OLD[:3]), gateway.store("/g/sst"), overwrite=True)
     assert_array_equal(zarr.open_consolidated(root)["g/sst"][...], -OLD[:3])
+
+
+def test_an_opening_fetches_each_coordinate_once_and_checks_it(mesh, gateway):
+    labels = {"t": xr.date_range("2000", periods=3), "x": [5.0, 6.0]}
+    wanted = xr.Dataset({"sst": (("t", "x"), [[1.0, 2.0]] * 3)}, labels)
+    wanted.to_zarr(gateway.store())
+    asked = []
+    gateway.instead = lambda x: asked.append("listing" if "list-type" in x.path else x.path[-5:])
+    opened = xr.open_zarr(gateway.store(), chunked_array_type="skerry")
+    first, again = asked[: (listing := asked.index("listing"))], asked[listing:]
+    assert (first.count("t/c/0"), first.count("x/c/0")) == (1, 1)
+    assert {"t/c/0", "x/c/0"} <= set(again)
+    xr.testing.assert_identical(opened.compute(), wanted)

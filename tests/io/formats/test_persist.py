@@ -318,7 +318,7 @@ def test_but_first_it_tries(tmp_path, monkeypatch, place):
     if has_store:
         monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     else:
-        monkeypatch.setattr("skerry.worker.spill.is_in_memory", lambda folder: True)
+        monkeypatch.setattr("skerry.worker.spill.files.is_in_memory", lambda folder: True)
     store = (tmp_path / "store").as_uri() if has_store else None
     with sk.Mesh(2, store=store, on_failure="recover") as mesh:
         mesh._program.checkpoints._has_room = lambda nbytes: nbytes < 10**7

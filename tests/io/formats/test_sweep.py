@@ -9,6 +9,7 @@ import itertools
 import json
 import os
 import random
+import re
 import secrets
 import signal
 import subprocess
@@ -166,7 +167,7 @@ class Trials:
             self.overtake(replaces=moment % 2)
         elif harm == "kill":
             self.script.kill()
-            self.write_again()
+            self.write_after_a_kill()
         elif harm == "pause a worker":
             self.outlast_a_worker()
         else:
@@ -237,6 +238,24 @@ class Trials:
                     found = found[:1]
                     assert is_one_of(found, self.after(first, second)), "more than that is missing"
                 assert all(written <= view.keys() for view in found), outcome
+
+    def write_after_a_kill(self):
+        """Only S3 lets a deletion that is on its way be made harmless. Elsewhere the next writer is
+        refused, and changes nothing, until the lease that it names has been deleted."""
+        before = views(self.kind, self.store)
+        try:
+            self.write_again()
+        except sk.StoreError as error:
+            named = re.search(r"has stopped while it holds <.*, (.*)\)>(/.*), and may", str(error))
+            if not (named and self.store_kind == "fsspec" and self.kind in REPLACEMENTS):
+                raise
+            found, lease = views(self.kind, self.store), Path("".join(named.groups()))
+            template = [self.after(x) for x in self.halfway]  # Its filling is a write of its own.
+            assert all(map(is_same, before, found)) or is_one_of(found, *template)
+            told = json.loads(lease.read_text())
+            assert told["is_final"] or told["deleted"]
+            lease.unlink()
+            self.write_after_a_kill()
 
     def write_again(self):
         """As a job that is run again would. One that appends or creates first looks if it must."""

@@ -12,7 +12,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry import integrations
 from skerry.io.formats import versions
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import openers
 from tests.io.formats.test_versions import SIZE, by_another_engine, run, web_server
 from tests.support.servers import Server
 
@@ -278,7 +278,7 @@ def test_another_engines_file_must_be_older_than_the_process(early, restart, tmp
 def test_a_store_in_s3_is_compared_or_is_old(early, s3, monkeypatch):
     for name, value in s3.items():
         monkeypatch.setenv(name, value)
-    store = stores.store_at("s3://ocean/unrecorded", None, read_only=False)
+    store = openers.store_at("s3://ocean/unrecorded", None, read_only=False)
     write(forecast(), store, "zarr")
     ds = early(xr.open_zarr, store)
     assert ds.chunk(**SKERRY).sst.mean() == 13.5

@@ -7,13 +7,12 @@ from unittest import mock
 from skerry.io.store import repair
 from skerry.io.store.disks.disk import Disk
 from tests.io.store.test_crashes import load, save, store_at
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_silent_save_commits_though_a_disk_fails_as_it_is_being_given_up():
-    """Cause: two disks have promised not to take it, and the third cannot say that it has not."""
+    """Two disks have promised not to take it, and the third cannot say that it has not."""
 
     def call(disk, method, *arguments, **options):
         if disk._volume._root.name == "C":

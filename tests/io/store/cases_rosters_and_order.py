@@ -16,11 +16,11 @@ import pytest
 import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.places import StandIns
+from skerry.io.store.stand_ins import StandIns
 from skerry.io.store.standalone import Standalone
 from tests.io.store.cases_store import Servers, command, field, load, own_secret, save
 from tests.support import clusters
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 
 def lose_rosters(folder, count):
@@ -181,10 +181,9 @@ def repair_salvages_a_store_though_one_disk_answers_late():
         assert np.array_equal(load("x", url), field(0))
 
 
-@known_bug
 @case("promise")
 def repair_salvages_a_store_whose_last_roster_was_being_changed():
-    """Cause: that roster seems fit to be read, so it is kept, and the read is then refused."""
+    """Enough disks have that roster for a read, and yet every read of it is refused."""
 
     def ask(self, disks, method, *arguments, real=Fleet.ask):
         if method == "install":

@@ -23,7 +23,7 @@ import psutil
 import skerry as sk
 from skerry.io.store import pins
 from skerry.net import rpc
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports, init_store
 
 warnings.filterwarnings("ignore", "this store is one folder")
@@ -735,7 +735,7 @@ def large_mesh_hears_in_time_that_its_save_lacks_disks():
 @case("hang", measured=True)
 def large_mesh_hears_in_time_that_its_load_lacks_disks():
     """The workers' waits for one silent disk after another do not add up."""
-    from skerry.io.store.places import Store
+    from skerry.io.store.base import Store
 
     def pause_and_find(*arguments, real=Store.source):
         signal_to(servers, "abc", signal.SIGSTOP)
@@ -878,7 +878,6 @@ if "--name=c" in sys.orig_argv:
 """
 
 
-@known_bug
 @case("promise")
 def one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk():
     with Servers(repair_after=600, a=1, b=2, c=3) as servers:
@@ -893,7 +892,6 @@ def one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk():
         assert np.array_equal(load("x", url), field(0))
 
 
-@known_bug
 @case("promise")
 def record_on_a_bad_sector_hides_no_other_name_in_a_folder():
     save("x", field(0), url := Path("store").absolute().as_uri())
@@ -902,6 +900,18 @@ def record_on_a_bad_sector_hides_no_other_name_in_a_folder():
         sk.save(sk.ones(3), "sound")
     customise(BAD_SECTORS)
     assert "sound" in command("ls", url).stdout
+
+
+@case("lost")
+def error_that_passes_costs_a_folder_nothing_whatever_was_run_meanwhile():
+    save("x", field(0), url := Path("store").absolute().as_uri())
+    record = spoil_the_record_in("store/.skerry")
+    customise(BAD_SECTORS)
+    for done in command("verify", url), command("repair", url):
+        assert done.returncode and f"error in records/{record.name}" in done.stdout
+    assert command("rm", "--force", url, "x").returncode
+    record.chmod(0o600)
+    assert np.array_equal(load("x", url), field(0))
 
 
 def with_two_addresses():

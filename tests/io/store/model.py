@@ -31,7 +31,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.protocol import manifests, membership, records, salvaging
-from skerry.io.store.protocol.terms import Busy, NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol.terms import Busy, NoQuorum, Roster, Round, next_after, stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
 KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
@@ -116,6 +116,26 @@ def retrier(roster: Roster, nonce: str) -> Actor:
         version = yield from records.reserve_again(roster, KEY, first, 0, "7")
         yield "written", version
         found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def rewriter(roster: Roster, nonce: str, writes_again: bool = True) -> Actor:
+    """If a cleaner's promises bar its commit, it makes a second attempt, as a real save does."""
+
+    def act() -> Generator[Any, Any, None]:
+        first = yield from records.reserve(roster, KEY, 0, nonce)
+        yield "written", first
+        try:
+            found = yield from records.commit(roster, KEY, {"version": first, "arrays": []})
+        except records.Barred:
+            second = yield from records.reserve_again(roster, KEY, first, 0, "7")
+            if second != next_after(first):
+                return
+            if writes_again:
+                yield "written", second
+            found = yield from records.commit(roster, KEY, {"version": second, "arrays": []})
         yield "returned", found
 
     return act

@@ -14,8 +14,8 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import chunks, repair
+from skerry.io.store.base import Store
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
 from tests.io.store.support import chunk_files, eventually, version_folders

@@ -12,11 +12,11 @@ import psutil
 import pytest
 
 import skerry as sk
+from skerry.io.store.base import Store
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Conflict, Folder
-from skerry.io.store.places import Store
 from skerry.io.store.saving import Draft
 from skerry.system.threads import in_parallel
 from skerry.tools.cli import main

@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 import skerry as sk
-from skerry.io.store import places, repair, standalone
+from skerry.io.store import base, copies, repair, standalone
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.hurry import Hurry
 from skerry.io.store.protocol import membership
@@ -42,7 +42,7 @@ def large(servers, monkeypatch):  # noqa: F811
         "from skerry.io.store import repair\nrepair.Scrubber = lambda *_, **__: None"
     )
     monkeypatch.setenv("PYTHONPATH", str(servers.root), prepend=":")
-    monkeypatch.setattr(places, "HURRIED", 60.0)
+    monkeypatch.setattr(base, "HURRIED", 60.0)
     servers.add(7)
     servers.start(*range(10))
     servers.become("ann")
@@ -85,7 +85,7 @@ def test_a_small_save_asks_only_the_voters_and_its_own_disks(large, servers, cal
 
 def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypatch):  # noqa: F811
     """They would be waited for until long after this test has been stopped."""
-    monkeypatch.setattr(places, "HURRIED", 0.5)
+    monkeypatch.setattr(base, "HURRIED", 0.5)
     monkeypatch.setattr(rpc, "SILENCE", 3600.0)
     known, fresh = (standalone.Standalone(servers.url) for _ in range(2))
     save(known, 1)
@@ -96,6 +96,25 @@ def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypa
             store.deadline = 3600.0
             save_on(store, "machine-9", number)
             assert load(store) == number
+
+
+def test_a_save_finds_a_lost_machines_disk_silent_while_it_writes(large, monkeypatch):
+    def call(fleet, disk, *arguments, real=Fleet.call, **more):
+        if disk == "machine-9" and placed and disk not in fleet.silent:
+            fleet.pass_over([disk])
+            waited_in.append(arguments[0])
+        return real(fleet, disk, *arguments, **more)
+
+    def lose_the_machine():
+        placed[0] = "machine-8"
+        eventually(lambda: waited_in)
+
+    placed, waited_in = {}, []
+    monkeypatch.setattr(Fleet, "call", call)
+    monkeypatch.setattr(base, "_REMOVED_LATER", 0)
+    large._own_disks = lambda machines: dict(machines) or {0: "machine-9"}
+    save(large, 1, lose_the_machine, machines_now=placed.copy)
+    assert "finish" not in waited_in and load(large) == 1
 
 
 @pytest.fixture
@@ -118,7 +137,7 @@ def test_a_disk_that_is_only_late_serves_whatever_needs_it(large, servers, late,
     large.remember(None)
     assert not large.source(large.find("x"), "a", {}).disks.absent
     with monkeypatch.context() as patch:
-        patch.setattr(places, "_REMOVED_LATER", 0)
+        patch.setattr(base, "_REMOVED_LATER", 0)
         save_on(large, "machine-9", 1)
     assert "machine-9" in large.find("x").disks
 
@@ -135,7 +154,7 @@ def test_a_large_load_tells_the_workers_of_a_hung_disk(large, monkeypatch):
         return real(link, *arguments, **more)
 
     monkeypatch.setattr(rpc.Client, "call", call)
-    monkeypatch.setattr(places, "_REMOVED_LATER", 0)
+    monkeypatch.setattr(base, "_REMOVED_LATER", 0)
     pin = large.pin("x")
     assert large.source(pin.version, "a", {}).disks.absent == {"machine-9"}
 
@@ -175,6 +194,19 @@ def test_repair_makes_every_missing_copy_before_it_reads_the_others(tmp_path, ca
     mend(store)
     work = [method for _, method in calls if method in ("repair", "is_sound")]
     assert work == ["repair"] * 6 + ["is_sound"] * 12
+
+
+def test_repair_reads_from_the_disks_by_turns(tmp_path, monkeypatch):
+    with sk.Mesh(3, machines=3, store=tmp_path):
+        sk.save(sk.ones((3000, 8000)), "x")
+    shutil.rmtree(tmp_path / "machine-0/versions")
+    monkeypatch.setattr(copies, "_MOST_THREADS", 1)
+    sources = []
+    monkeypatch.setattr(copies._Copier, "_fetch", lambda *given: sources.extend(given[3]))
+    with store_at(tmp_path, [f"machine-{k}" for k in range(3)]).catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    turns = [sources[:k].count(disk) for k, disk in enumerate(sources)]
+    assert len(sources) >= 8 and turns == sorted(turns)
 
 
 def test_repair_goes_on_while_a_disk_restarts_and_leaves_its_copies_be(tmp_path):

@@ -13,8 +13,8 @@ import pytest
 import skerry as sk
 from skerry.io.store import chunks
 from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.places import StandIns
 from skerry.io.store.saving import Draft
+from skerry.io.store.stand_ins import StandIns
 from skerry.tools.cli import main
 from tests.io.store.support import (
     chunk_files,

@@ -27,6 +27,12 @@ def retrying(disks, other, **options):
     return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
 
 
+def barring(disks, **options):
+    roster = model.roster_of(disks)
+    actors = model.rewriter(roster, "9", **options), cleaner(roster, stamp(2, "9"))
+    return Scenario(disks, disks, actors)
+
+
 def loading(disks):
     roster = model.roster_of(disks)
     return Scenario(disks, disks, (saver(roster, "9"), loader(roster)))
@@ -77,6 +83,7 @@ SMALL = {
         "AB", "save", in_turn=True, snapshots=True
     ),
     "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
+    "a save that its cleaner bars, on 2": lambda: barring("AB"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
     "two saves, and an only disk that loses its roster": purging,
     "a salvage and a save": lambda: salvaging("ABC", "ABC", "save"),
@@ -92,6 +99,8 @@ LARGE = {
     "a save and its cleaner, on 3": lambda: cleaning("ABC"),
     "a second attempt and another save at once, on 2": lambda: retrying("AB", "save"),
     "a second attempt and a later save, on 3": lambda: retrying("ABC", "save", in_turn=True),
+    "a save that its cleaner bars, on 3": lambda: barring("ABC"),
+    "a save and a newcomer that can write nothing": lambda: choosing("BC", tuple(Voter.WRITES)),
     "a save and a load": lambda: loading("ABC"),
     "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
     "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),
@@ -211,3 +220,8 @@ def test_it_catches_collecting_too_eagerly(monkeypatch):
     monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
     with pytest.raises(Violation):
         explore(cleaning("AB"))
+
+
+def test_it_catches_a_barred_save_that_writes_no_new_chunks():
+    with pytest.raises(Violation, match="no chunks"):
+        explore(barring("AB", writes_again=False))

@@ -190,7 +190,7 @@ def test_a_large_save_does_not_wait_for_the_old_version_to_go(tmp_path, monkeypa
         return call(fleet, disk, method, *arguments, **more)
 
     call, has_returned = Fleet.call, threading.Event()
-    monkeypatch.setattr("skerry.io.store.places._REMOVED_LATER", 2**20)
+    monkeypatch.setattr("skerry.io.store.base._REMOVED_LATER", 2**20)
     monkeypatch.setattr(Fleet, "call", held_up)
     with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
         mesh._store._scrubber.stop()

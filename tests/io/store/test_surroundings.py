@@ -15,7 +15,8 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.volume import Folder
-from skerry.io.store.places import Shared, open_store
+from skerry.io.store.in_folders import Shared
+from skerry.io.store.places import open_store
 from skerry.io.store.protocol.terms import Awaited
 from skerry.io.store.saving import Draft
 from skerry.io.store.standalone import Standalone

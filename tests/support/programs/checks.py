@@ -6,8 +6,10 @@ import tempfile
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
+from unittest import mock
 
 import skerry as sk
+from skerry.cluster.launcher import Launcher
 from tests.support import loops
 from tests.support.programs import predictions
 from tests.support.programs.archived import generate_archived
@@ -32,13 +34,11 @@ def twins(shape: tuple[int, ...], fuses_across: bool = True) -> Iterator[tuple[s
     first, second = (1, min(2, max(shape)))[:: 1 if fuses_across else -1]
     options = {"machines": second, "on_failure": "recover"}
     mesh = partial(sk.Mesh, shape, memory_limit="1 GiB")  # The campaign's cap must fit spill too.
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        mesh(machines=first, fuse=False, store=f"file://{folder}/first") as plain,
-        mesh(store=f"file://{folder}/second", **options) as fused,
-    ):
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        plain = stack.enter_context(mesh(machines=first, fuse=False, store=f"file://{folder}/1"))
         # New workers would each import this after every kill.
-        fused._launcher.preload += (loops.__name__,)
+        with mock.patch.object(Launcher, "preload", (loops.__name__,)):
+            fused = stack.enter_context(mesh(store=f"file://{folder}/2", **options))
         yield plain, fused
 
 
@@ -87,6 +87,7 @@ def _beside_a_dry_run(
         assertion(Trial(predictions.foreseeable(program, exactly), folder), fused)
 
 
+SWEEPS = "refusal", "more room"  # the checks that only plan, under many limits
 KINDS = {
     "general": Kind(generate, {"bits": examine_general}),
     "staged": Kind(generate_staged, {"stress": examine_staged, "bits": examine_general}),

@@ -22,11 +22,11 @@ from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
 from skerry.io.store import chunks, reading
+from skerry.io.store.base import Machines, Store
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
-from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
@@ -237,12 +237,13 @@ def _commit(
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store, check = store_of(program), _check(program)
         how = _machines(program), write, check, [] if stamps is None else stamps, place, copies
+        save = partial(store.save, name, specs, *how, partial(_machines, program))
         try:
-            return store.save(name, specs, *how)
+            return save()
         except StoreError as error:
             if "No space" not in str(error) or not _drop_logs(program):
                 raise
-        return store.save(name, specs, *how)
+        return save()
 
 
 def _drop_logs(program: Program) -> bool:

@@ -10,6 +10,8 @@ from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.intervals import Box, Loop, Price, elements
 from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.layout.chunks import edges
+from skerry.ops.blockwise import Blockwise
+from skerry.ops.indexing import Take
 from skerry.ops.segments import SegmentReduce
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along, Regrouped
@@ -25,6 +27,8 @@ _ROWS = 32  # a tile is at most this many runs of memory, so that each is long
 _LARGEST = 8  # unless that would make it more than this many times the usual size
 _SEGMENTED = 8  # times the usual size, in a stage that reduces segments...
 _ROOMY = 8 * KiB  # ...if the limit has so many bytes for each element of a usual tile
+_CALLED = 16  # bytes of a tile that NumPy is called on, for each element of a usual one...
+_SHORT = 24  # ...in a stage of at most so many members. The buffers of more would leave the cache
 _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if it outgrows the cache
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
@@ -82,7 +86,7 @@ def choose(
     terms, ends = list(places), (tuple(map(places.get, own)) for own in (sinks, stored))
     steps = tuple([(x.step, x.kind, x.patches) for x in members])
     inputs = tuple([(x.spec, x.step.borrows) for x in terms[len(members) :]])
-    key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit
+    key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit, batch.spills_functions
     if not (tiling := _known.get(key)):  # another mesh's thread may clear them at any moment
         if len(_known) >= _MOST_KNOWN:
             _known.clear()
@@ -101,11 +105,19 @@ def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
 
 
 def _usual_tile(members: Sequence[Term], batch: Batch) -> int:
-    """A segment does not start where a tile does, so each tile takes it several calls."""
-    is_segmented = any(type(getattr(x.step, "kernel", None)) is SegmentReduce for x in members)
-    is_roomy = batch.limit >= _ROOMY * batch.policy.tile
-    is_roomy &= not any(x.step.is_file for x in members)  # whose chunks a tile must hold
-    return batch.policy.tile * (_SEGMENTED if is_segmented and is_roomy else 1)
+    """Larger, if there is room, where each tile takes calls of Python. A segment does not start
+    where a tile does, so it takes several. A file's chunks would have to be held."""
+    tile, kernels = batch.policy.tile, [getattr(x.step, "kernel", None) for x in members]
+    if batch.limit < _ROOMY * tile or any(x.step.is_file for x in members):
+        return tile
+    if SegmentReduce in map(type, kernels):
+        return tile * _SEGMENTED
+    is_called = any(
+        x.costly if isinstance(x, Pointwise) else type(x) in (Blockwise, Take) for x in kernels
+    )
+    if not is_called or len(members) > _SHORT or any(x.step.foreign for x in members):
+        return tile
+    return tile * max(1, _CALLED // max(4, *(x.spec.dtype.itemsize for x in members)))
 
 
 class _Nest:
@@ -136,6 +148,8 @@ class _Nest:
             self._cut(loop)
             if loop in slabs:
                 self._thin(loop)
+        self._spills_functions = batch.spills_functions
+        self._cover_blocks(sorted(loops, key=slabs.__contains__), (1, 2, _MOST_CALLS))
         # A lazy stage keeps all its loops, since its reader may want thinner tiles.
         self._loops = [x for x in loops if self._is_free or not stored or x.extent < x.length]
         is_carried = {loop: loop.price is Price.CARRIED and not self._files for loop in loops}
@@ -150,6 +164,27 @@ class _Nest:
             loop = interval.loop and interval.loop.root
             if loop and loop.price is not Price.NEVER and loop.extent > most:
                 loop.extent = max(most, loop.margin // _MOST_REPEATS)
+        self._cover_blocks(self._loops[::-1], [_MOST_CALLS])
+
+    def _cover_blocks(self, loops: list[Loop], calls: Sequence[int]) -> None:
+        """A tile calls a user's function on each whole block that it touches. If too many would,
+        they grow along these loops in turn, for the fewest `calls` that there is room for."""
+        boxes = [self._needs[x] for x in self._members if x.step.foreign]
+        if self._spills_functions or max(map(_tiles_sharing, boxes), default=0) <= _MOST_CALLS:
+            return
+        usual = [loop.extent for loop in loops]
+        for most in calls:
+            for loop, extent in zip(loops, usual, strict=True):
+                loop.extent = extent
+            for box, loop in itertools.product(boxes, loops):
+                block = min(loop.length, _blocks(box).get(loop, 1))
+                while loop.extent < block and _tiles_sharing(box) > most:
+                    longest = loop.length if loop.price is Price.CARRIED else block
+                    loop.extent = min(2 * loop.extent, longest)
+            buffers = (self._tile_bytes(x) for x in self._members if self._is_buffered(x))
+            scratch = sum(buffers) + max(x.step.scratch for x in self._members)
+            if scratch + sum(map(self._chunks_held, self._files)) <= self._limit:
+                return
 
     def tiling(self) -> Tiling:
         numbers = {loop: k for k, loop in enumerate(self._loops)}
@@ -356,6 +391,13 @@ class _Nest:
         )
         ring = (waiting + 1 + bool(waiting)) * elements(cell) * sink.spec.dtype.itemsize
         return None if waiting and NARROW * ring > sink.nbytes else ring * shifts
+
+
+def _blocks(box: Box) -> dict[Loop, int]:
+    """How many indices of each loop fall within one block of a user's function."""
+    return {
+        x.loop.root: round(1 / abs(x.scale)) for side in box for x in side if x.loop and x.scale
+    }
 
 
 def _tiles_sharing(box: Box) -> float:

@@ -47,6 +47,7 @@ class TimeLimit:
         self._session: Session | None = None
         self._has_tried = False
         self._whole_job = 0.0  # seconds. A recovery begins a session with only part of them left
+        program.verdicts.time_left = self._time_for_audits
 
     def look(self) -> None:
         launcher, session, now = self._launcher, self._supervisor.newest, time.monotonic()
@@ -79,9 +80,19 @@ class TimeLimit:
     def _margin(self) -> float:
         """It leaves at least half of what the replay left, so that each job does some new work."""
         usable = self._launcher.ends - self._ready
-        writing = self._program.graph.nbytes / _SLOW_STORE
-        margin = _LEAST_MARGIN + _SHARE * usable + writing + _BATCHES * self._longest_batch
+        auditing = self._program.verdicts.seconds_needed(self._longest_batch)
+        margin = self._to_checkpoint() + auditing + _SHARE * usable + _BATCHES * self._longest_batch
         return min(margin, usable / 2)
+
+    def _to_checkpoint(self) -> float:
+        return _LEAST_MARGIN + self._program.graph.nbytes / _SLOW_STORE
+
+    def _time_for_audits(self) -> float:
+        """A checkpoint waits for them, and the margin of a short job has no room for many."""
+        if not self._launcher.can_renew:
+            return math.inf
+        needed = min(self._to_checkpoint(), self._whole_job / 4)
+        return self._launcher.ends - needed - time.monotonic()
 
     def _act_soon(self) -> None:
         program = self._program

@@ -24,7 +24,8 @@ def _is_dask_worker() -> bool:
 def opens_for_a_client() -> bool:
     """Whether this is a task of a library's, such as `open_mfdataset`'s, and not of the user's."""
     files = (frame.f_code.co_filename for frame, _ in traceback.walk_stack(sys._getframe(1)))
-    return _is_dask_worker() and all(map(sites.is_library, files))
+    is_for_the_user = sites.frame_that_waits.get() is not None
+    return _is_dask_worker() and not is_for_the_user and all(map(sites.is_library, files))
 
 
 def _refuse(*args: Any, **kwargs: Any) -> NoReturn:

@@ -11,6 +11,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, NamedTuple
 
 from xarray import Dataset, IndexVariable, Variable, conventions
@@ -21,13 +22,14 @@ from skerry.api.array import Array
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.lazy import marked
 from skerry.io.formats.base import File
-from skerry.io.formats.netcdf.headers import Header, Question, entry_in
+from skerry.io.formats.netcdf.headers import Header, Question, Seen, entry_in, look_at
 from skerry.io.formats.netcdf.reader import NetcdfFile
+from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.io.formats.zarr.stores import DECODING
 from skerry.net import values
 
 FEWEST = 8  # files
-_LOT = 256  # headers that each worker reads at a time
+_LOT = 16  # headers that each worker reads at a time
 _TELLING = frozenset(
     {*DECODING, *conventions.CF_RELATED_DATA}
     | {"_Encoding", "coordinates", "dtype", "least_significant_digit"}
@@ -51,7 +53,8 @@ class Opening:
 
     def __init__(self, paths: Sequence[str]) -> None:
         self._left = deque(paths)
-        self._headers: dict[str, Header | None] = {}
+        self._headers: dict[str, Header] = {}  # of the latest lot
+        self._unread: Seen = {}
         self._models: dict[bytes, _Model] = {}  # by kind
         self._asking: tuple[Question, Any] | None = None  # and of which mesh
         self._files: dict[str, NetcdfFile] = {}
@@ -77,17 +80,22 @@ class Opening:
         return opened
 
     def _header_of(self, path: str) -> Header | None:
-        if self._asking and path not in self._headers:
+        if self._asking and path in self._unread:
             question, mesh = self._asking
-            lot = [path, *itertools.islice(self._left, _LOT * math.prod(mesh.shape) - 1)]
-            self._headers = dict.fromkeys(lot) | files.read_headers(lot, question, mesh)
+            size = _LOT * math.prod(mesh.shape)
+            first = dict.fromkeys([path, *itertools.islice(self._unread, size)])
+            lot = {x: self._unread.pop(x) for x in first}
+            later = list(itertools.islice(self._unread, size))
+            self._headers = files.read_headers(lot, later, question, mesh)
         return self._headers.get(path)
 
     def _consider(self, opened: Any, path: str) -> None:
         """Take it for a model, if its header is of the very file that xarray has described."""
         name, file = next(iter(self._files.items()))
         question = Question(frozenset(opened.variables.keys() - self._files.keys()), _TELLING)
-        self._asking = self._asking or (question, opened.variables[name].data.mesh)
+        if not self._asking:
+            self._unread = unless_silent(path, partial(look_at, [path, *self._left]), lambda: None)
+            self._asking = question, opened.variables[name].data.mesh
         header = self._header_of(path)
         if not header or question != self._asking[0] or file.survey().item() != header.version:
             return

@@ -28,7 +28,7 @@ from skerry.io.formats.reading import reader_process
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.formats.reading.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
-from skerry.io.formats.zarr import plain, stores
+from skerry.io.formats.zarr import key_versions, plain
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.layout.tiles import tiles
 from skerry.units import MiB
@@ -110,7 +110,7 @@ class _Remote(File):
         raise NotImplementedError
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        return stores.version_of_url(self._fs, self.name)
+        return key_versions.version_of_url(self._fs, self.name)
 
 
 def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:

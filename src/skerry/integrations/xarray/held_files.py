@@ -21,7 +21,7 @@ from skerry.errors import MeshError, StoreError
 from skerry.integrations.xarray import files as xarray_files
 from skerry.integrations.xarray import layers, records
 from skerry.io.formats.versions import NoVersion
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions
 from skerry.units import MiB
 
 _SMALL = 2**16  # elements
@@ -153,7 +153,7 @@ def _is_xarrays_backend(x: Any) -> bool:
 def _is_in_memory(backend: Any) -> bool:
     """Such a store is sent with the function. Each watcher would take another copy of it all."""
     is_zarrs = type(backend).__name__ == "ZarrArrayWrapper"
-    return is_zarrs and stores.Stamps(backend.get_array().store).kind == "MemoryStore"
+    return is_zarrs and key_versions.Stamps(backend.get_array().store).kind == "MemoryStore"
 
 
 def _reason_for(error: Exception) -> str:

@@ -26,7 +26,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.base import Decoder
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import packing
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 _NETCDF = NetCDF4ArrayWrapper, H5NetCDFArrayWrapper, ScipyArrayWrapper
@@ -157,7 +157,7 @@ def remote_version(backend: Any) -> int | None:
     """None if its server tells none, or tells another each time, as mirrors may."""
     if remote := remote_file_of(backend.datastore):
         with contextlib.suppress(versions.NoVersion):
-            first, second = (stores.version_of_url(remote.fs, remote.path) for _ in range(2))
+            first, second = (key_versions.version_of_url(remote.fs, remote.path) for _ in range(2))
             return first if first == second else None
     return None
 

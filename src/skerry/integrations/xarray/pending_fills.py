@@ -100,6 +100,7 @@ class PendingFill:
                     raise self._gone("written over")
                 self._opener.move_to(draft)
                 draft.closers.append(self._store.close)
+                draft.watch(self._store._manager)
                 yield
         self._lineage.let_go()
         self._close_handles()

@@ -26,13 +26,14 @@ import numpy as np
 from skerry.driver import hooks
 from skerry.errors import MeshError, StoreError
 from skerry.integrations.xarray import layers, unrecorded
+from skerry.integrations.xarray.early_labels import EarlyLabels
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import reader_process
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import staleness, store_calls, stores
 from skerry.io.formats.zarr.arrays import Snapshot
 from skerry.shipping import current_folder
 
@@ -93,6 +94,7 @@ class Scope:
     in_graph: dict[int, Any] = field(default_factory=dict)  # Dask's lazy arrays, by their backends
     is_proved: bool = False  # whether another scope has just compared those datasets
     selected: set[int] = field(default_factory=set)  # backends whose positions are known in order
+    labels: EarlyLabels | None = None  # of the Zarr groups that it opens for a mesh
     lock: threading.Lock = field(default_factory=threading.Lock)  # Dask reads in many threads.
 
     def describe(self, store: Any, variables: Mapping[Any, Any], attributes: Any) -> None:
@@ -105,6 +107,8 @@ class Scope:
             record.nodes[store.zarr_group.path] = store.zarr_group
             for backend in backends:
                 attach(layers.handle_of(backend), record)
+                if self.labels:
+                    self.labels.expect(backend.get_array())
         elif hasattr(store, "_manager"):
             record.path = layers.path_of(store)
             record.version = self.noted.get(record.path or "", _version_as_opened(store))
@@ -156,7 +160,8 @@ class Scope:
     def read(self, backend: Any, key: Any, getitem: Any) -> Any:
         if self.loading_since:
             return self._load(backend, key, getitem)
-        reads, elements = self.use(backend).reads, getitem(key)
+        reads = self.use(backend).reads
+        elements = self.labels.read(backend, key, getitem) if self.labels else getitem(key)
         reads.append(
             _Read(layers.place_of(backend), _bounded(key, backend.shape), _digest(elements))
         )
@@ -331,7 +336,7 @@ def record_of(backend: Any) -> Record:
 
 def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
     """An append does no harm. It may bring new attributes, with which an opening starts again."""
-    stored = stores.Stored(backend.get_array().store)
+    stored = staleness.Stored(backend.get_array().store)
     nodes = use.record.nodes | {place: x.get_array() for place, x in use.backends.items()}
     groups = {place for place, x in nodes.items() if not hasattr(x, "shape")}
     used = [nodes[x] for x in {*groups, *use.backends, *(read.place for read in use.reads)}]
@@ -341,8 +346,8 @@ def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
             return _digest(type(backend)(stored.array(nodes[read.place]))[read.key]) == read.digest
         return False
 
-    is_alike = all(stores.ask_together(is_repeated, use.reads))
-    if is_alike and not all(stores.ask_together(partial(stored.has, exactly=True), used)):
+    is_alike = all(store_calls.ask_together(is_repeated, use.reads))
+    if is_alike and not all(store_calls.ask_together(partial(stored.has, exactly=True), used)):
         may_differ = not (is_opening and use.record.made_at) and stored.has_grown(nodes)
         is_alike = may_differ and all(map(stored.has, used))
     if not is_alike:

@@ -26,6 +26,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.base import opening
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import reader_process
+from skerry.io.formats.zarr import key_versions, staleness, store_calls
 from skerry.io.formats.zarr import stores as zarrs
 from skerry.shipping import current_folder
 
@@ -125,7 +126,7 @@ def _is_old(group: Group) -> bool:
         return bool(path and versions.is_older_than_process(path))
     arrays = [layers.innermost(x).get_array() for x in group.arrays.values()]
     for array in arrays:
-        zarrs.check_cached_labels(array)
+        staleness.check_cached_labels(array)
     dimensions = {name for x in arrays for name in zarrs.dimensions_of(x)}
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
         owners = [x.zarr_group for x in _zarr_stores(group.backend)]
@@ -135,7 +136,11 @@ def _is_old(group: Group) -> bool:
         for x in labels:
             parts = map(x.metadata.encode_chunk_key, np.ndindex(x.cdata_shape))
             keys |= {posixpath.join(x.path, part) for part in parts}
-        return all(zarrs.ask_together(zarrs.Stamps(owners[0].store).is_older_than_process, keys))
+        return all(
+            store_calls.ask_together(
+                key_versions.Stamps(owners[0].store).is_older_than_process, keys
+            )
+        )
     return False
 
 
@@ -145,7 +150,7 @@ def _lineage(group: str) -> list[str]:
 
 
 def _zarr_stores(backend: Any) -> list[Any]:
-    array = zarrs.Stored(backend.get_array().store).array(backend.get_array())
+    array = staleness.Stored(backend.get_array().store).array(backend.get_array())
     version = array.metadata.zarr_format
     return [
         ZarrStore.open_group(array.store, "r", group=x, zarr_format=version, consolidated=None)

@@ -39,7 +39,7 @@ from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import drafts as file_drafts
 from skerry.io.formats.netcdf import openers
 from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.zarr import groups, stores
+from skerry.io.formats.zarr import groups, store_calls, stores
 from skerry.io.store import kinds
 
 _WRITERS = "xarray.backends.writers"
@@ -140,7 +140,9 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
         where = _normalize_path(where)
     publish_steps.check_answers(_folder_of(where))
     how: Any = mode if mode == "r+" and isinstance(where, str) else None  # which makes no folder
-    place = stores.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
+    place = store_calls.sync(
+        make_store_path(where, mode=how, storage_options=call["storage_options"])
+    )
     if not stores.is_shared(place.store):
         return original(**call)
     with caches.bypassed(place.store) as store:
@@ -186,7 +188,7 @@ def _refuse_to_clear_saves(target: Any) -> None:
     names = trees.tree_of(target.store).names(target.path)
     disks = [target / x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x)]
     disks += [target] * ({"records", "versions"} <= set(names))  # as in S3, or a server's folder
-    if any(stores.sync((x / "records/roster").exists()) for x in disks):
+    if any(store_calls.sync((x / "records/roster").exists()) for x in disks):
         raise ValueError(
             f'{target} holds arrays that sk.save wrote, and mode="w" would delete them all; write '
             f"to another place"
@@ -280,7 +282,8 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         target, "variable_name"
     ):  # An old one keeps its type.
         source = checked(source, target.dtype, repr(target.variable_name))
-    return original(self, source, target, *args, **kwargs)
+    with publish_steps.moving(getattr(source, "nbytes", 0)):
+        return original(self, source, target, *args, **kwargs)
 
 
 @wraps("xarray.coding.variables:CFMaskCoder.encode")
@@ -297,6 +300,8 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
         is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
         if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
             args[0].draft.closers.append(manager.close)
+        if is_original and isinstance(args[1], str) and (draft := file_drafts.drafts.get(args[1])):
+            draft.watch(manager)
         if is_original and kwargs.get("share"):  # xarray would share by the name alone.
             kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
     return original(manager, *args, **kwargs)

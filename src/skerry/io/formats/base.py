@@ -34,8 +34,9 @@ class File(ABC):
     shape: tuple[int, ...]
     dtype: np.dtype  # once decoded
     grain: tuple[int, ...]  # the shape of the least that can be decoded
+    copies = 2  # of that much, which a read may hold at once. Its result is one of them.
     decoders: Sequence[Decoder] = ()
-    locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
+    locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `stores.location`
     paths: tuple[str, ...] = ()  # of the local files that it reads, unless each part has its own
     is_relative = False  # it may name a file by a path that depends on the working folder
     is_local = False  # Its version costs no request, so it is checked even if it is `unchanging`.
@@ -125,6 +126,22 @@ def chunks_in(key: Key, grain: Part) -> Iterator[tuple[Part, Box, Box]]:
         yield part, box, intersect(box, key) or ()
 
 
+def pieces_of(key: Key, grain: Part) -> Iterator[tuple[Part, Key, Box]]:
+    """Each chunk that has some of these elements: its index, which of its own elements they are,
+    and where they go in the result. There must be at least one dimension."""
+    sides = []
+    for side, size in zip(key, grain, strict=True):
+        pieces, position, done = [], side.start, 0
+        while position < side.stop:
+            index, start = divmod(position, size)
+            stop = min(size, side.stop - index * size)
+            count = len(range(start, stop, side.step))
+            pieces.append((index, slice(start, stop, side.step), slice(done, done + count)))
+            position, done = position + count * side.step, done + count
+        sides.append(pieces)
+    return (tuple(zip(*piece)) for piece in itertools.product(*sides))
+
+
 def padded(block: np.ndarray, grain: Part, fill: object) -> np.ndarray:
     """A whole chunk, from the part of it that lies within its array."""
     if block.shape == grain:
@@ -135,7 +152,7 @@ def padded(block: np.ndarray, grain: Part, fill: object) -> np.ndarray:
 
 
 def location_of_file(path: str) -> str:
-    """It has the form of `zarrs.location`."""
+    """It has the form of `stores.location`."""
     return os.path.join(os.path.realpath(path), "")
 
 

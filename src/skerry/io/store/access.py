@@ -38,7 +38,7 @@ from skerry.io.store.versions import (
 from skerry.system.watchdog import Watchdog
 
 if TYPE_CHECKING:
-    from skerry.io.store.places import Store
+    from skerry.io.store.base import Store
 
 _log = logging.getLogger("skerry")
 

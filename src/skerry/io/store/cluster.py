@@ -8,9 +8,10 @@ from functools import partial
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, Status
 from skerry.errors import MeshError, StoreError
+from skerry.io.store.base import Served, Store
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret
-from skerry.io.store.places import Served, Store, open_store
+from skerry.io.store.places import open_store
 from skerry.io.store.standalone import SCHEME, Standalone
 from skerry.system.threads import attended
 

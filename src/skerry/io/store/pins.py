@@ -28,8 +28,8 @@ from skerry.io.store.versions import Label, Version
 from skerry.system.threads import attended, in_background
 
 if TYPE_CHECKING:
+    from skerry.io.store.base import Store
     from skerry.io.store.chunks import Source
-    from skerry.io.store.places import Store
 
 _log = logging.getLogger("skerry")
 
@@ -55,6 +55,14 @@ class Pin:
     ) -> "Source":
         """What a worker needs to read one array. `machines` says where each rank is."""
         return self._store.source(self.version, label, machines, check)
+
+    def is_current(self) -> bool:
+        """Whether the name still has this version. If not, it may be gone: a pin can lapse or be
+        overridden, and a store that may only be read takes none."""
+        try:
+            return self._store.find(self.version.name).folder == self.version.folder
+        except (OSError, StoreError):
+            return False
 
     # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
     __del__ = property(attrgetter("release"))

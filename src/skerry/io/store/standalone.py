@@ -23,12 +23,12 @@ from typing import Any, NamedTuple
 from skerry.cluster.remote import secret
 from skerry.errors import StoreError
 from skerry.io.store import repair
+from skerry.io.store.base import Served
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
-from skerry.io.store.places import Served
 from skerry.io.store.protocol.membership import MOST_MEMBERS
 from skerry.net import tls
 from skerry.net.connections import address_of

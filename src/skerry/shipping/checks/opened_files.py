@@ -7,8 +7,10 @@ named, or has no version that the driver can see, is *unversioned*: only one rea
 
 import contextlib
 import functools
+import math
 import os
 import pickle
+import stat
 import sys
 import threading
 import time
@@ -20,6 +22,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.net import values
+from skerry.shipping.checks.first_calls import FirstCalls
+from skerry.shipping.pickling.owners import is_users
 from skerry.system.opens import Trace, count_of_reads, traced
 from skerry.units import MiB
 
@@ -32,6 +36,7 @@ _PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own t
 _NOT_DATA, _CODE = ("/proc/", "/sys/"), (".py", ".pyc", ".nbi", ".nbc")
 _SERVER = ""  # in place of a path
 _EVENTS = "open", "os.rename", "os.listdir", "os.scandir", "socket.connect"
+_WRITES = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 _running: dict[int, dict[str, int]] = {}  # the flags of what each thread's block has opened
 
@@ -43,6 +48,7 @@ class Inputs(NamedTuple):
     paths: Paths
     present: list[str]  # those of them that are files of data there
     has_unnamed: bool  # It may have read more, as through another program or from a server.
+    has_kept: bool = False  # It may have read more once only, which `Opener.kept` can tell.
 
 
 class Opener:
@@ -52,18 +58,26 @@ class Opener:
     spared it if it reads nothing, or just as often as one whose trace showed only Python's files.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, scratch: Callable[[], str | None]) -> None:
         self._paths: Paths = {}
-        self._has_unnamed = False
+        self._has_unnamed, self._first_calls = False, FirstCalls(scratch)
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
     def inputs(self) -> Inputs:
-        present = [path for path, is_read in self._paths.items() if is_read and _is_data(path)]
-        return Inputs(self._paths, present, self._has_unnamed)
+        has_kept = bool(self._first_calls.count)
+        return Inputs(self._paths, _present(self._paths), self._has_unnamed, has_kept)
+
+    def kept(self) -> Inputs:
+        """What the blocks that read otherwise when traced would read in a new process."""
+        paths: Paths = {}
+        traces = self._first_calls.traces() if self._first_calls.count else []
+        for trace in traces:
+            _merge(paths, {x: not flags & _WRITES for x, flags in trace.opened.items()})
+        return Inputs(paths, _present(paths), not all(x.is_whole for x in traces))
 
     def call(self, function: Callable[..., Blocks], operands: Blocks) -> Blocks:
         _add_hook()
-        opened: dict[str, int] = {}
+        opened, modules = dict[str, int](), len(sys.modules)
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
         by_all, by_us = count_of_reads("self"), count_of_reads("thread-self")
         _running[threading.get_ident()] = opened
@@ -76,10 +90,13 @@ class Opener:
         self._has_unnamed |= opened.pop(_SERVER, None) is not None
         if any(counts[1:]) and counts not in self._in_python and not self._has_unnamed:
             again = functools.partial(_repeats_afresh, function, operands, results)
-            trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
-            trace = trace or Trace({}, bool(opened) or not counts[1])
+            seconds = _PATIENCE + 2 * (time.monotonic() - began)
+            trace = traced(again, seconds) or Trace({}, bool(opened) or not counts[1], counts[1])
             self._has_unnamed |= not trace.is_whole
-            if not any(map(_is_data, trace.opened.keys() - opened.keys())):
+            if trace.is_whole and trace.reads != counts[1]:
+                imported = [x for x in list(sys.modules)[modules:] if not is_users(x)]
+                self._first_calls.add(again, seconds, imported)
+            elif not any(map(_is_data, trace.opened.keys() - opened.keys())):
                 self._in_python.add(counts)
             opened |= {path: flags | opened.get(path, 0) for path, flags in trace.opened.items()}
         _merge(self._paths, {x: _was_only_read(x, flags, since) for x, flags in opened.items()})
@@ -94,8 +111,14 @@ class OpenedFiles:
         self._paths: Paths = {}
         self._versions: dict[str, tuple[int, int] | None] = {}
         self._has_unversioned = False
+        self._first_noted = math.inf
+
+    @property
+    def are_noted(self) -> bool:
+        return self._first_noted < math.inf
 
     def note(self, of_workers: Sequence[Inputs]) -> None:
+        self._first_noted = min(self._first_noted, time.clock_gettime_ns(_CLOCK_OF_FILES))
         for own in of_workers:
             _merge(self._paths, own.paths)
         self._versions = {x: _version(x) for x, is_read in self._paths.items() if is_read}
@@ -106,9 +129,33 @@ class OpenedFiles:
         """Whether these may hold a later state of something unversioned that was read before."""
         return self._has_unversioned and any(x.has_unnamed or x.present for x in of_workers)
 
+    def newer_among(self, kept: Iterable[Inputs], of_workers: Iterable[Inputs]) -> str | None:
+        """A file of which another worker may have kept an earlier version, that nobody noted."""
+        known = self._paths, *(own.paths for own in of_workers)
+        written = {path for own in known for path, is_read in own.items() if not is_read}
+        paths = (x for own in kept for x in own.present if x not in written)
+        return next((x for x in paths if last_change(x) >= self._first_noted), None)
+
     def changed(self) -> str | None:
         """To come or to go is a change too, as a function may do without a file."""
         return next((x for x, then in self._versions.items() if _version(x) != then), None)
+
+
+def are_versioned(of_workers: Iterable[Inputs]) -> bool:
+    return all(not x.has_unnamed and all(map(_is_data, x.present)) for x in of_workers)
+
+
+def last_change(path: str) -> float:
+    """When the file last changed, or a link or a folder's name on the way to it. If it is absent,
+    the latest that it can have gone."""
+    try:
+        there = next(x for x in (Path(path), *Path(path).parents) if os.path.exists(x))
+        way = map(os.lstat, {there, *there.parents, *there.resolve().parents})
+        # A new entry gives its folder the same two times, and a new name only the one.
+        moved = (x for x in way if stat.S_ISLNK(x.st_mode) or x.st_ctime_ns != x.st_mtime_ns)
+        return max(x.st_ctime_ns for x in (os.stat(there), *moved))
+    except OSError:
+        return math.inf
 
 
 def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: Blocks) -> bool:
@@ -119,7 +166,7 @@ def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: 
 
 def _was_only_read(path: str, flags: int, since: int) -> bool:
     """SQLite and `np.memmap` ask to write whether they will or not, so the file's time must say."""
-    if flags & (os.O_WRONLY | os.O_APPEND | os.O_TRUNC):
+    if flags & _WRITES:
         return False
     with contextlib.suppress(OSError):
         return not (flags & os.O_RDWR and since <= os.stat(path).st_mtime_ns <= time.time_ns())
@@ -129,6 +176,10 @@ def _was_only_read(path: str, flags: int, since: int) -> bool:
 def _merge(paths: Paths, more: Mapping[str, bool]) -> None:
     for path, is_read in more.items():
         paths[path] = is_read and paths.get(path, True)
+
+
+def _present(paths: Paths) -> list[str]:
+    return [path for path, is_read in paths.items() if is_read and _is_data(path)]
 
 
 def _is_data(path: str) -> bool:

@@ -7,6 +7,8 @@ import socket
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from importlib import import_module
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -19,13 +21,13 @@ from skerry.cluster.remote.finding import AUTO, Finder
 from skerry.cluster.remote.protocol import parse_places
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
+from skerry.io.store.base import Store
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.cluster import ClusterStore, store_at
 from skerry.io.store.disks.keys import is_owned_by, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.format.schema import TooNew
-from skerry.io.store.places import Store
 from skerry.io.store.versions import MANIFEST_AWAY, Version
 from skerry.node.config import claim_all, lasting_name
 from skerry.node.racks import own_rack
@@ -79,8 +81,11 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
             raise ValueError("say which name")
         # Listing another's names is no accident that needs preventing, if the disks allow it.
         store.person = store.person._replace(overrules=options.pop("force", True))
-        with contextlib.closing(store), store.catalog(patient=True) as catalog:
-            return action(store, catalog, names, **options)
+        with contextlib.closing(store), ThreadPoolExecutor(1) as meanwhile:
+            if "forget" in options:  # A repair's first copy needs this, which is slow to import.
+                meanwhile.submit(import_module, "skerry.io.store.format.zarr3")
+            with store.catalog(patient=True) as catalog:
+                return action(store, catalog, names, **options)
 
     return run
 
@@ -390,6 +395,8 @@ def _state_without_record(catalog: Catalog, key: str, why: str) -> str:
         return f"NOT CHECKED: {why}"
     if absent := catalog.persist("list the store", catalog.view).absent:
         return f"{_UNHEARD}: {', '.join(absent)}; on the other disks, {why}"
+    if error := catalog.census.unread.get(key):
+        return f"NOT CHECKED: {error}. If that lasts, delete the file, and then `rm --force {key}`"
     if why == MANIFEST_AWAY:
         return f"{_UNHEARD}: {why}"
     return f"LOST: {why}; `rm --force {key}` removes what is left"

@@ -14,10 +14,10 @@ import threading
 import time
 
 from skerry.errors import StoreError
+from skerry.io.store.base import Check, Store
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.keys import CHECKPOINTS, is_holder_alive, pinned_version, split_version
 from skerry.io.store.pins import Pin
-from skerry.io.store.places import Check, Store
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.system.threads import in_background
 

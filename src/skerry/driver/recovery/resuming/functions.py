@@ -15,7 +15,7 @@ from pathlib import Path
 from skerry.driver.recovery.resuming.keys import LENGTH
 from skerry.driver.verdicts import Application
 from skerry.io.formats import versions
-from skerry.shipping.checks.opened_files import Inputs
+from skerry.shipping.checks.opened_files import Inputs, last_change
 from skerry.shipping.pickling.owners import is_installed
 from skerry.units import MiB
 
@@ -60,7 +60,7 @@ class Functions:
         is_known = not (inputs.has_unnamed or any(map(os.path.isfile, written)))
         for path in (x for x, is_read in inputs.paths.items() if is_read and _is_data(x)):
             version = _version(path)
-            if path not in self.files and _last_change(path) < applied:
+            if path not in self.files and last_change(path) < applied:
                 self.files[path] = version
             is_unseen = version == _ABSENT and path in inputs.present
             is_known = is_known and self.files.get(path) == version and not is_unseen
@@ -89,12 +89,3 @@ def _version_as_of(path: str, stamp: int) -> str:
     if os.path.getsize(path) > _LARGEST_HASHED:
         return str(stamp)
     return hashlib.sha256(Path(path).read_bytes()).hexdigest()
-
-
-def _last_change(path: str) -> float:
-    """When the file or its link last changed. If it is absent, the latest that it can have gone."""
-    try:
-        there = next(x for x in (Path(path), *Path(path).parents) if os.path.exists(x))
-        return max(os.stat(there).st_ctime_ns, os.lstat(there).st_ctime_ns)
-    except OSError:
-        return float("inf")

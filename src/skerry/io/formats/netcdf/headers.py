@@ -21,6 +21,7 @@ from skerry.plan.steps import Task, acting
 from skerry.worker.context import Worker
 
 _MOST_VALUES = 2**20  # of one variable
+Seen = dict[str, tuple[int, str]]  # the version and the location of each path
 
 
 class Question(NamedTuple):
@@ -49,37 +50,61 @@ def entry_in(encoded: bytes) -> Entry:
     return Entry(*values.decode(encoded))
 
 
+_Found = dict[str, tuple[int, bytes, bytes, dict[str, bytes]]]  # A `Header` has one more field.
+_read_early: dict[tuple[Question, tuple[str, ...]], _Found] = {}  # only the latest share
+
+
 @acting
-def _read_share(worker: Worker, _: object, paths: Sequence[str], question: Question) -> None:
+def _answer(worker: Worker, _: object, paths: Sequence[str], question: Question) -> None:
+    numbers, headers, share = dict[bytes, int](), {}, _share_of(worker, paths)
+    found = _read_early.pop((question, share), None)
+    found = _read_share(worker, share, question) if found is None else found
+    for path, (*rest, variables) in found.items():
+        brief = {name: numbers.setdefault(x, len(numbers)) for name, x in variables.items()}
+        headers[path] = *rest, brief
+    worker.reply = list(numbers), headers
+
+
+@acting
+def _prepare(worker: Worker, _: object, paths: Sequence[str], question: Question) -> None:
+    share = _share_of(worker, paths)
+    _read_early.clear()
+    _read_early[question, share] = _read_share(worker, share, question)
+
+
+READ = Task(_answer, replies=True, alone=True)
+READ_AHEAD = Task(_prepare, alone=True)  # for a `READ` of the same paths, which then need not wait
+
+
+def _share_of(worker: Worker, paths: Sequence[str]) -> tuple[str, ...]:
+    return tuple(paths[worker.rank :: math.prod(worker.mesh)])
+
+
+def _read_share(worker: Worker, share: Sequence[str], question: Question) -> _Found:
     """A file that is unusual in any way is left out, for the driver to open as it would alone."""
-    numbers, headers = dict[bytes, int](), {}
-    for path in paths[worker.rank :: math.prod(worker.mesh)]:
+    headers: _Found = {}
+    for path in share:
         worker.cancellation_point()
         worker.note_work()
         with contextlib.suppress(Exception):
             version = versions.of_path(path)
             found = reader_process.call(_read, path, question)
             if found and version == versions.of_path(path):
-                kind, attributes, variables = found
-                brief = {name: numbers.setdefault(x, len(numbers)) for name, x in variables.items()}
-                headers[path] = version, kind, attributes, brief
-    worker.reply = list(numbers), headers
+                headers[path] = version, *found
+    return headers
 
 
-READ = Task(_read_share, replies=True, alone=True)
-
-
-def look_at(paths: Sequence[str]) -> dict[str, tuple[int, str]]:
-    """The version and the location of each that this process can see."""
-    seen = {}
+def look_at(paths: Sequence[str]) -> Seen:
+    """Those that this process can see."""
+    seen, revalidated = {}, set[str]()
     for path in paths:
         with contextlib.suppress(OSError, ValueError):
-            if (version := versions.of_path(path)) > versions.EMPTY:
+            if (version := versions.of_path(path, revalidated)) > versions.EMPTY:
                 seen[path] = version, location_of_file(path)
     return seen
 
 
-def headers_in(replies: Collection[Any], seen: dict[str, tuple[int, str]]) -> dict[str, Header]:
+def headers_in(replies: Collection[Any], seen: Seen) -> dict[str, Header]:
     """Of the files that were the same for a worker as for `look_at`."""
     return {
         path: Header(*seen[path], kind, attributes, {name: table[k] for name, k in brief.items()})

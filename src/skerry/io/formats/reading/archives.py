@@ -35,8 +35,10 @@ class Archive(ABC):
     dtype: np.dtype
     grain: tuple[int, ...]  # the shape of the least that can be decoded; a side may be `Uneven`
     locations: tuple[str, ...]  # see `File`
+    copies: int  # of a `piece`; see `File`
     hidden = 1  # how many times that much is decoded, if a chunked dimension has been dropped
     depth = 0  # of joins within it
+    is_checked = True  # If not, some of it has only the user's word that it is unchanging.
 
     @abstractmethod
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
@@ -73,9 +75,10 @@ class Watched(Archive):
             file.check()
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
+        self.copies = file.copies
         self._paths = list(map(os.path.abspath, file.paths))
-        self._is_checked = file.is_checked = file.is_local or not unchanging
-        self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
+        self.is_checked = file.is_checked = file.is_local or not unchanging
+        self._stamps = file.survey() if self.is_checked else np.zeros((), np.uint32)
         try:
             self._pickled = current_folder.pickled(file)
         except Exception:
@@ -94,7 +97,7 @@ class Watched(Archive):
         return file
 
     def narrowed(self, window: Window) -> Archive:
-        if not self._is_checked or self._stamps.size == 1:
+        if not self.is_checked or self._stamps.size == 1:
             return self
         narrow = copy.copy(self)
         narrow._parts = list(map(chunks.touched, window, self._part_shape))
@@ -126,11 +129,13 @@ class Watched(Archive):
         return block
 
     def verify(self, window: Window) -> None:
-        if not self._is_checked:
+        if not self.is_checked:
             return
-        file, touched = self.file, map(chunks.touched, window, self._part_shape)
-        for part in itertools.product(*(numbers.tolist() for numbers in touched)):
-            expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
+        file, touched = self.file, list(map(chunks.touched, window, self._part_shape))
+        places = (own.searchsorted(x).tolist() for own, x in zip(self._parts, touched, strict=True))
+        parts = itertools.product(*(numbers.tolist() for numbers in touched))
+        for part, place in zip(parts, itertools.product(*places), strict=True):
+            expected = self._stamps[place]
             with self._in_its_folder():
                 stamp = file.stamp(part)
             if stamp != expected:
@@ -155,6 +160,7 @@ class Cut(Archive):
     def __init__(self, whole: Archive, window: Sequence[range], kept: Sequence[int | None]) -> None:
         self._whole, self._window, self._kept = whole.narrowed(tuple(window)), window, kept
         self.dtype, self.locations, self.depth = whole.dtype, whole.locations, whole.depth
+        self.copies, self.is_checked = whole.copies, whole.is_checked
         # A chunk that the window cuts short must still be decoded whole.
         sides = [chunks.side_of(chunks.edges(*side), side[1]) for side in zip(window, whole.grain)]
         self.shape = tuple(1 if d is None else len(window[d]) for d in kept)
@@ -197,7 +203,9 @@ class Joined(Archive):
         self.dtype = np.result_type(*{file.dtype for file in files})
         self.grain = tuple(map(self._side, range(len(self.shape))))
         self.locations = tuple(location for file in files for location in file.locations)
+        self.is_checked = all(file.is_checked for file in files)
         self.hidden = max(file.hidden for file in files)
+        self.copies = max(file.copies for file in files)
         self.depth = 1 + max(file.depth for file in files)
         self._open = first  # only one, as there may be more than a process can open
 
@@ -234,7 +242,8 @@ class Joined(Archive):
             window = _window_of(inner)
             into, rest = np.split(rest, [len(window[self._axis])], self._axis)
             for box in blocks(window, file.grain, self.dtype.itemsize):
-                into[box] = file.read(tuple(span(p[side]) for p, side in zip(window, box)))
+                own, place = tuple(span(p[side]) for p, side in zip(window, box)), into[box]
+                place[...] = file.read(own, place)  # NumPy skips a copy of an array to itself.
         return out
 
     def verify(self, window: Window) -> None:

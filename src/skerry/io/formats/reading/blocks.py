@@ -86,7 +86,7 @@ _open: weakref.WeakValueDictionary[object, Unread] = weakref.WeakValueDictionary
 
 
 def is_unchanged(file: bytes, window: Window) -> bool:
-    """Whether a worker could still read it, as far as the driver can see."""
+    """Whether the driver can see that a worker could still read it."""
     archive: Archive = pickle.loads(file)
     try:
         archive.verify(window)
@@ -94,7 +94,7 @@ def is_unchanged(file: bytes, window: Window) -> bool:
         return False
     finally:
         archive.close()
-    return True
+    return archive.is_checked
 
 
 def read_shard(

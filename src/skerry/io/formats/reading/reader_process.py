@@ -14,6 +14,7 @@ import signal
 import subprocess
 import sys
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Collection
 from typing import Any, TypeVar
@@ -22,7 +23,7 @@ from skerry.booting import python_command
 from skerry.net import values
 from skerry.net.wire import Garbled
 from skerry.shipping.current_folder import trusted_path
-from skerry.system.linux import processor_time
+from skerry.system.linux import processor_time, stat_of
 from skerry.units import GiB, MiB
 
 _T = TypeVar("_T")
@@ -35,6 +36,7 @@ _lock = threading.Lock()
 _sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
 _postponed = deque[tuple[Callable[..., None], tuple[Any, ...]]]()
 _caller: list[threading.Thread] = []  # the one that made the latest call
+_given_up = weakref.WeakSet[threading.Thread]()
 
 
 class _Killed(RuntimeError):
@@ -71,7 +73,7 @@ def tell(function: Callable[..., None], *arguments: Any) -> None:
 
 
 def _catch_up() -> None:
-    while _postponed and not _lock.locked():
+    while _postponed and not _lock.locked() and threading.current_thread() not in _given_up:
         with contextlib.suppress(Exception):
             request = _postponed.popleft()
             if os.getpid() in _sandboxes:  # a new one would have nothing to clear up
@@ -80,7 +82,10 @@ def _catch_up() -> None:
 
 def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
     with _lock:
-        sandbox, _caller[:] = _running(), [threading.current_thread()]
+        _caller[:] = [threading.current_thread()]
+        sandbox = _running()
+        if _caller[0] in _given_up:  # From here on, `give_up` would end the call.
+            raise RuntimeError("it has been given up")
         assert sandbox.stdin and sandbox.stdout
         try:
             sandbox.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
@@ -88,7 +93,7 @@ def _call(function: Callable[..., _T], arguments: tuple[Any, ...]) -> _T:
             size = int.from_bytes(sandbox.stdout.read(_LENGTH))
             result, error = values.decode(sandbox.stdout.read(min(size, _LONGEST_ANSWER)))
         except (OSError, Garbled, TypeError, ValueError):
-            if (code := _end_of(sandbox)) in (-signal.SIGKILL, -signal.SIGTERM) and _caller:
+            if (code := _end_of(sandbox)) in (-signal.SIGKILL, -signal.SIGTERM):
                 raise _Killed("its reader was killed twice, perhaps for want of memory") from None
             how = "never finished" if code == -signal.SIGPROF else "crashed"
             raise RuntimeError(f"its reader {how}, so it is probably damaged") from None
@@ -117,11 +122,18 @@ def work_done() -> int:
     return 0
 
 
+def is_running() -> bool:
+    """Or is ready to. On a crowded core it may wait for seconds, which says nothing of the file."""
+    with contextlib.suppress(KeyError, OSError):
+        return stat_of(_sandboxes[os.getpid()].pid)[0] == "R"
+    return False
+
+
 def give_up(threads: Collection[threading.Thread]) -> None:
-    """End a call that one of these is making, or every later call would wait behind it."""
+    """End any call that these are making, and refuse their next, or all would wait behind it."""
+    _given_up.update(threads)
     sandbox = _sandboxes.get(os.getpid())
     if sandbox and _lock.locked() and any(thread in threads for thread in _caller):
-        _caller.clear()  # so that it is not tried again
         sandbox.kill()
 
 

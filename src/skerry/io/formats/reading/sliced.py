@@ -12,7 +12,7 @@ import numpy as np
 from skerry.io.formats.base import ANYWHERE, File, Key
 from skerry.io.formats.reading import packing
 from skerry.io.formats.versions import NoVersion
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import staleness
 from skerry.io.formats.zarr.arrays import Snapshot
 
 _MOST_CHUNKS = 2**18  # whose tasks are looked through
@@ -27,6 +27,7 @@ class Sliced(File):
 
     locations: tuple[str, ...] = (ANYWHERE,)
     is_relative = True
+    copies = 3
 
     def __init__(self, array: Any, grain: tuple[int, ...]) -> None:
         self.array, self.grain, self.shape = array, grain, tuple(array.shape)
@@ -69,7 +70,7 @@ def watched(array: Any) -> Iterator[tuple[Any, list[Any]]]:
         array = type(array)(graph, array.name, array.chunks, meta=array._meta)
     yield array, held
     for snapshot in snapshots.values():
-        stores.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
+        staleness.check_is_current(snapshot.opened)  # Dask decodes it as it was when it was opened.
         snapshot.check()
 
 

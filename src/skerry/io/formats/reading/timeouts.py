@@ -1,6 +1,5 @@
 """Opening a file without waiting for ever, as a stuck file server or object store would have it."""
 
-import contextlib
 import sys
 import threading
 import time
@@ -9,6 +8,7 @@ from typing import TypeVar
 
 from skerry.errors import StoreError
 from skerry.io.formats.reading import reader_process
+from skerry.system.linux import thread_time
 from skerry.system.threads import attended
 from skerry.system.watchdog import Watchdog
 
@@ -34,9 +34,9 @@ def unless_silent(name: object, call: Callable[[], _T], look: Callable[[], objec
         look()
         before, spent[:] = (
             list(spent),
-            [reader_process.work_done(), *map(_read, [*clocks, *_zarrs()])],
+            [reader_process.work_done(), *map(thread_time, [*clocks, *_zarrs()])],
         )
-        if watchdog.expired(alive=spent != before):
+        if watchdog.expired(alive=spent != before or reader_process.is_running()):
             raise StoreError(f"{name} cannot be opened: it has not answered for {PATIENCE:g} s")
 
     clocks: list[int] = []
@@ -51,9 +51,3 @@ def _zarrs() -> list[int]:
     """The clock of the thread on which zarr does its work, which lasts as long as the process."""
     threads = getattr(sys.modules.get("zarr.core.sync"), "iothread", ())
     return [time.pthread_getcpuclockid(x.ident) for x in threads if x and x.is_alive()]
-
-
-def _read(clock: int) -> float:
-    with contextlib.suppress(OSError):  # Its thread has just ended.
-        return time.clock_gettime(clock)
-    return 0.0

@@ -9,14 +9,16 @@ import numpy as np
 
 from skerry.io.formats.base import File, Key
 from skerry.io.formats.versions import Changed, NoVersion
-from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.stores import Stamps
+from skerry.io.formats.zarr import staleness, store_calls, stores
+from skerry.io.formats.zarr.key_versions import Stamps
 
 _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
 
 
 class ZarrFile(File):
     """It keeps the metadata that it was opened with, so only the chunks can change under it."""
+
+    copies = 3  # zarr's pipeline keeps the stored bytes, and makes a result of its own.
 
     def __init__(self, array: Any) -> None:
         self.array = stores.portable(array)
@@ -43,6 +45,15 @@ class ZarrFile(File):
 
     def read(self, key: Key) -> np.ndarray:
         return np.asarray(self.guarded[key])
+
+    def read_into(self, key: Key, out: np.ndarray) -> bool:
+        """zarr's threads may drop their buffers late, so a copy of its result could be a fourth."""
+        from zarr.buffer.cpu import NDBuffer
+
+        if not key or out.dtype != self.array.dtype or out.dtype.kind not in "biufc":
+            return False
+        self.guarded.get_basic_selection(key, out=NDBuffer.from_numpy_array(out))
+        return True
 
     @functools.cached_property
     def guarded(self) -> Any:
@@ -98,18 +109,18 @@ class ZarrFile(File):
             raise NoVersion(f"the server of {self.name} tells another version each time")
         if stamps.size > _MOST_UNLISTED:
             raise NoVersion(f"{self.name} cannot be listed, and has too many chunks to ask about")
-        stamps.flat[:] = stores.ask_together(self.stamp, np.ndindex(stamps.shape))
+        stamps.flat[:] = store_calls.ask_together(self.stamp, np.ndindex(stamps.shape))
         return stamps
 
     def check_is_current(self) -> None:
-        stores.check_is_current(self.array)
+        staleness.check_is_current(self.array)
 
 
 class Snapshot:
     """An array that this process is about to read in parts, beneath any cache."""
 
     def __init__(self, opened: Any) -> None:
-        self.opened, self.array = opened, stores.Stored(opened.store).array(opened)
+        self.opened, self.array = opened, staleness.Stored(opened.store).array(opened)
         self._versions = self._list()
 
     def _list(self) -> np.ndarray:

@@ -16,7 +16,7 @@ from typing import Any
 from zarr.storage import MemoryStore, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import store_calls, stores
 from skerry.io.formats.zarr.cache_reads import Decompressing
 
 
@@ -57,7 +57,7 @@ class _Bypass(WrapperStore[Any]):
             await self._cache.delete(key)
 
     async def _has(self, key: str) -> bool:
-        return bool(await stores.answered(self._store.exists(key), self._store))
+        return bool(await store_calls.answered(self._store.exists(key), self._store))
 
 
 class _FsspecBypass(WrapperStore[Any]):
@@ -108,7 +108,7 @@ def bypassed(store: Any) -> Iterator[Any]:
     def empty_caches() -> None:
         for wrapper in stores.wrappers_of(store):
             if isinstance(wrapper, (_Bypass, _FsspecBypass)):
-                stores.sync(wrapper.empty_cache())
+                store_calls.sync(wrapper.empty_cache())
 
     empty_caches()
     try:

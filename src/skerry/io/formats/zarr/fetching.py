@@ -8,11 +8,12 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
 from typing import Any
 
 from skerry.io.formats import versions
 from skerry.io.formats.base import Part, advise_reading
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions, store_calls
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import ABSENT, Encoding
 from skerry.io.store.format.shards import Bytes
@@ -24,6 +25,17 @@ from skerry.worker.chunked import BLOCK
 _AT_ONCE = 32  # requests
 _LARGEST_REUSED = 8 * MiB
 _MOST_INDICES = 64  # of shards, that are kept
+
+
+@dataclass(slots=True)
+class Fetched:
+    stored: Bytes | None  # None if the chunk is absent
+    version: int | None  # of its file, if that is known
+
+    def release(self) -> Any:
+        """The stored bytes, of which the caller is then the only holder."""
+        stored, self.stored = self.stored, b""
+        return stored
 
 
 class Fetcher(ABC):
@@ -38,9 +50,8 @@ class Fetcher(ABC):
     def start(self, part: Part, places: Sequence[Part]) -> None: ...
 
     @abstractmethod
-    def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
-        """Each chunk, or None if it is absent, and the version that it is of, if that is known.
-        Raises `ValueError` for a damaged index."""
+    def take(self, part: Part, places: Sequence[Part]) -> Iterator[Fetched]:
+        """Each chunk in turn. Raises `ValueError` for a damaged index."""
 
     def close(self) -> None:  # noqa: B027
         """Give up what has been started."""
@@ -74,19 +85,19 @@ class _Files(Fetcher):
         if not self._encoding.grid:  # The system reads ahead within a shard by itself.
             advise_reading(self._path(part))
 
-    def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
+    def take(self, part: Part, places: Sequence[Part]) -> Iterator[Fetched]:
         nfs.revalidate(path := self._path(part), self._file.revalidated)
         with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
             size, tail = os.fstat(file.fileno()).st_size, self._encoding.index_size
             if not self._encoding.grid:
-                yield _all_of(file, size), versions.of_path(path, self._file.revalidated)
+                yield Fetched(_all_of(file, size), versions.of_path(path, self._file.revalidated))
                 return
             index = self._encoding.index_in(os.pread(file.fileno(), tail, max(0, size - tail)))
             for place in places:
                 span = _span_in(index, place, size)
-                yield span and os.pread(file.fileno(), span[1] - span[0], span[0]), None
+                yield Fetched(span and os.pread(file.fileno(), span[1] - span[0], span[0]), None)
             return
-        yield from [(None, 0)] * len(places)
+        yield from [Fetched(None, 0)] * len(places)
 
     def _path(self, part: Part) -> str:
         return os.path.join(self._folder, self._name(part))
@@ -101,7 +112,7 @@ class _Requests(Fetcher):
 
     def __init__(self, file: ZarrFile, encoding: Encoding) -> None:
         super().__init__(file, encoding)
-        self._chunks: dict[tuple[Part, Part], Future[tuple[Bytes | None, int]]] = {}
+        self._chunks: dict[tuple[Part, Part], Future[Fetched]] = {}
         self._indices: dict[Part, Future[tuple[Any, int, int]]] = {}
 
     def start(self, part: Part, places: Sequence[Part]) -> None:
@@ -114,7 +125,7 @@ class _Requests(Fetcher):
             index = self._indices.get(part)
             self._chunks[part, place] = _threads().submit(self._chunk, part, place, index)
 
-    def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
+    def take(self, part: Part, places: Sequence[Part]) -> Iterator[Fetched]:
         for k, place in enumerate(places):
             self.start(part, places[k : k + _AT_ONCE])
             try:
@@ -140,12 +151,12 @@ class _Requests(Fetcher):
         tail = self._piece(part, (size - self._encoding.index_size, size), version)
         return self._encoding.index_in(tail), size, version
 
-    def _chunk(self, part: Part, place: Part, shard: Future[Any] | None) -> tuple[Any, int]:
+    def _chunk(self, part: Part, place: Part, shard: Future[Any] | None) -> Fetched:
         if shard is None:
-            return self._get(part)
+            return Fetched(*self._get(part))
         index, size, version = shard.result()
         span = None if index is None else _span_in(index, place, size)
-        return span and self._piece(part, span, version), version
+        return Fetched(span and self._piece(part, span, version), version)
 
     def _piece(self, part: Part, span: tuple[int, int], version: int) -> Bytes:
         piece, found = self._get(part, range=span)
@@ -156,7 +167,7 @@ class _Requests(Fetcher):
     def _get(self, part: Part, **options: Any) -> tuple[Bytes | None, int]:
         file = self._file
         if not _is_zarrs(file.array, "ObjectStore"):
-            stored = stores.sync((file.guarded.store_path / self._name(part)).get())
+            stored = store_calls.sync((file.guarded.store_path / self._name(part)).get())
             return None if stored is None else stored.as_numpy_array(), ZarrFile.stamp(file, part)
         try:
             answer = file.array.store.store.get(self._key(part), options=options)
@@ -166,7 +177,7 @@ class _Requests(Fetcher):
         return memoryview(answer.bytes()), version
 
     def _version(self, entry: Any) -> int:
-        return stores.object_stamp(entry) if self._file.is_checked else 0
+        return key_versions.object_stamp(entry) if self._file.is_checked else 0
 
     def _key(self, part: Part) -> str:
         return f"{self._file.array.path}/{self._name(part)}".lstrip("/")

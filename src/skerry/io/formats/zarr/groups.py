@@ -7,8 +7,10 @@ from pathlib import Path, PurePosixPath
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats.zarr import metadata_access, stores
-from skerry.io.formats.zarr.stores import answered, local_root, location, store_at, sync
+from skerry.io.formats.zarr import key_versions, metadata_access, store_calls, stores
+from skerry.io.formats.zarr.openers import store_at
+from skerry.io.formats.zarr.store_calls import answered, sync
+from skerry.io.formats.zarr.stores import local_root, location
 
 _OF_GROUPS = "zarr.json", ".zgroup"
 
@@ -33,7 +35,7 @@ def outside(store: Any) -> list[Any]:
             if not _is_group(group := StorePath(outer)):
                 break
             found.append(group)
-    except stores.Unanswered:
+    except store_calls.Unanswered:
         raise
     except Exception:  # What lies outside the store may not be ours to read.
         pass
@@ -105,7 +107,7 @@ def _stores_above(store: Any) -> Iterator[Any]:
     """Through a link, an array is a member of the group that it really lies in."""
     from zarr.storage import FsspecStore, ObjectStore
 
-    inner = stores.Stamps(store).store
+    inner = key_versions.Stamps(store).store
     if (root := local_root(store)) is not None:
         folders = map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
         for folder in itertools.takewhile(_may_be_a_group, folders):

@@ -10,7 +10,8 @@ from typing import Any
 from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, WrapperStore, ZipStore
 
-from skerry.io.formats.zarr.stores import METADATA, sync
+from skerry.io.formats.zarr.store_calls import sync
+from skerry.io.formats.zarr.stores import METADATA
 from skerry.units import MiB
 
 _ROOM = 64 * MiB  # for chunks, of which a later write may need those of the coordinates

@@ -6,7 +6,7 @@ from typing import Any
 
 from zarr.storage import WrapperStore
 
-from skerry.io.formats.zarr.stores import Stamps
+from skerry.io.formats.zarr.key_versions import Stamps
 from skerry.system import nfs
 
 

@@ -9,7 +9,7 @@ from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Volume
 from skerry.io.store.protocol.terms import Document
-from skerry.io.store.protocol.voter import SEAT, Refused
+from skerry.io.store.protocol.voter import SEAT, Refused, Unread
 
 _FOLDER, RETIRED = "records", "retired"
 
@@ -42,7 +42,7 @@ class StoredDocuments:
                     raise
         if self._has_copies and key != SEAT:
             raise Refused(f"{_path(key)} is damaged")
-        raise OSError(errno.EIO, f"Input/output error in {_path(key)}")
+        raise Unread(errno.EIO, f"Input/output error in {_path(key)}")
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()

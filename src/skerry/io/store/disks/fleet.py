@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -12,6 +13,7 @@ from skerry.io.store.disks.link import MANY, DiskAddress, Links
 from skerry.io.store.protocol.terms import Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
+from skerry.system.watchdog import TICK
 
 _T = TypeVar("_T")
 
@@ -128,6 +130,21 @@ class Fleet:
         finally:
             self._hurries.pop(method, None)
             self.late |= hurry.left
+
+    @contextlib.contextmanager
+    def doubting(self, disks: Callable[[], Iterable[str]]) -> Iterator[None]:
+        """Meanwhile these are asked each tick, so that a silence is known before it matters."""
+
+        def ask() -> None:
+            while not ended.wait(TICK):
+                in_parallel(lambda disk: self.call(disk, "seat"), disks())
+
+        ended = threading.Event()
+        try:
+            in_background(ask)
+            yield
+        finally:
+            ended.set()
 
     def forgive_the_late(self) -> None:
         late, self.late = self.late, set()

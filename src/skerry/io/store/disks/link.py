@@ -12,7 +12,7 @@ from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
 
-PROTOCOL = 4  # Each request begins with it, as in "4/seat". Those of protocol 1 had no number.
+PROTOCOL = 5  # Each request begins with it, as in "5/seat". Those of protocol 1 had no number.
 _KEPT = 3  # idle connections to one disk
 MANY = 2000  # small requests that may go as one
 TRUSTED, _PERSON = "client", "person "  # in callers' certificates

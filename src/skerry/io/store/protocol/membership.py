@@ -195,7 +195,8 @@ def _named_by_store(seats: Mapping[str, Document]) -> str:
 def change(
     view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = (), salvage_at: int = 0
 ) -> Procedure[None]:
-    """Move to the next epoch: with `members`, unless another proposal got there first.
+    """Move to the next epoch: with `members`, unless another proposal got there first. A new
+    member that cannot write is left out, if two remain.
 
     Someone has sworn that the `dead` members will never return, so no quorum counts them. A salvage
     has no roster to start from, and gives the epoch that it will go on with.
@@ -216,6 +217,7 @@ def change(
     _need(len(promises), max(1, to_write), voters)
     _need(sum(seat["caught_up"] for seat in promises), to_read, voters)
     earlier = max(promises, key=lambda seat: seat["ballot"])["next"]
+    members = _without_blanks(members, {*seats, *old.members})
     new = Roster.of(earlier or (old.store or nonce, salvage_at or old.epoch + 1, members))
 
     replies = yield from ask(voters, "propose", old, ballot, new)
@@ -227,6 +229,12 @@ def change(
     installed = yield from ask(new.members, "install", new, merged_by_key(tables))
     if installed and (others := [disk for disk in present if disk not in new.members]):
         yield from ask(others, "install", new, {})  # so that no old roster outlives this one
+
+
+def _without_blanks(members: Sequence[str], marked: Container[str]) -> Sequence[str]:
+    """A newcomer that stays blank could pass for one that took part, and was then emptied."""
+    kept = [disk for disk in members if disk in marked]
+    return kept if len(kept) > 1 else members
 
 
 def salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Document]:

@@ -6,7 +6,7 @@ is *settled*, on a majority, no version with a lower stamp can ever be current, 
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from skerry.io.store.protocol import succession
@@ -30,6 +30,7 @@ class Found(NamedTuple):
     stamp: str
     record: Document
     settled: bool
+    is_barred: bool = False  # It would have been settled, but for the disks' promises to a repair.
 
     def replaces(self, version: str) -> bool:
         """Whether its save began after that one."""
@@ -42,6 +43,11 @@ class Found(NamedTuple):
 
 class Overtaken(Exception):
     """The save was taken for abandoned, and can never commit."""
+
+
+class Barred(NoQuorum):
+    """A repair began to give the save up, and has not finished. So the save cannot commit under
+    this stamp, and yet it may become current."""
 
 
 def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
@@ -93,6 +99,8 @@ def commit(roster: Roster, key: str, record: Document, copies: int = 1) -> Proce
     """
     least = max(copies, roster.to_write)
     current = yield from settle(roster, key, record["version"], record, least)
+    if current.is_barred and current.stamp == record["version"]:
+        raise Barred("a repair has begun to give it up")
     if not current.settled:
         raise NoQuorum(f"fewer than {least} of {_listed(roster)} took the commit")
     if current.record["version"] != record["version"] and not current.replaces(record["version"]):
@@ -122,6 +130,7 @@ class Census(NamedTuple):
     uneven: set[str]  # some disk that answered has no sound record with the identity in it
     ruined: set[str]  # there are only damaged copies of the entry
     doubtful: set[str]  # there are too few sound ones for a read
+    unread: Mapping[str, str] = {}  # the errors of copies that count as damaged, but may not be
 
 
 def look_up_all(roster: Roster) -> Procedure[Census]:
@@ -138,7 +147,8 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
         or (entry["record"] and any("store" not in x.get(key, ()) for x in tables))
     }
     doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
-    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful)
+    unread = {k: why for reply in replies.values() for k, why in reply.get("unread", {}).items()}
+    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful, unread)
 
 
 def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
@@ -149,12 +159,13 @@ def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
 
 def settle(roster: Roster, key: str, at: str, record: Document, least: int = 0) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
+    least = max(least, roster.to_write)
     while True:
         replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
-        settled = stamps.count(at) >= max(least, roster.to_write)
+        settled = stamps.count(at) >= least
         if settled or max(stamps, default="") <= at:
-            return Found(at, record, settled)
+            return Found(at, record, settled, is_barred=not settled and len(replies) >= least)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]
 

@@ -3,7 +3,7 @@
 import zlib
 from collections.abc import Mapping, Sequence
 
-from skerry.io.store.protocol import membership
+from skerry.io.store.protocol import membership, succession
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import (
     GENERATION,
@@ -43,10 +43,8 @@ def give_up_roster(view: View, members: Sequence[str]) -> Procedure[None]:
     for one. That roster may be out of date, so it is not built upon. Every disk must be in `view`.
     """
     roster, seats = view
-    if not roster.epoch or view.absent:
-        return
-    own = [seats[member] for member in roster.members]
-    if sum(has_records_of(x, roster) or is_behind(x, roster) for x in own) >= roster.to_read:
+    rosters = [roster, *succession.successors(roster, seats.values())]
+    if not roster.epoch or any(View(x, seats).absent for x in rosters) or _can_be_read(view):
         return
     try:
         _need_one_whole_store(contents := (yield from _contents(seats)), members)
@@ -54,8 +52,18 @@ def give_up_roster(view: View, members: Sequence[str]) -> Procedure[None]:
         raise
     except NoQuorum:
         return
-    if _has_every_record(roster, contents):
+    if all(_has_every_record(x, contents) for x in rosters):
         yield from _resign({disk: seat for disk, seat in seats.items() if _roster(seat).epoch})
+
+
+def _can_be_read(view: View) -> bool:
+    roster, seats = view
+    try:
+        succession.check_seats(roster, seats)
+    except NoQuorum:
+        return False
+    own = [seats[member] for member in roster.members]
+    return sum(has_records_of(x, roster) or is_behind(x, roster) for x in own) >= roster.to_read
 
 
 def _has_every_record(roster: Roster, contents: Mapping[str, Document]) -> bool:

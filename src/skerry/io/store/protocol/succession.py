@@ -12,7 +12,7 @@ from skerry.io.store.protocol.voter import is_blank
 
 def check_replies(roster: Roster, replies: Mapping[str, Document]) -> Procedure[None]:
     """Those of a read. A disk that has replied has not moved on, and others are asked if needed."""
-    for successor in _successors(roster, replies.values()):
+    for successor in successors(roster, replies.values()):
         others = [disk for disk in successor.members if disk not in replies]
         if len(others) >= successor.to_write:
             _check(roster, successor, (yield from ask(others, "seat")), replies)
@@ -20,11 +20,11 @@ def check_replies(roster: Roster, replies: Mapping[str, Document]) -> Procedure[
 
 def check_seats(roster: Roster, seats: Mapping[str, Document], dead: Collection[str] = ()) -> None:
     """Those of a survey. Someone has sworn that the `dead` will never return."""
-    for successor in _successors(roster, seats.values()):
+    for successor in successors(roster, seats.values()):
         _check(roster, successor, seats, dead)
 
 
-def _successors(roster: Roster, answers: Iterable[Document]) -> list[Roster]:
+def successors(roster: Roster, answers: Iterable[Document]) -> list[Roster]:
     proposed = {Roster.of(answer["next"]) for answer in answers if answer.get("next")}
     return sorted(x for x in proposed if x.epoch > roster.epoch)
 

@@ -25,13 +25,17 @@ class Refused(OSError):
     """This disk has no right to answer."""
 
 
+class Unread(OSError):
+    """A record gives an error that may yet pass, so it must not be written over."""
+
+
 class _Moved(Exception):
     pass
 
 
 class Documents(Protocol):
     def get(self, key: str) -> Document | None:
-        """Raises `Refused` if it is damaged."""
+        """Raises `Refused` if it is damaged, or `Unread`."""
 
     def put(self, key: str, document: Document) -> None: ...
 
@@ -65,9 +69,17 @@ class Voter:
         return self._standing(roster) | {"entry": self._entry(key)}
 
     def entries(self, roster: Sequence[Any]) -> Document:
-        standing, names = self._standing(roster), list(self._documents.names())
-        entries = self._entries()
-        return standing | {"entries": entries, "damaged": sorted(set(names) - set(entries))}
+        reply: Document = self._standing(roster) | {"entries": {}, "damaged": []}
+        for key in sorted(self._documents.names()):
+            try:
+                entry = self._intact(key)
+            except Unread as error:
+                entry, reply["unread"] = None, reply.get("unread", {}) | {key: error.strerror}
+            if entry:
+                reply["entries"][key] = entry
+            else:
+                reply["damaged"].append(key)
+        return reply
 
     def reserve(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
         return self._merge(roster, key, reserved=stamp)

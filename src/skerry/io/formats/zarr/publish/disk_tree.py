@@ -15,9 +15,9 @@ from collections.abc import (
     Mapping,
 )
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, BinaryIO
 
-from skerry.io.formats.writing import folders
+from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import (
     DRAFT,
     NEW,
@@ -25,7 +25,7 @@ from skerry.io.formats.writing.folders import (
     UNTOUCHED,
     closing,
 )
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import store_calls
 from skerry.io.formats.zarr.publish.tree import (
     Tree,
     buffer_of,
@@ -36,7 +36,7 @@ from skerry.io.formats.zarr.publish.tree import (
 )
 from skerry.io.store.disks import rights
 from skerry.system import nfs
-from skerry.system.linux import is_local
+from skerry.system.linux import is_local, start_writeback
 
 
 class Disk(Tree):
@@ -78,10 +78,10 @@ class Disk(Tree):
                 yield self.store, key, folder
 
     def wait(self, coroutine: Any) -> Any:
-        return stores.sync(coroutine)
+        return store_calls.sync(coroutine)
 
     def write(self, key: str, content: bytes) -> None:
-        with self.entry(key) as (store, name, folder):
+        with publish_steps.moving(len(content)), self.entry(key) as (store, name, folder):
             self.wait(store.set(name, buffer_of(content)))
             if content:
                 folders.sync_path(posixpath.basename(key), folder)
@@ -93,11 +93,12 @@ class Disk(Tree):
 
         def write(key: str) -> None:
             above, name = posixpath.split(key[len(common) + 1 :])
-            with _opened_within(top, above, make=True, follows=False) as folder:
-                partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
-                with open(partial, "xb") as file:
-                    file.write(files[key])
-                os.replace(partial, name, dst_dir_fd=folder)
+            with (
+                _opened_within(top, above, make=True, follows=False) as folder,
+                named_when_whole(folder, name) as file,
+            ):
+                file.write(files[key])
+                start_writeback(file)
 
         with self.opened(common, make=True) as top:
             if not is_local(top):
@@ -257,7 +258,16 @@ def closed_folder_in(top: int) -> str | None:
 
 
 def sync_folders(top: int, names: Iterable[str]) -> None:
-    in_threads(lambda name: folders.sync_path(name or ".", top), names)
+    most = 4 if is_local(top) else 16  # Locally, more threads would only contend for Python's lock.
+    in_threads(lambda name: folders.sync_path(name or ".", top), names, most)
+
+
+@contextlib.contextmanager
+def named_when_whole(folder: int, name: str) -> Iterator[BinaryIO]:
+    partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
+    with open(partial, "xb") as file:
+        yield file
+    os.replace(partial, name, dst_dir_fd=folder)
 
 
 def _opened_within(top: int, folder: str, make: bool = False, follows: bool = True) -> closing:

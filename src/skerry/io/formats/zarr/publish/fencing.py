@@ -16,7 +16,7 @@ from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats.writing.folders import PATIENCE
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions, store_calls, stores
 
 _PAUSES = 0.1, 0.5  # seconds between attempts
 _DELETED, _ABSENT, _CHANGED, _UNAVAILABLE = (200, 204), 404, 412, 503  # HTTP's statuses
@@ -28,7 +28,7 @@ async def is_enforced(store: Any, probe: str) -> bool:
     """Whether a store of zarr's obeys both conditions. Some that imitate S3 ignore them in silence,
     so they are tried on the unused key `probe`."""
     makers = (type(wrapper).__module__ for wrapper in stores.wrappers_of(store))
-    client = getattr(stores.Stamps(store).store, "store", None)
+    client = getattr(key_versions.Stamps(store).store, "store", None)
     if client is None or type(client).__name__ != "S3Store":
         return False
     if not all(x.startswith(("skerry.", "zarr.")) for x in makers):  # Others may not store JSON.
@@ -78,7 +78,7 @@ async def delete_salted(client: Any, key: str, tag: str) -> None:
             break
         await asyncio.sleep(pause)
     else:
-        raise stores.Unanswered(f"{client} has not said whether it has deleted {key}")
+        raise store_calls.Unanswered(f"{client} has not said whether it has deleted {key}")
     if status not in (*_DELETED, _ABSENT):
         why = "another program has taken over" if status == _CHANGED else f"the status is {status}"
         raise StoreError(f"{key} could not be deleted from {client}: {why}")

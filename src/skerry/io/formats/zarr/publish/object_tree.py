@@ -22,7 +22,7 @@ from skerry.io.formats.writing.folders import (
     UNDO,
     UNTOUCHED,
 )
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions, store_calls, stores
 from skerry.io.formats.zarr.publish import fencing, leases
 from skerry.io.formats.zarr.publish.tree import (
     AT_ONCE,
@@ -30,7 +30,7 @@ from skerry.io.formats.zarr.publish.tree import (
     is_ours,
     join,
 )
-from skerry.io.formats.zarr.stores import answered
+from skerry.io.formats.zarr.store_calls import answered
 from skerry.units import GiB, MiB
 
 _DELETIONS = 1000  # that a lease names at a time
@@ -47,7 +47,7 @@ def _outlasting_pauses(request: Callable[..., _T]) -> Callable[..., _T]:
     @functools.wraps(request)
     def repeated(*arguments: Any) -> _T:
         while True:
-            with contextlib.suppress(stores.Suspended):
+            with contextlib.suppress(store_calls.Suspended):
                 return request(*arguments)
 
     return repeated
@@ -58,14 +58,14 @@ class Objects(Tree):
 
     def __init__(self, store: Any) -> None:
         super().__init__(store)
-        self._stamps = stores.Stamps(store)
+        self._stamps = key_versions.Stamps(store)
         self._inner, self._is_fsspec = self._stamps.store, self._stamps.kind == "FsspecStore"
         self._sizes: dict[str, int] = {}  # of the files that have been listed
         self._can_fence: bool | None = None  # until it has been tried
         self._salted: dict[str, str | None] = {}  # the ETags of metadata that is to be deleted
 
     def wait(self, coroutine: Any) -> Any:
-        return stores.sync(answered(coroutine, self.store))
+        return store_calls.sync(answered(coroutine, self.store))
 
     @_outlasting_pauses
     def read(self, key: str) -> bytes | None:
@@ -90,7 +90,7 @@ class Objects(Tree):
 
     @_outlasting_pauses
     def keys(self, folder: str) -> list[str]:
-        sizes = stores.sync(self._listing(folder))
+        sizes = store_calls.sync(self._listing(folder))
         self._sizes |= {join(folder, key): size for key, size in sizes.items()}
         return list(sizes)
 
@@ -126,7 +126,7 @@ class Objects(Tree):
 
     @_outlasting_pauses
     def version(self, key: str) -> object:
-        return stores.sync(self._version(key))
+        return store_calls.sync(self._version(key))
 
     async def _version(self, key: str) -> list[str] | None:
         """The time comes first, and then the size and what stands for the content."""
@@ -254,7 +254,7 @@ class Objects(Tree):
         async def is_done(key: str) -> bool:
             while lapsed := [lease for lease in held if lease.has_lapsed()]:
                 await asyncio.wrap_future(keeper.submit(lapsed[0].keep))
-            with contextlib.suppress(stores.Suspended):
+            with contextlib.suppress(store_calls.Suspended):
                 await function(key)
                 return True
             return False
@@ -273,9 +273,9 @@ class Objects(Tree):
             await asyncio.gather(*(take_turns() for _ in range(AT_ONCE)))
 
         with ThreadPoolExecutor(1) as keeper:  # a store may need all the threads of zarr's loop
-            stores.sync(together())
+            store_calls.sync(together())
         for lease in held:
-            lease.settle(not any(isinstance(error, stores.Unanswered) for error in errors))
+            lease.settle(not any(isinstance(error, store_calls.Unanswered) for error in errors))
         if errors:
             raise errors[0]
 

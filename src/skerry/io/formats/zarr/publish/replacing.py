@@ -27,7 +27,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import CLAIM, DRAFT, NEW, OLD, OLD_FILE, UNTOUCHED, closing
 from skerry.io.formats.zarr import groups, stores
-from skerry.io.formats.zarr.publish import exchanging, transaction, trees
+from skerry.io.formats.zarr.publish import exchanging, metadata_changes, transaction, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk, closed_folder_in, sync_folders, walk
 from skerry.io.formats.zarr.publish.leases import LEASES
 from skerry.io.formats.zarr.publish.tree import Tree, chain_to, is_ours, join
@@ -295,9 +295,9 @@ def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
             for name in litter:
                 with contextlib.suppress(OSError):
                     tree.remove(join(folder, name))
-    if transaction.has_cut_off_append(tree, place.path):
+    if metadata_changes.has_cut_off_append(tree, place.path):
         with trees.claimed(tree, [place.path], groups.outside(place.store)):
-            transaction.undo_cut_off_append(tree, place.path)
+            metadata_changes.undo_cut_off_append(tree, place.path)
 
 
 def check_is_one_array(place: Any) -> None:

@@ -6,14 +6,15 @@ there, so one that is slow, or wakes after it was given up, can spoil nothing.
 
 import asyncio
 import contextlib
+import io
 import itertools
 import posixpath
 import re
 import time
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, BinaryIO
 
 import numpy as np
 import zarr
@@ -21,10 +22,10 @@ from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
-from skerry.io.formats.writing import folders
+from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
-from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr import store_calls, stores
+from skerry.io.formats.zarr.publish.disk_tree import Disk, named_when_whole
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
 
@@ -62,7 +63,7 @@ class SyncedStore(RevalidatingStore):
             if self._root is None:
                 await self._store.set(key, value)
                 return
-            with contextlib.ExitStack() as stack:
+            with publish_steps.moving(len(value)), contextlib.ExitStack() as stack:
                 entry = Disk(self._store, self._root).entry(key)
                 store, name, folder = await asyncio.to_thread(stack.enter_context, entry)
                 await store.set(name, value)
@@ -86,7 +87,7 @@ class SyncedStore(RevalidatingStore):
 
         def by_zarr(key: str) -> None:
             is_gone = files[key] is None
-            stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
+            store_calls.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
 
         plain = {self._place_of(key): x for key, x in files.items() if x is not None}
         if not (plain and self._root and type(self._store) is LocalStore):
@@ -95,6 +96,24 @@ class SyncedStore(RevalidatingStore):
         Disk(self._store, self._root).write_unsynced(plain)
         self._unsynced.extend([join(self._root, key) for key in plain])
         in_threads(by_zarr, (key for key, x in files.items() if x is None))
+
+    def put_stream(self, key: str, fill: Callable[[BinaryIO], bool]) -> None:
+        """As `put_all`, for one key. `fill` writes its bytes, and says whether it is to exist.
+        Any store but a plain folder must be given them all at once."""
+        if not (self._root and type(self._store) is LocalStore):
+            held = io.BytesIO()
+            self.put_all({key: held.getbuffer() if fill(held) else None})
+            return
+        above, name = posixpath.split(place := self._place_of(key))
+        with (
+            Disk(self._store, self._root).opened(above, make=True) as folder,
+            named_when_whole(folder, name) as file,
+        ):
+            is_kept = fill(file)
+        if is_kept:
+            self._unsynced.append(join(self._root, place))
+        else:
+            self.put_all({key: None})
 
     def _place_of(self, key: str) -> str:
         return key
@@ -238,7 +257,7 @@ class ChunkDraft:
                 continue
             box = self._box(index, array.shape)
             if old_shape is None or any(side.start >= end for side, end in zip(box, old_shape)):
-                stores.sync((array.store_path / key).delete())
+                store_calls.sync((array.store_path / key).delete())
                 continue
             for d, end in enumerate(old_shape):
                 if all(part := (*box[:d], range(end, box[d].stop), *box[d + 1 :])):

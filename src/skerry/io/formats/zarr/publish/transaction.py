@@ -22,18 +22,26 @@ from zarr.storage import StorePath, WrapperStore
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
 from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.writing.folders import UNDO, planted_link
-from skerry.io.formats.zarr import groups, metadata_access, stores
+from skerry.io.formats.writing.folders import planted_link
+from skerry.io.formats.zarr import groups, metadata_access, store_calls, stores
 from skerry.io.formats.zarr.publish import identity, leases, staging, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr.publish.documents import (
+    COPIES,
+    OF_NODES,
+    are_same,
+    check_is_current,
+    has_only_grown,
+    key_of,
+    layout_in,
+    merged_attributes,
+    overtaken,
+    shape_in,
+)
+from skerry.io.formats.zarr.publish.metadata_changes import Changes, prepared, undo_cut_off_append
 from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import METADATA, metadata_in_order
-
-_OF_ARRAYS = ".zarray", "zarr.json"
-_OF_NODES = *_OF_ARRAYS, ".zgroup"
-_COPIES = "consolidated_metadata"
-Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
 class MetadataLast(WrapperStore[Any]):
@@ -84,11 +92,11 @@ class MetadataLast(WrapperStore[Any]):
         if self._replacement:
             return stores.placed_at(array, StorePath(self._replacement[2], array.path))
         if array.path not in self._drafts:
-            key = _key_of(array)
+            key = key_of(array)
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
-                _check_is_current(self.tree, array, self._seen[key])
-            begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
+                check_is_current(self.tree, array, self._seen[key])
+            begin = partial(ChunkDraft, self.tree, array, shape_in(key, self._seen[key]))
             self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
         return self._drafts[array.path].stage(array, region)
 
@@ -113,7 +121,7 @@ class MetadataLast(WrapperStore[Any]):
             group, dim = posixpath.split(array.path)
             if identities.coordinate(group, dim, positions, array.metadata.zarr_format) != labels:
                 raise StoreError(
-                    f"{_overtaken(self.tree, array.path)}. If its attributes were edited earlier, "
+                    f"{overtaken(self.tree, array.path)}. If its attributes were edited earlier, "
                     f"first call zarr.consolidate_metadata on the store"
                 )
 
@@ -166,7 +174,9 @@ class MetadataLast(WrapperStore[Any]):
         return [identities.of(self.settled(array), region) for array, region in self.unfilled]
 
     async def _answer(self, call: Any) -> Any:
-        return await (call if isinstance(self.tree, Disk) else stores.answered(call, self._store))
+        return await (
+            call if isinstance(self.tree, Disk) else store_calls.answered(call, self._store)
+        )
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         """Until we publish, metadata stays as we first saw it, or xarray would find an array in
@@ -290,7 +300,7 @@ class MetadataLast(WrapperStore[Any]):
         for folder in grown.keys() - self._drafts.keys():  # the arrays of a template
             self._drafts[folder] = self._blanking(folder, grown[folder])
         drafts = list(self._drafts.values())
-        with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
+        with prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
             for draft in drafts:
                 draft.check_is_whole()
             publish_steps.begin_publishing()
@@ -327,8 +337,8 @@ class MetadataLast(WrapperStore[Any]):
             return
         for folder, old_shape in grown.items():
             with contextlib.suppress(Exception):
-                key = _key_of(self._drafts[folder].array)
-                if _shape(key, self.tree.read(key)) == old_shape:
+                key = key_of(self._drafts[folder].array)
+                if shape_in(key, self.tree.read(key)) == old_shape:
                     draft = self._blanking(folder, old_shape)
                     try:
                         draft.check_is_whole()
@@ -343,27 +353,27 @@ class MetadataLast(WrapperStore[Any]):
         for key, ours in self._held_under("").items():
             folder, name = posixpath.split(key)
             before, now = self._seen[key], self.tree.read(key)
-            if before is None and name in _OF_NODES:
+            if before is None and name in OF_NODES:
                 self._refuse_another_kind(folder, name)
-            if (shape := _shape(key, ours)) is not None and shape != _shape(key, now):
-                grown[folder] = _shape(key, now)
+            if (shape := shape_in(key, ours)) is not None and shape != shape_in(key, now):
+                grown[folder] = shape_in(key, now)
                 if now is None:
                     refuse_if_half_replaced(self.tree, folder)
             if now != before and name != ".zmetadata":
                 self._held[key] = self._merged(key, before, now, ours)
-                have_both_appended = before and _shape(key, now) != _shape(key, before)
+                have_both_appended = before and shape_in(key, now) != shape_in(key, before)
                 draft = self._drafts.get(folder)
                 if have_both_appended and draft and draft.has_other_values():
-                    raise _overtaken(self.tree, folder)
+                    raise overtaken(self.tree, folder)
         for folder, draft in self._drafts.items():
-            key = _key_of(draft.array)
+            key = key_of(draft.array)
             now = self._held.get(key) or self.tree.read(key)
-            if key not in self._held and not _has_only_grown(self._seen[key], now):
-                raise _overtaken(self.tree, folder)
-            if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
-                raise _overtaken(self.tree, folder)  # our new arrays would be too short
+            if key not in self._held and not has_only_grown(self._seen[key], now):
+                raise overtaken(self.tree, folder)
+            if grown and key not in self._held and shape_in(key, now) != list(draft.array.shape):
+                raise overtaken(self.tree, folder)  # our new arrays would be too short
             self._check_is_decoded_alike(draft.array)
-            draft.merge(_shape(key, now))
+            draft.merge(shape_in(key, now))
         return grown
 
     def _check_is_decoded_alike(self, array: Any) -> None:
@@ -374,41 +384,41 @@ class MetadataLast(WrapperStore[Any]):
             document = json.loads(content or b"{}")
             return document if key.endswith(".zattrs") else document.get("attributes", {})
 
-        if self.tree.version(_key_of(array)) is not None:
+        if self.tree.version(key_of(array)) is not None:
             known = [array.attrs, *([attributes(self._seen[key])] if key in self._held else [])]
             now = identity.decoding(attributes(self.tree.read(key)))
-            if not any(_same(now, identity.decoding(x)) for x in known):
-                raise _overtaken(self.tree, array.path)
+            if not any(are_same(now, identity.decoding(x)) for x in known):
+                raise overtaken(self.tree, array.path)
 
     def _refuse_another_kind(self, folder: str, name: str) -> None:
         """One that was made meanwhile in Zarr's other version would hide ours, or be hidden."""
-        for key in (join(folder, other) for other in _OF_NODES if other != name):
+        for key in (join(folder, other) for other in OF_NODES if other != name):
             if self._seen.get(key) is None and self.tree.version(key) is not None:
-                raise _overtaken(self.tree, folder)
+                raise overtaken(self.tree, folder)
 
     def _merged(self, key: str, before: bytes | None, now: bytes | None, ours: bytes) -> bytes:
         """Of our attributes, it has those that we have changed and nobody else has."""
         folder, name = posixpath.split(key)
         if now is None:
-            raise _overtaken(self.tree, folder)
+            raise overtaken(self.tree, folder)
         old, theirs, new = (json.loads(x or b"{}") for x in (before, now, ours))
         is_array = "shape" in new if name != ".zattrs" else join(folder, ".zarray") in self._held
         if is_array and before is None:  # both have made it
-            is_sound = posixpath.basename(folder) in self._shared and _same(theirs, new)
-        elif name == ".zattrs" or _same(_layout(theirs), _layout(old)):
+            is_sound = posixpath.basename(folder) in self._shared and are_same(theirs, new)
+        elif name == ".zattrs" or are_same(layout_in(theirs), layout_in(old)):
             is_sound = True
         else:
             may_both = not is_array or posixpath.basename(folder) in self._shared
-            is_sound = may_both and _same(_layout(theirs), _layout(new))
+            is_sound = may_both and are_same(layout_in(theirs), layout_in(new))
         if not is_sound:
-            raise _overtaken(self.tree, folder)
+            raise overtaken(self.tree, folder)
         if name == ".zattrs":
-            new = _merged_attributes(old, theirs, new)
+            new = merged_attributes(old, theirs, new)
         elif name == "zarr.json":
             versions = (x.get("attributes", {}) for x in (old, theirs, new))
-            new["attributes"] = _merged_attributes(*versions)
-            if theirs.get(_COPIES):
-                new[_COPIES] = theirs[_COPIES]
+            new["attributes"] = merged_attributes(*versions)
+            if theirs.get(COPIES):
+                new[COPIES] = theirs[COPIES]
         return json.dumps(new, indent=2).encode()
 
     def _changes(self) -> Changes:
@@ -470,7 +480,7 @@ def consolidate(
         zarr.consolidate_metadata(StorePath(store, place.path), zarr_format=zarr_format)
     elif (group := groups.group_at(StorePath(store, place.path))) is not None:
         _consolidate_if_it_was(group)
-    with _prepared(store.tree, store._changes()) as write:
+    with prepared(store.tree, store._changes()) as write:
         write()
 
 
@@ -480,7 +490,7 @@ def make_parents(place: Any, zarr_format: Any) -> None:
     for folder in chain_to(place.path)[:-1]:
         if groups.group_at(parent := StorePath(store, folder)) is None:
             zarr.create_group(parent, zarr_format=zarr_format)
-    with _prepared(store.tree, store._changes()) as write:
+    with prepared(store.tree, store._changes()) as write:
         write()
 
 
@@ -489,77 +499,6 @@ def _consolidate_if_it_was(group: Any) -> None:
     if group.metadata.consolidated_metadata is not None:
         with warnings.catch_warnings(action="ignore"):  # that version 3 has no standard for it
             zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
-
-
-@contextlib.contextmanager
-def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator[Any]:
-    """It gives a function that makes all the changes, or none.
-
-    They are first written to a draft, so that a full disk stops them before any is made. The arrays
-    of an append must keep one length, so it also leaves a record by which the next can undo it.
-    """
-    if not changes:
-        yield lambda: None
-        return
-    top = posixpath.commonpath([posixpath.dirname(key) for key in changes])
-    within = {key[len(join(top, "")) :]: versions for key, versions in changes.items()}
-    record = {key: [old.decode(), new.decode()] for key, (old, new) in within.items() if old}
-    draft = tree.begin_draft(top, may_be_kept=False)
-
-    def write() -> None:
-        begun = []
-        try:
-            tree.publish(draft, top, [UNDO] if is_append else [])
-            for key in metadata_in_order(within):
-                begun.append(key)
-                tree.publish(join(draft, "new"), top, [key])
-        except Exception:
-            for key in reversed(begun):
-                if within[key][0] is None:
-                    tree.delete(top, [key])
-                else:
-                    tree.publish(join(draft, "old"), top, [key])
-            tree.delete(top, [UNDO])
-            raise
-        with contextlib.suppress(OSError):  # the record of a finished append undoes nothing
-            tree.delete(top, [UNDO] if is_append else [])
-
-    try:
-        try:
-            for key, (old, new) in within.items():
-                tree.write(join(draft, "new", key), new)
-                if old is not None:
-                    tree.write(join(draft, "old", key), old)
-            if is_append:
-                tree.write(join(draft, UNDO), json.dumps(record).encode())
-        except OSError as error:
-            raise StoreError(f"{tree.name_of(top)} cannot be written: {error!r}") from None
-        yield write
-    finally:
-        tree.clear_up(lambda: tree.remove(draft))
-
-
-def has_cut_off_append(tree: Tree, folder: str) -> bool:
-    """Or one that is being committed now."""
-    return any(tree.version(join(top, UNDO)) is not None for top in chain_to(folder))
-
-
-def undo_cut_off_append(tree: Tree, folder: str) -> None:
-    """Put back the old lengths, if a writer died with only some changed. It needs the claim."""
-    for top in chain_to(folder):
-        if (record := tree.read(join(top, UNDO))) is None:
-            continue
-        versions = {
-            join(top, key): (old.encode(), new.encode())
-            for key, (old, new) in json.loads(record).items()
-            if posixpath.basename(key) in METADATA and not {"", ".."} & set(key.split("/"))
-        }
-        now = {key: tree.read(key) for key in versions}
-        changed = {key: (new, old) for key, (old, new) in versions.items() if now[key] == new}
-        if len(changed) < len(versions) and all(now[key] in versions[key] for key in versions):
-            with _prepared(tree, dict(changed)) as write:
-                write()
-        tree.delete(top, [UNDO])
 
 
 def refuse_if_half_replaced(tree: Tree, folder: str) -> None:
@@ -577,71 +516,6 @@ def refuse_if_half_replaced(tree: Tree, folder: str) -> None:
 
 def _is_coordinate(array: Any) -> bool:
     return array.basename in stores.dimensions_of(array)
-
-
-def _key_of(array: Any) -> str:
-    return join(array.path, _OF_ARRAYS[array.metadata.zarr_format - 2])
-
-
-def _shape(key: str, content: bytes | None) -> Any:
-    """None unless this file of metadata is an array's."""
-    if content is None or posixpath.basename(key) not in _OF_ARRAYS:
-        return None
-    return json.loads(content).get("shape")
-
-
-def _layout(document: dict[str, Any], *but: str) -> dict[str, Any]:
-    return {name: x for name, x in document.items() if name not in ("attributes", _COPIES, *but)}
-
-
-def _same(one: Any, other: Any) -> bool:
-    """As text, in which NaN is equal to itself."""
-    return json.dumps(one, sort_keys=True) == json.dumps(other, sort_keys=True)
-
-
-def _has_only_grown(before: bytes | None, now: bytes | None) -> bool:
-    if before is None or now is None:
-        return False
-    old, new = json.loads(before), json.loads(now)
-    is_alike = _same(_layout(old, "shape"), _layout(new, "shape"))
-    return is_alike and all(a <= b for a, b in zip(old["shape"], new["shape"], strict=True))
-
-
-def _check_is_current(tree: Tree, array: Any, stored: bytes | None) -> None:
-    """An array that was opened long ago, or through stale consolidated metadata, may have been
-    replaced by one that its chunks would not suit."""
-    if stored is not None:
-        now = zarr.AsyncArray(json.loads(stored), array.store_path)
-        fits = now.ndim == array.ndim and all(map(operator.le, array.shape, now.shape))
-        if fits and _same(_encoding(now), _encoding(array)):
-            return
-    raise _overtaken(tree, array.path)
-
-
-def _encoding(array: Any) -> dict[str, Any]:
-    """All that says how its chunks are named and written."""
-    files = array.metadata.to_buffer_dict(default_buffer_prototype())
-    document = json.loads(files[posixpath.basename(_key_of(array))].to_bytes())
-    return _layout(document, "shape", "dimension_names")
-
-
-def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:
-    def entry(attributes: Any, name: str) -> list[Any]:
-        return [attributes[name]] if name in attributes else []
-
-    merged = {}
-    for name in theirs | ours:
-        source = ours if _same(entry(old, name), entry(theirs, name)) else theirs
-        if name in source:
-            merged[name] = source[name]
-    return merged
-
-
-def _overtaken(tree: Tree, folder: str) -> StoreError:
-    return StoreError(
-        f"another program has changed {tree.name_of(folder)} meanwhile, so this write was given "
-        f"up, and has changed nothing. Write again"
-    )
 
 
 def _unknown_change(key: str) -> StoreError:

@@ -30,7 +30,7 @@ from skerry.io.formats.writing.folders import (
     UNDO,
     UNTOUCHED,
 )
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import key_versions, stores
 
 AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
@@ -123,7 +123,7 @@ class Tree(ABC):
         makers = (type(wrapper).__module__ for wrapper in stores.wrappers_of(self.store))
         if all(maker.startswith(("skerry.", "zarr.storage.")) for maker in makers):
             return False
-        beneath = self.over(stores.Stamps(self.store).store)
+        beneath = self.over(key_versions.Stamps(self.store).store)
         keys = [join(folder, name) for name in ("c/0", ".zarray", "zarr.json")]
 
         def is_read(key: str) -> bool:
@@ -221,12 +221,26 @@ class Tree(ABC):
         """Under the claim, and before anything is changed."""
 
 
-def in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
+def in_threads(
+    function: Callable[[str], None], names: Iterable[str], most: int = AT_ONCE // 2
+) -> None:
     """A network's file system takes a round trip for each call. All have ended when this does."""
-    if len(names := list(names)) <= 4:
-        for name in names:
-            function(name)
+    left = list(names)
+    shared = iter(left)
+
+    def work() -> None:
+        try:
+            for name in shared:
+                function(name)
+        finally:  # After an error, no thread begins another call.
+            left.clear()
+
+    if (count := len(left)) <= 4:
+        work()
         return
-    with ThreadPoolExecutor(AT_ONCE // 2, "skerry-publish") as threads:
-        context = contextvars.copy_context()  # which has our claims
-        list(threads.map(lambda name: context.copy().run(function, name), names))
+    with ThreadPoolExecutor(most, "skerry-publish") as threads:
+        contexts = [contextvars.copy_context() for _ in range(min(count, most))]  # with our claims
+        try:
+            list(threads.map(lambda context: context.run(work), contexts))
+        finally:
+            left.clear()

@@ -1,0 +1,349 @@
+"""A store as its users see it: saving, finding, pinning and removing, whatever its disks."""
+
+import contextlib
+import logging
+import math
+import os
+import shlex
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from skerry.errors import StoreError
+from skerry.io.store import owners
+from skerry.io.store.access import Access, nonce
+from skerry.io.store.catalog import Catalog, Interrupted
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.hurry import HURRIED
+from skerry.io.store.disks.link import DiskAddress, Links
+from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
+from skerry.io.store.pins import Holder, Pin
+from skerry.io.store.protocol.terms import Awaited, NoQuorum
+from skerry.io.store.recollection import Recollection
+from skerry.io.store.repair import Scrubber, advice_on_racks
+from skerry.io.store.versions import MOST_COPIES, Label, Version
+from skerry.system.linux import allow_many_files
+from skerry.system.threads import attended, in_background
+from skerry.units import MiB
+
+if TYPE_CHECKING:  # a disk server has a store too, and has no use for the workers' part
+    from skerry.io.store.reading import Source
+    from skerry.io.store.saving import Write
+    from skerry.layout import Spec
+
+Check = Callable[[], object]
+Machines = Mapping[int, int | str]  # of each rank
+
+# For more than a crowd of ranks, the driver reads small arrays and sends them with its orders.
+_CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
+# A larger save does not wait while the version that it replaces goes. But it waits for every disk,
+# as its load does: to do without one that is only late would cost far more.
+_REMOVED_LATER = 64 * MiB
+_log = logging.getLogger("skerry")
+
+
+class Store:
+    """Machines' own disks, wherever they are served. Each chunk goes to two of them, or three."""
+
+    copies = 2
+    has_one_disk = False  # so the analyst is warned
+    is_begun_by_a_save = True  # Otherwise only `skerry store init` begins it.
+    where = "STORE"  # as `skerry store` takes it
+    is_a_daemons = False  # A daemon outlives a store that is wiped and begun again.
+    _may_be_large = False
+    deadline = 15.0  # seconds for which a machine may pause; a mesh puts its own here
+
+    def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
+        self.addresses, self.person = addresses, Person(current_user())
+        self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
+        self._absent = frozenset[str]()
+        self.identity = ""  # of the store that was first found here
+        self.is_seen_by_workers = False  # Every worker has read that identity; see `chunks.write`.
+        self._compared = set[str]()  # names for which a save that was set aside has been sought
+        self.unfit: dict[str, float] = {}  # disks that could not take the records, and until when
+        self._groups: tuple[tuple[str, ...], ...] = ()  # of disks, at the latest load
+        self._advice = ""
+        self._links = Links()
+        self._recollection: Recollection | None = None
+        self.pins = Holder(self)
+        self._removals: list[threading.Thread] = []
+        self._scrubber: Scrubber | None = None
+
+    def how_to_begin(self) -> str:
+        return f"run `skerry store init {shlex.quote(self.where)}`"
+
+    def disk_of(self, machine: int | str) -> str | None:
+        """The disk that is on one of the mesh's machines."""
+        return None
+
+    @contextlib.contextmanager
+    def catalog(
+        self,
+        check: Check = bool,
+        *,
+        patient: bool = False,
+        after: Catalog | None = None,
+        linger: float = math.inf,
+        is_brief: bool = False,
+    ) -> Iterator[Catalog]:
+        """`check` is called while a head or a disk is slow, and may raise to end the wait.
+
+        A `patient` operation is one that a job depends on, so it waits for a machine that pauses.
+        What an earlier attempt has waited counts too, if that is given as `after`.
+
+        A large store of servers passes over a disk that is `linger` seconds behind the rest. For
+        an operation that `is_brief`, it asks only the voters and the disks that are used.
+        """
+        with contextlib.closing(Fleet([], check, self._links)) as fleet:
+            fleet.linger = linger if self._may_be_large else math.inf
+            if after and (since := after.fleet.still_silent()):
+                fleet.pass_over(since, since)
+            catalog = Catalog(fleet, self.copies, self.person, self)
+            catalog.patience = self.deadline if patient else 0.0
+            if is_brief and (known := self._recollection) and known.is_recent:
+                catalog.recalled = known
+                self.locate_again(fleet, catalog.patience)
+                if fleet.addresses != known.addresses:
+                    catalog.widen()
+            else:
+                self.locate(fleet, catalog.patience)
+            self._known = self._known | fleet.addresses
+            yield catalog
+            self._known = self._known | fleet.addresses
+            silent = fleet.silent - fleet.late
+            self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | silent)
+
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+        """Tell a fleet where the disks are now."""
+        fleet.relist(attended(self.addresses, fleet.check))
+
+    def locate_again(self, fleet: Fleet, patience: float) -> None:
+        """The same, where the voters' seats would show any change that this misses."""
+        self.locate(fleet, patience)
+
+    def remember(self, recollection: Recollection | None) -> None:
+        self._recollection = recollection if self._may_be_large else None
+
+    def known_disks(self) -> Mapping[str, DiskAddress]:
+        """Those heard of so far, as pins are renewed too. It is replaced, and never changed."""
+        return self._known
+
+    def has_lost_a_server(self) -> bool:
+        """Whether one that this store started has ended, which `locate` would start again."""
+        return False
+
+    def check_kind(self, fleet: Fleet) -> None:
+        """The disks may all be blank. Raise if that is because the store is of another kind now."""
+
+    def recognise(self, identity: str, catalog: Access) -> None:
+        """Raise if blank disks, or another store's, are in the place of the one that was here."""
+        if self.identity not in ("", identity) and not self.is_a_daemons:
+            raise Awaited(
+                f"the store that this mesh has used is no longer at {self.where}. If it has been "
+                f"unmounted or moved, put it back, and restart any servers. If its records were "
+                f"deleted, run `skerry store repair`. If it is gone for good, open the mesh again"
+            )
+        self.identity = identity or self.identity
+
+    def await_mount(self, catalog: Catalog, name: str) -> None:
+        """A save's chunks are about to be counted. That must be done in the store itself, and not
+        in what the save has made under its mount point."""
+
+    def found(self, fleet: Fleet, is_asked: bool) -> None:
+        """The blank disks are about to be made a store: by a save, unless `is_asked`."""
+
+    def check_privacy(self, catalog: Catalog) -> None:
+        """The store has been founded. Raise if a save would be more open than its owner means."""
+
+    def look_for_disks(self) -> None:
+        """Learn of those that have come back or moved, for the sources that are made next."""
+        with contextlib.suppress(StoreError):
+            self._known = self._known | {disk.name: disk for disk in self.addresses()}
+
+    def find(self, name: str, check: Check = bool, *, dry_run: bool = False) -> Version:
+        with self.catalog(check, patient=True, linger=HURRIED, is_brief=True) as catalog:
+            catalog.is_dry_run = dry_run
+            return catalog.find(name)
+
+    def pin(self, name: str, check: Check = bool) -> Pin:
+        """Hold a name's current version, so that it stays readable."""
+        with self.catalog(check, patient=True, linger=HURRIED, is_brief=True) as catalog:
+            pin = self.pins.pin(catalog, name)
+            if self._may_be_large and pin.version.nbytes > _REMOVED_LATER:
+                catalog.stop_hurrying()
+                catalog.reach()  # or each worker would have to find the silent disks for itself
+            self._groups = tuple(map(tuple, catalog.groups()))
+            if name not in self._compared:
+                self._compared.add(name)
+                for other in catalog.set_aside_from(pin.version):
+                    _log.warning(
+                        "skerry: %r was saved in two stores, which have since been joined. The "
+                        "earlier save is kept as %r",
+                        *(name, other.name),
+                    )
+            return pin
+
+    def source(
+        self, version: Version, label: Label, machines: Machines, check: Check = bool
+    ) -> "Source":
+        """What `chunks.read_box` needs for one array of a version that this store has found."""
+        from skerry.io.store import chunks, reading
+
+        addresses = tuple(self._known[name] for name in sorted(self._known))
+        own = self._own_disks(machines)
+        disks = reading.Disks(
+            addresses, own, nonce(), self._absent, crowd=len(machines), groups=self._groups
+        )
+        saved = version.arrays[label]
+        if len(addresses) == 1:  # Only mending needs these, and a bucket may have millions.
+            saved = saved._replace(sizes=())
+        source = reading.Source(saved, disks, version.ticket)
+        small = sum(x.nbytes for x in version.arrays.values() if x.nbytes <= _SMALL)
+        if len(machines) > _CROWD and source.saved.nbytes <= _SMALL and small <= _MOST_CARRIED:
+            return chunks.carried(source, check)
+        return source
+
+    def save(
+        self,
+        name: str,
+        specs: Mapping[Label, "Spec"],
+        machines: Machines,
+        write: "Write",
+        check: Check = bool,
+        stamps: list[str] | None = None,
+        place: Callable[[], str] = str,
+        copies: int | None = None,
+        machines_now: Callable[[], Machines] | None = None,
+    ) -> Version:
+        """Save arrays that have no partials. If a disk is lost, `write` may be asked again.
+
+        Whoever may start the save again passes one list of `stamps` each time, and so the save
+        keeps its place among others of that name. `place` returns what `take_place` has given.
+        `machines_now` shows which machines have lost their ranks, and perhaps their disks, since.
+        """
+        from skerry.io.store import saving
+
+        def deserted() -> set[str]:
+            now = machines_now() if machines_now else machines
+            return set() if now == machines else {*own.values()} - {*self._own_disks(now).values()}
+
+        stamps = [] if stamps is None else stamps
+        is_small = sum(spec.nbytes for spec in specs.values()) <= _REMOVED_LATER
+        catalog, linger = None, HURRIED if is_small else math.inf
+        for left in reversed(range(saving.ATTEMPTS)):
+            with (
+                contextlib.suppress(*[Interrupted] * bool(left)),
+                self.catalog(
+                    check,
+                    patient=True,
+                    after=catalog,
+                    linger=linger,
+                    is_brief=is_small and not catalog,
+                ) as catalog,
+            ):
+                catalog.collects, catalog.stamps, catalog.place = is_small, stamps, place
+                catalog.copies = self.checked_copies(copies)
+                own = self._own_disks(machines)
+                with contextlib.nullcontext() if is_small else catalog.fleet.doubting(deserted):
+                    version = saving.attempt(catalog, name, specs, own, write)
+                self.pins.current[name] = catalog.current.get(name)
+                self._keep_up(catalog, name, catalog.current.get(name))
+                self._warn_of_racks(catalog)
+                break
+        if not is_small:
+            removal = in_background(self._clear_replaced, name)
+            self._removals = [*filter(threading.Thread.is_alive, self._removals), removal]
+        return version
+
+    def checked_copies(self, copies: int | None) -> int:
+        """How many a save is to have, if it may have those that were asked for."""
+        if copies in (None, self.copies):
+            return self.copies
+        if self.copies == 1:
+            raise ValueError(
+                f"copies={copies} needs a store on machines' own disks. {self.where} is one folder "
+                f"or bucket, which is as safe as its owner keeps it; leave copies out"
+            )
+        if copies != MOST_COPIES:
+            raise ValueError(f"copies must be 2 or 3 on machines' own disks; got {copies}")
+        return MOST_COPIES
+
+    def _warn_of_racks(self, catalog: Catalog) -> None:
+        """Once. Whoever has only one rack knows what its loss would mean."""
+        view = catalog.surveyed.view
+        if len(set(view.racks.values())) > 1 and (advice := advice_on_racks(view)):
+            if advice != self._advice:
+                _log.warning("skerry: %s", advice)
+            self._advice = advice
+
+    def take_place(self, name: str) -> str:
+        """A stamp for a save that begins now, or none if the store is in any trouble."""
+        with (
+            contextlib.suppress(Exception),  # The save will meet it.
+            self.catalog(linger=HURRIED, is_brief=True) as catalog,
+        ):
+            return catalog.take_place(name)
+        return ""
+
+    def _clear_replaced(self, name: str) -> None:
+        """Should it fail or be cut short, repair does it, or a save that needs the room."""
+        with contextlib.suppress(OSError, NoQuorum, RuntimeError), self.catalog() as catalog:
+            catalog.clear_replaced(self.person.parse(name).key)
+
+    def remove(self, name: str, check: Check = bool) -> None:
+        with self.catalog(check) as catalog:
+            catalog.remove(name)
+            self.pins.current.pop(name, None)
+            self._keep_up(catalog, name, None)
+
+    def share(self, name: str, readers: Sequence[str]) -> None:
+        with self.catalog(patient=True) as catalog:
+            catalog.share(name, [x if x == EVERYONE else checked_user(x) for x in readers])
+
+    def _own_disks(self, machines: Machines) -> dict[int, str]:
+        return {rank: disk for rank, machine in machines.items() if (disk := self.disk_of(machine))}
+
+    def publish(self, name: str, folder: str | None) -> None:
+        """Show other programs which version is current, if this kind of store can."""
+
+    def _keep_up(self, catalog: Catalog, name: str, folder: str | None) -> None:
+        """Publish a version, and then any that has replaced it meanwhile."""
+
+    def publish_again(self, catalog: Catalog, name: str) -> None:
+        """Publish whichever version is current by now."""
+
+    def mend_links(self, catalog: Catalog, current: Sequence[Version]) -> None:
+        """Correct what a driver that died after its commit has left published."""
+
+    def location(self, folder: str) -> str | None:
+        """Where a version can be opened as a Zarr group, if it is whole in one place."""
+        return None
+
+    def watch(self) -> None:
+        """Repair and clean up in the background."""
+        self._scrubber = Scrubber(self.catalog, grace=0.0)
+
+    def close(self) -> None:
+        self.pins.close()
+        for removal in self._removals:
+            removal.join()  # it gives up by itself if a disk gets nowhere
+        if self._scrubber:
+            self._scrubber.stop()
+        self._links.close()
+
+
+class Served(Store):
+    """Disks that daemons serve to many people, each of whom has a namespace."""
+
+    # Blank machines may have started while those with the saves are off.
+    is_begun_by_a_save = False
+    _may_be_large = True
+
+    def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
+        allow_many_files()  # a save links the driver to every disk
+        super().__init__(addresses)
+        is_numbered = self.person.name == str(os.getuid()) and not os.environ.get(owners.VARIABLE)
+        self.person = self.person._replace(has_namespace=True, is_nameless=is_numbered)
+
+    def watch(self) -> None:
+        """The daemons repair it."""

@@ -1,0 +1,118 @@
+"""What is kept ready for a successor, and what it may borrow."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from functools import partial
+
+import numpy as np
+import psutil
+import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+import skerry as sk
+from skerry.cluster import local
+from skerry.cluster.messages import AgentInfo
+from skerry.cluster.remote import ballast
+from skerry.cluster.remote.pilot import Host, Pilot, link_secret
+from skerry.cluster.remote.protocol import PILOT, Expect, Starting, connect
+from skerry.system.threads import in_background
+from skerry.units import MiB
+from tests.cluster.test_start_up import SETTINGS
+from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, start, stir
+from tests.driver.recovery.test_successors import calm, machine_of, paths, until
+from tests.driver.recovery.test_successors import nothing_by_the_clock as nothing_by_the_clock
+from tests.support.processes import is_alive
+
+
+def reserve_of(mesh):
+    until(lambda: mesh._launcher.hosts._reserve)
+    return psutil.Process(mesh._launcher.hosts._reserve.pid)
+
+
+def test_each_successor_is_a_reserve_and_the_last_ends_with_the_mesh():
+    with recovering() as mesh:
+        x = stir(start(), 2)
+        for machine in 1, 2:
+            reserve = reserve_of(mesh)
+            lose(mesh, machine)
+            x = stir(x)
+            assert machine_of(mesh, machine)[0] == reserve or mesh.recovery_counts["false alarms"]
+        assert bits(x) == calm(4) and mesh.recovery_counts["reserves"]
+        reserve = reserve_of(mesh)
+    assert not is_alive(reserve.pid)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_reserve_that_is_harmed_is_passed_over(number):
+    with recovering() as mesh:
+        x = stir(start(), 2)
+        (reserve := reserve_of(mesh)).send_signal(number)
+        until(lambda: not is_alive(reserve.pid) or reserve.status() == psutil.STATUS_STOPPED)
+        lose(mesh, 1)
+        assert bits(stir(x, 2)) == calm(4) and paths(mesh) == (1, 0)
+        assert not is_alive(reserve.pid)
+
+
+def test_a_successor_has_the_waiting_workers_cores_until_it_has_caught_up(tmp_path, monkeypatch):
+    def note_cores():
+        from skerry.worker.executor import Executor
+
+        def run(self, batch, real=Executor.run):
+            with open(tmp_path / str(os.getpid()), "a") as file:
+                file.write(str(self._worker.cores))
+            real(self, batch)
+
+        Executor.run = run
+
+    monkeypatch.setattr(local, "usable_cores", lambda: 4)
+    data = np.random.default_rng(0).random((4000, 2500))
+    with recovering(setup=note_cores) as mesh:
+        x = sk.asarray(data, placements=ROWS)
+        y = x / (x * x).sum()
+        want = float(y.std())
+        lose(mesh, 1)
+        assert float((y + 0).std()) == want and paths(mesh) == (1, 0)
+        until(lambda: not mesh._supervisor.current.successions.pending)
+        float(y.max())
+        cores = (tmp_path / str(mesh.workers[1].pid)).read_text()
+        assert cores[0] + cores[-1] == "41"
+
+
+def test_a_spare_keeps_a_reserve_and_memory_only_while_it_is_asked_to():
+    key, block = X25519PrivateKey.generate(), ballast.BLOCK
+    host = Host("a", "a", "127.0.0.1", 1, 2 * block)
+    pilot = Pilot(key.public_key().public_bytes_raw(), host, None)
+    call = partial(connect, pilot.offer.place, link_secret(key, pilot.offer.key), PILOT, 60)
+    with contextlib.closing(call()) as idle:
+        idle.put(SETTINGS._replace(ranks=()), 60)
+        until(lambda: pilot._reserve)
+        idle.put(Expect(9 * block), 60)
+        for _ in range(2):  # The first is a false alarm.
+            until(lambda: pilot._reserve and len(pilot._ballast.blocks) == 2)
+            with contextlib.closing(call()) as link:
+                link.put(SETTINGS, 60)
+                while isinstance(info := link.take(AgentInfo | Starting, 60), Starting):
+                    pass
+                assert info.was_reserve
+                until(lambda: not pilot._ballast.blocks)
+        until(lambda: pilot._reserve and pilot._ballast.blocks)
+        pid = pilot._reserve.pid
+    until(lambda: not (is_alive(pid) or pilot._ballast.blocks))
+
+
+def test_ballast_gives_way_as_a_process_grows(monkeypatch):
+    monkeypatch.setattr(ballast, "BLOCK", 8 * MiB)
+    held, script = ballast.Ballast(), "input(); x = b'x' * 2**27; input()"
+    while held.grow(128 * MiB):
+        pass
+    with subprocess.Popen([sys.executable, "-S", "-c", script], stdin=subprocess.PIPE) as process:
+        thread = in_background(held.give_way, [process.pid])
+        until(lambda: len(held.blocks) < 16)
+        assert len(held.blocks) > 4
+        os.write(process.stdin.fileno(), b"\n")
+        thread.join(60)
+        assert not held.blocks
+        os.write(process.stdin.fileno(), b"\n")
