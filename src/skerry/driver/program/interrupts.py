@@ -7,6 +7,7 @@ import functools
 import inspect
 import signal
 import sys
+import traceback
 from pathlib import Path
 from types import FrameType
 
@@ -52,6 +53,11 @@ def refuse_handlers() -> None:
                 )
             callers = []
         frame = None if frame.f_code is caller.f_code else frame.f_back
+
+
+def is_in_handler() -> bool:
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    return any(frame.f_back and _is_handler(frame) for frame in frames)
 
 
 def _is_handler(frame: FrameType) -> bool:
