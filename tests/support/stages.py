@@ -42,11 +42,11 @@ def recut(mesh: sk.Mesh, times: int, seed: int = 0) -> Iterator[list[int]]:
 def _recut(worker: Any, _: object, times: int, seed: int) -> None:
     worker.reply, rng = getattr(StageRunner.store, "written_over", 0), random.Random(seed)
 
-    def store(runner: StageRunner, shards: list[np.ndarray], arguments: Any) -> Any:
+    def store(runner: StageRunner, shards: list[np.ndarray], *given: Any) -> Any:
         if any(step.is_file or step.foreign for step, _ in runner.stage.members):
-            return _store(runner, shards, arguments)
+            return _store(runner, shards, *given)
         saved = [np.array(x) for x in shards[: len(runner.stage.inputs)]]
-        want, errors = _store(runner, shards, arguments)
+        want, errors = _store(runner, shards, *given)
         for slabs in runner.stage.fetches:  # The variants are given the halos that it has fetched.
             saved[slabs.place] = shards[slabs.place]
         for _ in range(0 if errors else times):
@@ -60,7 +60,7 @@ def _recut(worker: Any, _: object, times: int, seed: int) -> None:
                 mock.patch.object(sweeps, "LEAST_STRIP", rng.choice([1, 4, 16])),
             ):
                 variant = StageRunner(stage, worker, prepare)
-                got, errors = _store(variant, [x.copy() for x in saved], arguments)
+                got, errors = _store(variant, [x.copy() for x in saved], *given)
             assert not errors, errors
             for a, b in zip(got, want, strict=True):
                 assert a.tobytes() == b.tobytes(), (stage.sinks, stage.extents, stage.over)

@@ -365,9 +365,13 @@ def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, even
 
 
 def test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin(tmp_path):
+    def waits():
+        seen.append(True)
+        raise Crash
+
     def pin(*arguments):
-        with store.catalog() as catalog:
-            seen.append(claim.Claim(store, "job")._may_be_held(catalog))
+        with store.catalog() as catalog, contextlib.suppress(Crash):
+            claim.Claim(store, "job")._outwait_holders(catalog, waits)
         return real(*arguments)
 
     with unfinished(tmp_path, 1) as mesh:

@@ -138,7 +138,12 @@ class Baselines:
             self._made = session.worked
         for place in places.values():
             saving.hold(program, place.version, place.pin)
-        unread = [*program.graph.pending, *(x for x in names if x.rereadable)]
+        self._hold_loads()
+
+    def _hold_loads(self) -> None:
+        """Keep the versions that the new epoch may yet read."""
+        program = self._program
+        unread = [*program.graph.pending, *(x for x in program.graph.stored if x.rereadable)]
         for node in ancestors(unread, lambda x: x.name is not None and not x.is_loaded):
             if node.pin:
                 saving.hold(program, node.pin.version, node.pin)
