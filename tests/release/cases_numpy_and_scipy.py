@@ -5,13 +5,12 @@ import warnings
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.releases import needs
 
 warnings.simplefilter("ignore")
 
 
-@known_bug
 @case("wrong")
 def a_descending_sort_puts_gaps_last_as_numpy_does():
     """P1, P12, P150, P152. Plain use, with NumPy 2.5 or later, whose sorts take `descending=`.
@@ -33,7 +32,6 @@ def a_descending_sort_puts_gaps_last_as_numpy_does():
     assert np.array_equal(hottest, expected), f"got {hottest[:, 0]}, and NumPy {expected[:, 0]}"
 
 
-@known_bug
 @case("wrong")
 def unsigned_directions_are_unwrapped_as_numpy_does():
     """P1, P150. Rare: NumPy 2.6, and `unwrap` of unsigned or narrow integers.
@@ -54,7 +52,6 @@ def unsigned_directions_are_unwrapped_as_numpy_does():
     assert np.allclose(got, expected), f"got {got}, and NumPy {expected}"
 
 
-@known_bug
 @case("wrong")
 def a_python_scalar_in_outer_and_at_is_promoted_as_by_the_installed_numpy():
     """P12, P151. Rare: a bare number as an operand of `ufunc.outer` or `ufunc.at`.
@@ -79,7 +76,6 @@ def a_python_scalar_in_outer_and_at_is_promoted_as_by_the_installed_numpy():
     assert differing == [0, 0], f"of outer's and at's elements, {differing} are not NumPy's"
 
 
-@known_bug
 @case("crash")
 def lsqr_and_lsmr_run_with_scipy_1_18():
     """P178. Plain use, with SciPy 1.18, which an install with no pins gets.

@@ -29,7 +29,6 @@ def temperatures(*shape):
     return np.random.default_rng(0).normal(15, 2, shape)
 
 
-@known_bug
 @case("wrong")
 def gradient_magnitude_over_some_axes_depends_on_the_shards():
     """P174, P161, P1. Plain use: the strength of fronts, `axes=(1, 2)` of (time, lat, lon).
@@ -51,7 +50,6 @@ def gradient_magnitude_over_some_axes_depends_on_the_shards():
         assert_close(ndimage.gaussian_gradient_magnitude(x, 2, axes=axes), expected)
 
 
-@known_bug
 @case("wrong")
 def scipys_norm_of_a_vector_overflows():
     """P174, P1. Plain use: `scipy.linalg.norm` of heat contents in joules, as `float32`.
@@ -70,7 +68,6 @@ def scipys_norm_of_a_vector_overflows():
         assert_close(linalg.norm(sk.asarray(heat)), scipy.linalg.norm(heat), rtol=1e-4)
 
 
-@known_bug
 @case("wrong")
 def repeated_entries_of_a_sparse_matrix_are_added_in_its_own_dtype():
     """P177, P1. Plain use: a matrix in `coo` format, of booleans or narrow integers, that lists a
@@ -92,7 +89,6 @@ def repeated_entries_of_a_sparse_matrix_are_added_in_its_own_dtype():
         assert_close(visits @ sk.asarray(field), visits @ field)
 
 
-@known_bug
 @case("wrong")
 def stored_zeros_of_a_diagonal_matrix_hide_nan():
     """P177, P1. Plain use: an operator from `diags_array`, whose weights are zero over land, times
@@ -113,7 +109,6 @@ def stored_zeros_of_a_diagonal_matrix_hide_nan():
         assert_close(weights @ sk.asarray(field), weights @ field)
 
 
-@known_bug
 @case("wrong")
 def zmap_takes_the_wrong_axis_of_a_baseline_with_fewer_dimensions():
     """P174, P1. Plain use: an ensemble (member, time, place) scored against one record
@@ -135,7 +130,6 @@ def zmap_takes_the_wrong_axis_of_a_baseline_with_fewer_dimensions():
         assert_close(got, scipy.stats.zmap(ensemble, record))
 
 
-@known_bug
 @case("wrong")
 def mean_by_group_ignores_its_dtype():
     """P41, P36. Plain use: `.mean(dtype="float64")` of `float32` by month, with flox installed.
@@ -157,7 +151,6 @@ def mean_by_group_ignores_its_dtype():
         assert_close(ours.groupby("time.month").mean(dtype="float64"), expected, rtol=1e-12)
 
 
-@known_bug
 @case("wrong")
 def durations_in_days_are_truncated_in_xarray():
     """P41, P159. Plain use: a count of days times `np.timedelta64(1, "D")`, and then its mean.
@@ -181,7 +174,6 @@ def durations_in_days_are_truncated_in_xarray():
         assert_close(usual_length(counts.chunk(chunked_array_type="skerry")), usual_length(counts))
 
 
-@known_bug
 @case("wrong")
 def einsum_with_a_sparse_operand_adds_the_others_in_their_own_dtype():
     """P177, P41, P12. Plain use: `xr.dot(is_hot, is_calm, areas)`, with two masks and a sparse
@@ -206,7 +198,6 @@ def einsum_with_a_sparse_operand_adds_the_others_in_their_own_dtype():
         assert_close(xr.dot(*masks, areas, dim=dims), expected)
 
 
-@known_bug
 @case("wrong")
 def a_distribution_frozen_with_no_parameters_is_not_frozen():
     """P175: a call without our arrays is SciPy's own. Plain use: `stats.norm().rvs(1000)`.
@@ -225,7 +216,6 @@ def a_distribution_frozen_with_no_parameters_is_not_frozen():
     assert_close(ours, theirs)
 
 
-@known_bug
 @case("wrong")
 def a_setting_of_a_distribution_is_ignored():
     """P175. Plain use: seeding a distribution by its `random_state`, as SciPy documents.
@@ -249,7 +239,6 @@ def a_setting_of_a_distribution_is_ignored():
     assert_close(drawn(stats), drawn(scipy.stats))
 
 
-@known_bug
 @case("wrong")
 def a_missing_duration_divided_by_a_pandas_timedelta_is_zero():
     """P41, P159. Plain use: `(end - start) // pd.Timedelta("1D")`, where land is NaT.
@@ -270,7 +259,6 @@ def a_missing_duration_divided_by_a_pandas_timedelta_is_zero():
         assert_close((ours // day).mean(), (season // day).mean())
 
 
-@known_bug
 @case("wrong")
 def propagation_passes_through_a_mask_of_fractions():
     """P176, P174. Plain use: a flood from one cell, within a mask that is each cell's share of sea.
@@ -291,7 +279,6 @@ def propagation_passes_through_a_mask_of_fractions():
         assert_close(got.sum(), scipy.ndimage.binary_propagation(seed, mask=sea).sum())
 
 
-@known_bug
 @case("wrong")
 def a_subclass_of_an_interpolator_converts_its_points_twice():
     """P174, P1. Rare: a subclass whose `__call__` converts its points and then calls `super()`,
@@ -314,7 +301,6 @@ def a_subclass_of_an_interpolator_converts_its_points_twice():
         assert_close(profile(sk.asarray(pressure)), profile(pressure))
 
 
-@known_bug
 @case("wrong")
 def cubic_interp_beside_land_depends_on_the_placement():
     """P161, P41. Plain use: `sst.interp(time=..., method="cubic")` of maps with land.
@@ -340,7 +326,6 @@ def cubic_interp_beside_land_depends_on_the_placement():
         assert_close(at_noon(0), at_noon(1))
 
 
-@known_bug
 @case("wrong")
 def hit_or_miss_has_no_halo_for_its_default_structure():
     """P174. Rare: only `structure2` is given, and it is one cell thick along a split dimension.
@@ -360,7 +345,6 @@ def hit_or_miss_has_no_halo_for_its_default_structure():
         assert_close(got, scipy.ndimage.binary_hit_or_miss(is_sea, cross, west))
 
 
-@known_bug
 @case("wrong")
 def gaussian_laplace_pairs_its_radii_with_the_wrong_axes():
     """P174. Rare: `axes` together with several radii, of which SciPy wants one for each dimension.
@@ -379,7 +363,6 @@ def gaussian_laplace_pairs_its_radii_with_the_wrong_axes():
         assert_close(got, scipy.ndimage.gaussian_laplace(sst, 3, **settings))
 
 
-@known_bug
 @case("wrong")
 def out_of_a_special_function_is_not_filled():
     """P174, P37. Rare: `out=` for one of `special`'s functions that is not a ufunc.
@@ -400,7 +383,6 @@ def out_of_a_special_function_is_not_filled():
         assert_close(out if TRIGGER else returned, scipy.special.zeta(x))
 
 
-@known_bug
 @case("wrong")
 def an_output_of_a_function_left_to_scipy_is_not_filled():
     """P175, P37. Rare: the distance to the coast, written into an array of ours by `distances=`.
@@ -421,7 +403,6 @@ def an_output_of_a_function_left_to_scipy_is_not_filled():
         assert_close(distances, scipy.ndimage.distance_transform_edt(is_sea))
 
 
-@known_bug
 @case("wrong")
 def detrend_does_not_overwrite_its_data():
     """P174, P37. Rare: `signal.detrend(x, axis=0, overwrite_data=True)`, for its effect on `x`.
@@ -442,7 +423,6 @@ def detrend_does_not_overwrite_its_data():
         assert_close(x, sst)
 
 
-@known_bug
 @case("wrong")
 def describe_differs_for_a_constant_line_beside_gaps():
     """P174. Plain use, but slight: `describe(nan_policy="omit")` of maps with land and sea ice.
@@ -463,7 +443,6 @@ def describe_differs_for_a_constant_line_beside_gaps():
         assert_close(got, scipy.stats.describe(sst, nan_policy="omit").kurtosis)
 
 
-@known_bug
 @case("hang", seconds=60)
 def eigsh_with_a_shift_takes_minutes_and_then_fails():
     """P178, P7. Plain use: the modes of a dense matrix near some value, by `eigsh(a, 3,
@@ -490,7 +469,6 @@ def eigsh_with_a_shift_takes_minutes_and_then_fails():
             assert "sigma" in str(error), f"the refusal does not say what is amiss: {error}"
 
 
-@known_bug
 @case("promise")
 def a_spectrum_with_overlapping_segments_passes_the_memory_limit():
     """P17. Plain use: `welch` of ten years at 300 places (8 MiB), with a year's segments five days
@@ -514,7 +492,6 @@ def a_spectrum_with_overlapping_segments_passes_the_memory_limit():
         assert (most := max(map(peak, mesh.workers))) < 480, f"a worker took {most} MiB"
 
 
-@known_bug
 @case("promise")
 def scipys_functions_refuse_our_distributions():
     """P175: a call without our arrays is SciPy's own. Plain use, with no mesh at all.
@@ -537,7 +514,6 @@ def scipys_functions_refuse_our_distributions():
     stats.make_distribution(stats.gamma)
 
 
-@known_bug
 @case("promise")
 def xclims_percentiles_of_an_ensemble_of_counts_raise():
     """P41. Plain use: `ensemble_percentiles` of integers, such as numbers of hot days.
@@ -584,7 +560,6 @@ def xclims_find_events_fails_on_made_up_data():
         assert_close(lengths(is_hot.chunk(chunked_array_type="skerry")), lengths(is_hot))
 
 
-@known_bug
 @case("promise")
 def dtype_of_scipys_svdvals_depends_on_the_size():
     """P174. Rare: a long matrix of packed `int16`, with over 2**20 elements.
@@ -611,7 +586,6 @@ def compare_on_a_mesh(function, x):
         assert_close(got.astype(float), expected.astype(float))
 
 
-@known_bug
 @case("wrong")
 def all_of_an_empty_group_is_false():
     """K20. P41. Rare: flox's `all`, with an expected group that has no members, and no fill value.
@@ -645,7 +619,6 @@ def first_time_of_a_group_skips_gaps_where_flox_does_not():
     compare_on_a_mesh(lambda x: x.groupby("k").first(skipna=True), x)
 
 
-@known_bug
 @case("wrong")
 def product_of_integers_by_group_wraps_where_flox_uses_floats():
     """S11. P41. Rare: `prod` of integers by bins, whose NaN for an empty bin makes flox use floats.
@@ -709,7 +682,6 @@ def tf2zpk_gives_its_roots_in_another_order_by_the_array_api():
         assert_close(got, scipy.signal.tf2zpk(above, below)[0])
 
 
-@known_bug
 @case("promise")
 def pandas_array_widens_singles():
     """K21. P12, P41. Rare: `pd.array(x)`. Expected `Float32`, and got `Float64`."""

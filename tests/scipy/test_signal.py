@@ -6,7 +6,7 @@ from scipy import signal
 
 import skerry as sk
 from skerry.scipy import signal as our_signal
-from tests.scipy.comparing import On, compare, field, ours
+from tests.scipy.comparing import On, compare, field, ours, same
 
 B, A = signal.butter(3, 0.2)
 SOS = signal.butter(4, 0.2, output="sos")
@@ -93,10 +93,14 @@ def test_bad_arguments_raise_scipys_errors_at_the_call(mesh):
         our_signal.welch(sk.ones((5, 6)))
 
 
-def test_the_operand_is_never_overwritten(mesh):
-    x = sk.asarray(values := field(6, 20))
-    our_signal.detrend(x, overwrite_data=True).to_numpy()
-    assert (x.to_numpy() == values).all()
+@pytest.mark.parametrize("options", [{}, {"axis": 0}, {"axis": 1}, {"type": "constant"}])
+@pytest.mark.parametrize(("dtype", "overwrite"), [("f8", False), ("f8", True), ("i4", True)])
+def test_the_operand_is_overwritten_only_as_scipy_would(mesh, options, dtype, overwrite):
+    x = sk.asarray(values := field(6, 5, 20, dtype=dtype))
+    earlier, before = x.copy(), values.copy()
+    found = our_signal.detrend(x, overwrite_data=overwrite, **options)
+    expected = signal.detrend(values, overwrite_data=overwrite, **options)
+    same((found, x, earlier), (expected, values, before))
 
 
 def test_advice_for_a_line_that_is_too_long():

@@ -170,7 +170,10 @@ def _extremes(x: Array, bins: Any, ends: Any) -> np.ndarray:
     if np.ndim(bins) or ends is not None or not x.size:
         return np.empty(0, x.dtype)
     extremes = stack([x.min(), x.max()])
-    return np.array([0, 1], x.dtype) if x.mesh.dry_run else extremes.to_numpy()
+    if x.mesh.dry_run:
+        extremes.persist()  # the batch ends here in a real run, which reads it
+        return np.array([0, 1], x.dtype)
+    return extremes.to_numpy()
 
 
 def _counts(
