@@ -9,7 +9,6 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-@known_bug
 @case("promise")
 def damaged_chunk_that_is_never_asked_for_fails_sound_rows():
     """P58, P75. An ordinary fault: one chunk of a Zarr array is damaged, and a loop reads rows of
@@ -57,7 +56,6 @@ def kept_sparse_matrices_crowd_out_work_that_fitted():
         fill()
 
 
-@known_bug
 @case("promise")
 def plain_array_gets_the_enum_of_an_earlier_one():
     """P12. Plain use: a mask that h5py has read as an enum, and then a plain array of that shape.

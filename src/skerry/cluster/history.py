@@ -4,6 +4,7 @@ import contextlib
 import time
 from array import array
 from collections import deque
+from typing import Any
 
 from skerry.cluster.messages import Done, Work
 from skerry.net import wire
@@ -25,7 +26,9 @@ class History:
         self.epoch, self.before = epoch, prologue.number if prologue else 0
         self.sent = self.finished = self.before
         self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
-        self.awaits_verdict = False  # see `Note`
+        self.awaits_verdict = self.runs_users_code = False  # see `Note`
+        # What keeps each saved version that its batches read, by folder; see `saving.hold`.
+        self.pins: dict[str, Any] = {}
         self._works, self._answers = array("q"), array("q")  # where each is in the file
         self._seconds = array("d", [0.0])  # that the workers had taken, by the end of each
         self._begun = deque[float]()  # the earliest that each unfinished batch may have
@@ -50,6 +53,7 @@ class History:
             self._begun[0] = now
         self.finished = done.number
         self.awaits_verdict = any(note.awaits_verdict for note in notes)
+        self.runs_users_code |= any(note.runs_users_code for note in notes)
         self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
 
     def work(self, number: int) -> Work:
@@ -71,7 +75,7 @@ class History:
     def close(self) -> None:
         if self._file:
             self._file.close()
-        self._file, self.is_whole = None, False
+        self._file, self.is_whole, self.pins = None, False, {}
 
     def _append(self, message: Work | Done) -> int:
         offset = self._file.size if self._file else 0

@@ -57,15 +57,20 @@ _AT_FDCWD, _LONGEST_PATH = -100, 4096
 _libc = ctypes.CDLL(None)
 
 
-def count_of_reads(whose: Literal["self", "thread-self"]) -> int:
-    """How often this process or thread has called `read` or its like. Asking is once more."""
-    with contextlib.suppress(OSError, IndexError):
+class Counts(NamedTuple):
+    reads: int
+    writes: int
+
+
+def count_of_calls(whose: Literal["self", "thread-self"]) -> Counts:
+    """Of `read`, `write` and their like, by this process or thread. Asking is one more read."""
+    with contextlib.suppress(OSError, TypeError):
         descriptor = os.open(f"/proc/{whose}/io", os.O_RDONLY)
         try:
-            return int(os.read(descriptor, 512).split()[5])
+            return Counts(*map(int, os.read(descriptor, 512).split()[5:8:2]))
         finally:
             os.close(descriptor)
-    return 0
+    return Counts(0, 0)
 
 
 def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
@@ -82,7 +87,8 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
             try:
                 end_with_parent()
                 _share_no_file(but=theirs.fileno())
-                socket.send_fds(theirs, [b"."], [_hold_opens(_SYSCALLS)])
+                socket.send_fds(theirs, [b"."], [listener := _hold_opens(_SYSCALLS)])
+                os.close(listener)  # or a program that the call starts would wait on it for ever
                 # OpenMP's threads are gone, and it makes new ones only for a new thread.
                 (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
                 thread.join()

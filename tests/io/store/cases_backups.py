@@ -159,7 +159,6 @@ def save_twice_around(copy):
     return value
 
 
-@known_bug
 @case("lost")
 def opening_a_backup_clears_away_its_only_whole_version():
     """A store is backed up by `rsync -a`, which deletes nothing. Its disk dies during the second
@@ -194,7 +193,6 @@ def opening_a_backup_clears_away_its_only_whole_version():
     assert any(np.array_equal(x, y) for x in found for y in (old, new)), "no version is whole"
 
 
-@known_bug
 @case("lost")
 def last_rsync_of_a_stopped_store_misses_a_commit():
     """A store is moved in the usual way: `rsync -a --delete` while jobs run, and again once they
@@ -218,7 +216,6 @@ def last_rsync_of_a_stopped_store_misses_a_commit():
         assert int(sk.load("state")[0]) == last
 
 
-@known_bug
 @case("lost")
 def abandoned_save_lets_an_earlier_one_replace_a_later():
     """Three saves of one name begin in turn. The second is killed, and cleared away. The first then
@@ -246,7 +243,6 @@ def abandoned_save_lets_an_earlier_one_replace_a_later():
         assert (found := int(sk.load("state")["v0"][0, 0])) == 3, f"save {found} has won"
 
 
-@known_bug
 @case("lost")
 def one_failed_listing_lets_an_older_save_replace_a_damaged_record():
     """A name is rightly refused, as its only current record is damaged. One listing of that disk
@@ -270,7 +266,6 @@ def one_failed_listing_lets_an_older_save_replace_a_damaged_record():
             assert isinstance(found, sk.StoreError) or found[0] == 2, f"save {found[0]} loads"
 
 
-@known_bug
 @case("wrong")
 def verify_passes_a_header_by_which_zarr_reads_zeros():
     """P52, P50, P210. It is rare: one flipped bit in a saved array's `zarr.json`, which turns the
@@ -293,7 +288,6 @@ def verify_passes_a_header_by_which_zarr_reads_zeros():
         assert np.array_equal(found, saved), f"it is ok, and holds {np.unique(found)}"
 
 
-@known_bug
 @case("wrong")
 def save_takes_over_the_link_of_a_store_within_its_folder():
     """A lab's store is `lab`, and a member's is `lab/ann`. A save of "ann/result" in the first
@@ -314,7 +308,6 @@ def save_takes_over_the_link_of_a_store_within_its_folder():
     assert zarr.open_group("lab/ann/result", mode="r")["data"][0] == 1, "it is the outer store's"
 
 
-@known_bug
 @case("wrong")
 def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     """K4. One of two disks is put back from a backup, and its server is the first to start.
@@ -339,7 +332,6 @@ def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     assert isinstance(found, sk.StoreError) or found[0] == 2, f"save {found[0]} loads"
 
 
-@known_bug
 @case("promise")
 def verify_passes_three_copies_with_two_manifests():
     """P141, P110, P50. It is rare: one disk has lost a manifest, and no repair has run since.

@@ -117,7 +117,6 @@ def check_that_what_is_ok_outlives_the_first_rack(servers):
         assert not lost, f"these were ok, and went with one rack: {lost}"
 
 
-@known_bug
 @case("lost", seconds=240)
 def up_begins_a_second_store_under_a_missing_mount():
     """`skerry up --data` on a drive that is not mounted says that nothing is saved, and takes
@@ -152,7 +151,6 @@ def up_begins_a_second_store_under_a_missing_mount():
     assert not isinstance(found, FileNotFoundError), found
 
 
-@known_bug
 @case("promise", seconds=60)
 def refused_save_uses_up_the_room_that_rm_needs():
     """Another program fills the disk, a job's save is refused, and now `skerry store rm` fails too.
@@ -179,7 +177,6 @@ def refused_save_uses_up_the_room_that_rm_needs():
         assert not status, said
 
 
-@known_bug
 @case("lost", seconds=120)
 def saves_go_under_the_mount_points_of_further_drives():
     """The servers start before their second drives are mounted. The mounts then hide a save's
@@ -225,7 +222,6 @@ def saves_go_under_the_mount_points_of_further_drives():
                 assert all((x.to_numpy() == latest).all() for x in sk.load("state").values())
 
 
-@known_bug
 @case("lost", seconds=90)
 def buckets_paths_that_differ_after_a_hash_sign_are_one_store():
     """`s3://lab/run#1` and `s3://lab/run#2` are both the store at `s3://lab/run`.
@@ -254,7 +250,6 @@ def buckets_paths_that_differ_after_a_hash_sign_are_one_store():
                 assert gives("result", x), f"{url} gives what was saved in the other"
 
 
-@known_bug
 @case("lost", seconds=90)
 def served_disks_opened_as_a_folder_give_the_older_version():
     """A folder of stand-in disks is served for a while, and then opened as a folder again.
@@ -310,7 +305,6 @@ def file_is_begun_on_a_drive_that_has_no_room_for_it():
                 assert not store("rm", servers.url, "x")[0]
 
 
-@known_bug
 @case("promise", seconds=60)
 def serve_asks_for_a_name_that_it_has_been_given():
     """A disk's `.node` is damaged. `skerry store serve` says to give `--name`, and refuses even so.
@@ -330,7 +324,6 @@ def serve_asks_for_a_name_that_it_has_been_given():
         servers.start("a")
 
 
-@known_bug
 @case("lost", seconds=150)
 def server_that_restarts_without_slurms_controller_forgets_its_rack():
     """One server restarts while Slurm's controller is down. Later saves have both copies in its
@@ -391,7 +384,6 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
     hidden_save(contextlib.nullcontext(), "container-home" if TRIGGER else "home")
 
 
-@known_bug
 @case("lost", seconds=60)
 def blank_file_system_in_the_stores_place_passes_for_a_deleted_store():
     """S4. Another, blank, file system is mounted in the drive's place for a while. A save goes
@@ -434,7 +426,6 @@ def job_that_starts_during_a_restore_is_told_that_nothing_is_saved():
     assert not isinstance(found, FileNotFoundError), found
 
 
-@known_bug
 @case("lost", seconds=120)
 def containers_on_one_host_are_given_both_copies():
     """K2. Two servers are in containers with networks of their own, on one host. That host is lost.
@@ -532,7 +523,6 @@ def full_voters_refuse_a_save_for_which_other_disks_have_room():
             sk.save({f"station-{k:0>150}": sk.ones(10) for k in range(200)}, "x")
 
 
-@known_bug
 @case("promise", seconds=90)
 def verify_says_lost_for_drives_that_are_only_not_mounted():
     """S6. The servers start before the further drives that they remember are mounted.

@@ -1,5 +1,6 @@
 """The voter's documents, and the records of replaced versions, as JSON with a checksum."""
 
+import contextlib
 import errno
 import json
 import zlib
@@ -7,10 +8,11 @@ from collections.abc import Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
-from skerry.io.store.disks.volume import Bytes, Volume
+from skerry.io.store.disks.volume import Bytes, Folder, Volume
 from skerry.io.store.protocol.terms import Document
-from skerry.io.store.protocol.voter import SEAT, Refused
+from skerry.io.store.protocol.voter import SEAT, Refused, Unread
 
+_MOST_SPACES = 1024
 _FOLDER, RETIRED = "records", "retired"
 
 
@@ -42,14 +44,26 @@ class StoredDocuments:
                     raise
         if self._has_copies and key != SEAT:
             raise Refused(f"{_path(key)} is damaged")
-        raise OSError(errno.EIO, f"Input/output error in {_path(key)}")
+        raise Unread(errno.EIO, f"Input/output error in {_path(key)}")
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()
+        if isinstance(self._volume, Folder):
+            text = self._outgrowing(self._volume, key, text)
         self._volume.make_folder(_path(key).partition("/")[0])
         self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
         if key == SEAT:
             self._volume.sync_folder("")
+
+    @staticmethod
+    def _outgrowing(folder: Folder, key: str, text: bytes) -> bytes:
+        """rsync passes over a file whose size and second are as they were. So spaces make each
+        text longer than the last, until they would be many."""
+        with contextlib.suppress(FileNotFoundError):
+            size = folder.size(_path(key)) - len(_checksum(key, b"") + b"\n") + 1
+            if size < len(text) + _MOST_SPACES:
+                return text.ljust(size)
+        return text
 
     def age(self, key: str) -> float:
         return self._volume.age(_path(key))

@@ -6,10 +6,11 @@ is *settled*, on a majority, no version with a lower stamp can ever be current, 
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from skerry.io.store.protocol import succession
+from skerry.io.store.protocol.order import Start, Unordered
 from skerry.io.store.protocol.terms import (
     Document,
     NoQuorum,
@@ -23,6 +24,7 @@ from skerry.io.store.protocol.terms import (
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
+_LIFT = 1000  # counts, which are nanoseconds to a clock
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
 
@@ -30,6 +32,7 @@ class Found(NamedTuple):
     stamp: str
     record: Document
     settled: bool
+    is_barred: bool = False  # It would have been settled, but for the disks' promises to a repair.
 
     def replaces(self, version: str) -> bool:
         """Whether its save began after that one."""
@@ -44,33 +47,56 @@ class Overtaken(Exception):
     """The save was taken for abandoned, and can never commit."""
 
 
+class Barred(NoQuorum):
+    """A repair began to give the save up, and has not finished. So the save cannot commit under
+    this stamp, and yet it may become current."""
+
+
 def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
     """A stamp above that of every earlier save, finished or not. The clock only saves a round."""
-    taken = stamp(clock, nonce)
-    replies = yield from ask(roster.members, "reserve", roster, key, taken)
-    _need(len(replies), max(roster.to_read, roster.to_write), roster)
-    known = merged(replies.values())
-    if (highest := max(known["reserved"], known["promised"], known["stamp"])) > taken:
-        taken = stamp(counter_of(highest) + 1, nonce)
+    return (yield from reserve_from(roster, key, Start(stamp(clock, nonce), float)))
+
+
+def reserve_from(roster: Roster, key: str, start: Start) -> Procedure[str]:
+    """The same for a save that began a while ago, and stays below any that has begun since."""
+    taken, asked = start.stamp, start.waited()
+    known = merged(entries := (yield from _take(roster, key, taken)))
+    highest = max(known["reserved"], known["promised"], known["stamp"])
+    if highest > taken and not start.stays_below(entries, roster.to_write, asked):
+        taken = stamp(counter_of(highest) + 1, taken.partition("-")[2])
         replies = yield from ask(roster.members, "reserve", roster, key, taken)
         _need(len(replies), roster.to_write, roster)
     return taken
 
 
 def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str) -> Procedure[str]:
-    """A stamp for another attempt at the save that took `earlier`.
+    """A stamp for another attempt at the save that took `earlier`. Raises `Unordered`.
 
-    It is the very next stamp, so a save that began in between still wins. But if a save that
-    began later has been abandoned, no record so low can ever be taken, and it starts anew.
+    It is the very next stamp, so a save that began in between still wins. But if one that began
+    later has been abandoned, no record so low can ever be taken. This one is then lifted a little
+    way above that, unless it would pass a third. Should the abandoned one wake, it can tell a
+    lifted stamp, and passes it again.
     """
-    if taken := next_after(earlier):
-        replies = yield from ask(roster.members, "reserve", roster, key, taken)
-        _need(len(replies), max(roster.to_read, roster.to_write), roster)
-        known = merged(replies.values())
-        version = (known["record"] or NOTHING)["version"]
-        if version > taken or max(known["promised"], known["stamp"]) < taken:
-            return taken
-    return (yield from reserve(roster, key, clock, nonce))
+    if not (taken := next_after(earlier)):
+        return (yield from reserve(roster, key, clock, nonce))
+    known = merged((yield from _take(roster, key, taken)))
+    version, bar = (known["record"] or NOTHING)["version"], max(known["promised"], known["stamp"])
+    if (counter := counter_of(taken) + _LIFT) in map(counter_of, (known["reserved"], version)):
+        counter += 1
+    elif version > taken or bar < taken:
+        return taken
+    elif bar < known["reserved"] < stamp(counter_of(bar) + _LIFT + 1, ""):
+        raise Unordered
+    else:
+        counter = counter_of(bar) + _LIFT
+    yield from _take(roster, key, taken := stamp(counter, nonce))
+    return taken
+
+
+def _take(roster: Roster, key: str, taken: str) -> Procedure[list[Document]]:
+    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+    _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    return list(replies.values())
 
 
 def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure[str]:
@@ -93,6 +119,8 @@ def commit(roster: Roster, key: str, record: Document, copies: int = 1) -> Proce
     """
     least = max(copies, roster.to_write)
     current = yield from settle(roster, key, record["version"], record, least)
+    if current.is_barred and current.stamp == record["version"]:
+        raise Barred("a repair has begun to give it up")
     if not current.settled:
         raise NoQuorum(f"fewer than {least} of {_listed(roster)} took the commit")
     if current.record["version"] != record["version"] and not current.replaces(record["version"]):
@@ -122,6 +150,7 @@ class Census(NamedTuple):
     uneven: set[str]  # some disk that answered has no sound record with the identity in it
     ruined: set[str]  # there are only damaged copies of the entry
     doubtful: set[str]  # there are too few sound ones for a read
+    unread: Mapping[str, str] = {}  # the errors of copies that count as damaged, but may not be
 
 
 def look_up_all(roster: Roster) -> Procedure[Census]:
@@ -138,7 +167,8 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
         or (entry["record"] and any("store" not in x.get(key, ()) for x in tables))
     }
     doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
-    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful)
+    unread = {k: why for reply in replies.values() for k, why in reply.get("unread", {}).items()}
+    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful, unread)
 
 
 def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
@@ -149,12 +179,13 @@ def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
 
 def settle(roster: Roster, key: str, at: str, record: Document, least: int = 0) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
+    least = max(least, roster.to_write)
     while True:
         replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
-        settled = stamps.count(at) >= max(least, roster.to_write)
+        settled = stamps.count(at) >= least
         if settled or max(stamps, default="") <= at:
-            return Found(at, record, settled)
+            return Found(at, record, settled, is_barred=not settled and len(replies) >= least)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]
 
