@@ -1,0 +1,25 @@
+# More memory can refuse a program that loads an array
+
+Kind: promise. State: open.
+
+Found by a model tester.
+
+## How it showed
+
+With `spill=False`, a program that runs in 21 MB is refused in 27.
+
+## Cause
+
+What was stored unasked gives way only if it comes from files by a few listed steps.
+
+## Fix
+
+One was tried, which gave up whatever a recovery could compute again. It was taken out: it needs evidence from the store that a loaded version will last, and one of its own tests had it give up an array whose source has no version. A refusal is better than that.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_program_that_fits_in_21_mb_is_refused_in_27`.
