@@ -73,7 +73,6 @@ def file_that_a_function_has_cached_is_no_longer_watched():
     assert_of_one_table(look_up, lambda: table.write_text("3"), before=table.unlink)
 
 
-@known_bug
 @case("wrong")
 def write_to_the_breakpoints_of_a_spline_is_ignored():
     """P37, P174. It takes plain use, of an uncommon kind: `spline.x[:] += 1` shifts a spline.
