@@ -136,6 +136,7 @@ VALUES = {
         **among("gzscore.a boxcox_llf.data yeojohnson_llf.data", R),  # They round a constant badly.
         "wilcoxon.method": ["asymptotic", "exact"],
         "trim": [0.2],
+        "linregress.x": [R],  # It refuses a constant.
         "samples": [(P, Q, R)],
         "f_exp": [On(P.values[::-1])],
         "axis": [0, None, -1, 1, (0, 2)],
