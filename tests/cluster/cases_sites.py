@@ -328,7 +328,6 @@ def show_python_to_other_accounts():
             subprocess.run(["mount", "--no-canonicalize", "--bind", source, path], check=True)
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def zarr_cannot_be_written_on_a_cluster_that_is_set_up_by_the_manual():

@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import os
+import queue
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 import numpy as np
@@ -103,6 +105,16 @@ def test_a_slow_file_that_keeps_answering_is_not_given_up(monkeypatch):
     timeouts.unless_silent("slow.nc", lambda: reader_process.call(exec, reads), bool)
 
 
+@pytest.mark.measured
+def test_a_file_is_not_given_up_while_its_reader_waits_for_a_core(monkeypatch):
+    """Such a process is ready to run, and its clock stands still."""
+    reader_process.call(exec, "")
+    monkeypatch.setattr(reader_process, "work_done", lambda: 0)
+    monkeypatch.setattr(timeouts, "PATIENCE", 1.5)
+    spin = "from time import monotonic as now\nend = now() + 4\nwhile now() < end: pass"
+    timeouts.unless_silent("slow.nc", lambda: reader_process.call(exec, spin, {}), bool)
+
+
 def test_a_worker_whose_prints_nobody_reads_for_a_while_is_not_lost():
     script = """if True:
         import sys, skerry as sk
@@ -153,3 +165,21 @@ def test_an_address_that_has_gone_is_not_reported_as_a_lack_of_ports():
     with pytest.raises(OSError) as raised:
         connections.listen("192.0.2.1", range(20000, 20010))
     assert raised.value.errno == errno.EADDRNOTAVAIL
+
+
+def test_an_opening_that_was_given_up_cannot_take_the_reader_later():
+    """If its file hung again there, every later opening would wait behind it."""
+
+    def opening():
+        is_left.wait()
+        try:
+            outcome.put(reader_process.call(abs, -1))
+        except RuntimeError as error:
+            outcome.put(str(error))
+
+    is_left, outcome = threading.Event(), queue.SimpleQueue()
+    (thread := threading.Thread(target=opening)).start()
+    reader_process.give_up([thread])
+    is_left.set()
+    assert outcome.get(timeout=120) == "it has been given up"
+    assert reader_process.call(abs, -2) == 2

@@ -15,8 +15,7 @@ import pytest
 import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
-from zarr.experimental.cache_store import CacheStore
-from zarr.storage import LocalStore, ZipStore
+from zarr.storage import ZipStore
 
 import skerry as sk
 from skerry.io.formats.netcdf import hdf5_sources
@@ -182,7 +181,7 @@ def test_new_bytes_are_noticed_though_a_cache_still_describes_the_old(mesh, kind
             x = sk.open_zarr(f"{url}/a")
         write(2.0)
         with pytest.raises(sk.StoreError, match="has changed"):
-            print(x.to_numpy()[:2])
+            x.to_numpy()
 
 
 def test_a_coordinate_that_xarray_has_cached_does_not_label_new_values(mesh):

@@ -96,6 +96,8 @@ class Program:
 
     owner: "Mesh"  # which arrays give as their device
 
+    failed_reads = 0  # how often `ask` has raised an error of a file's
+
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
         self.graph, self.halos = Graph(), HaloCache()
@@ -327,6 +329,7 @@ class Program:
         faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
         if faults:
             first = replies[min(faults)[1]]
+            self.failed_reads += isinstance(first.error, OSError)
             raise sites.located(first.error, first.site)
         return replies, results
 

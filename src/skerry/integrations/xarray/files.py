@@ -75,9 +75,8 @@ class Wrapped(Sliced):
         elif isinstance(source, NetcdfFile):
             _note_handle(backend, self.paths)
         opened = xarray_layers.opened_by(getattr(backend, "datastore", None))
-        with hdf5_sources.within_reach(self.paths[1:]), web.heard(opened) as found:
-            if isinstance(source, _Remote):
-                source.answered = found
+        found = source.answered if isinstance(source, _Remote) else None
+        with hdf5_sources.within_reach(self.paths[1:]), web.heard(opened, found):
             yield unscrambled(self.array)
 
     def read(self, key: Key) -> np.ndarray:
@@ -122,13 +121,13 @@ class _Remote(File):
         self._fs, self.name = opened.fs, opened.path
         self.shape, self.dtype = backend.shape, backend.dtype
         self.grain, self._options = self.part_shape, xarray_layers.options_of(opened)
-        self.answered = set[int]()  # the versions that came with the latest read
+        self.answered = set[int]()  # the versions that came with its bytes
 
     def read(self, key: Key) -> np.ndarray:
         raise NotImplementedError
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        """A read may also have used blocks that the file object had from before."""
+        """Not every answer tells its version."""
         now = stores.version_of_url(self._fs, self.name, **self._options)
         return versions.of_answers({now, *self.answered})
 

@@ -68,17 +68,20 @@ def _name(answer: Any) -> str:
 
 
 @contextlib.contextmanager
-def heard(file: Any) -> Iterator[set[int]]:
+def heard(file: Any, found: set[int] | None = None) -> Iterator[None]:
     """For a block that reads a file object. If that is a remote one of fsspec's, the length of each
-    answer is checked, which h5py does not do. The set gains the versions that come with them."""
-    found, spec = set[int](), sys.modules.get("fsspec.spec")
+    answer is checked, which h5py does not do. `found` gains the versions that come with them."""
+    spec = sys.modules.get("fsspec.spec")
     is_remote = spec and isinstance(file, spec.AbstractBufferedFile)
     cache: Any = getattr(file, "cache", None) if is_remote else None
     if not getattr(cache, "fetcher", None):
-        yield found
+        yield
         return
+    if found == set() and hasattr(file, "async_fetch_range"):  # Its blocks came with no version.
+        cache = file.cache = type(cache)(cache.blocksize, cache.fetcher, cache.size)
+    note = (set[int]() if found is None else found).add
     own = cache.fetcher
-    fetch = _fetcher_of(file, found.add) if hasattr(file, "async_fetch_range") else own
+    fetch = _fetcher_of(file, note) if hasattr(file, "async_fetch_range") else own
 
     def checked(start: int, end: int) -> Any:
         try:
@@ -91,7 +94,7 @@ def heard(file: Any) -> Iterator[set[int]]:
 
     cache.fetcher = checked
     try:
-        yield found
+        yield
     finally:
         cache.fetcher = own
 
