@@ -145,6 +145,16 @@ def test_a_server_that_is_busy_for_a_moment_is_asked_again(mesh):
         assert_array_equal(sk.open_zarr(f"{url}/a"), 1)
 
 
+def test_a_small_netcdf_file_is_read_from_a_server_that_ignores_ranges(mesh):
+    field(1, 10**5).to_netcdf("a.nc")
+    with (
+        web_server(longest_range=0) as url,
+        fsspec.open(f"{url}/a.nc") as file,
+        xr.open_dataset(file, engine="h5netcdf", **SKERRY) as ds,
+    ):
+        assert ds.sst.mean() == 1
+
+
 def write_references(target, *offsets):
     array = {"shape": [4], "chunks": [2], "dtype": "<f8", "fill_value": 0, "order": "C"}
     array |= {"compressor": None, "filters": None, "zarr_format": 2}

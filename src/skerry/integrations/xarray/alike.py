@@ -107,7 +107,7 @@ def _on_mesh(dataset: Dataset) -> set[Any]:
     return {name for name, x in dataset.variables.items() if isinstance(x._data, Array)}
 
 
-def _apart(dataset: Dataset) -> Dataset:
+def _apart(dataset: Any) -> Any:
     """A copy that shares nothing which `preprocess` could change in place."""
     copy = dataset.copy()
     for x in (copy, *copy.variables.values()):

@@ -75,8 +75,8 @@ class Wrapped(Sliced):
         elif isinstance(source, NetcdfFile):
             _note_handle(backend, self.paths)
         opened = xarray_layers.opened_by(getattr(backend, "datastore", None))
-        found = source.answered if isinstance(source, _Remote) else None
-        with hdf5_sources.within_reach(self.paths[1:]), web.heard(opened, found):
+        heard = source.heard(opened) if isinstance(source, _Remote) else web.heard(opened)
+        with hdf5_sources.within_reach(self.paths[1:]), heard:
             yield unscrambled(self.array)
 
     def read(self, key: Key) -> np.ndarray:
@@ -121,7 +121,12 @@ class _Remote(File):
         self._fs, self.name = opened.fs, opened.path
         self.shape, self.dtype = backend.shape, backend.dtype
         self.grain, self._options = self.part_shape, xarray_layers.options_of(opened)
-        self.answered = set[int]()  # the versions that came with its bytes
+        self._is_unread = True
+        self._answered = set[int]()  # the versions that came with its bytes
+
+    def heard(self, opened: Any) -> contextlib.AbstractContextManager[None]:
+        is_first, self._is_unread = self._is_unread, False
+        return web.heard(opened, self._answered, afresh=is_first)
 
     def read(self, key: Key) -> np.ndarray:
         raise NotImplementedError
@@ -129,7 +134,7 @@ class _Remote(File):
     def stamp(self, part: tuple[int, ...]) -> int:
         """Not every answer tells its version."""
         now = stores.version_of_url(self._fs, self.name, **self._options)
-        return versions.of_answers({now, *self.answered})
+        return versions.of_answers({now, *self._answered})
 
 
 def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:

@@ -68,16 +68,17 @@ def _name(answer: Any) -> str:
 
 
 @contextlib.contextmanager
-def heard(file: Any, found: set[int] | None = None) -> Iterator[None]:
+def heard(file: Any, found: set[int] | None = None, afresh: bool = False) -> Iterator[None]:
     """For a block that reads a file object. If that is a remote one of fsspec's, the length of each
-    answer is checked, which h5py does not do. `found` gains the versions that come with them."""
+    answer is checked, which h5py does not do. `found` gains the versions that come with them.
+    With `afresh`, the blocks that it has already are dropped, as nobody heard theirs."""
     spec = sys.modules.get("fsspec.spec")
     is_remote = spec and isinstance(file, spec.AbstractBufferedFile)
     cache: Any = getattr(file, "cache", None) if is_remote else None
     if not getattr(cache, "fetcher", None):
         yield
         return
-    if found == set() and hasattr(file, "async_fetch_range"):  # Its blocks came with no version.
+    if afresh := afresh and hasattr(file, "async_fetch_range"):
         cache = file.cache = type(cache)(cache.blocksize, cache.fetcher, cache.size)
     note = (set[int]() if found is None else found).add
     own = cache.fetcher
@@ -94,6 +95,8 @@ def heard(file: Any, found: set[int] | None = None) -> Iterator[None]:
 
     cache.fetcher = checked
     try:
+        if afresh:  # Only from its start can a file be had of a server that ignores ranges.
+            cache._fetch(0, 1)
         yield
     finally:
         cache.fetcher = own
