@@ -18,7 +18,6 @@ from tests.support.scenes.sites import (
 )
 
 
-@known_bug
 @case("lost", seconds=60)
 def dry_runs_block_destroys_older_parquet_files():
     """P42 and P117: a block refuses to overwrite or remove an older file through pandas or Arrow's
@@ -94,7 +93,6 @@ def explained_job_loads_the_old_version_of_what_it_has_just_saved():
     assert said[0] == real[0] and said[1] >= real[1], f"moved and peak: said {said}, really {real}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def explain_exits_with_0_though_the_peak_is_over_the_limit():
     """P231: "The exit code is 1 if ... the peak is over `--memory-limit`". Plain use.
@@ -157,7 +155,6 @@ def dry_run_gives_figures_as_exact_that_the_real_run_does_not_have():
     assert not untrue, "; ".join(untrue)
 
 
-@known_bug
 @case("promise", seconds=60)
 def explaining_a_job_uses_up_its_piped_input():
     """P116, and docs/explain.md: the job reaches no file or socket that was open before. Plain use:
@@ -188,7 +185,6 @@ def explaining_a_job_uses_up_its_piped_input():
     assert said == "3", f"the real job got {said} of its 3 lines"
 
 
-@known_bug
 @case("lost", seconds=60)
 def program_started_in_a_dry_runs_block_removes_the_old_result():
     """K10. P42 and P117. Plain use; docs/explain.md admits it as a limit.

@@ -1,6 +1,7 @@
 """Users' own functions, as they were when the operation was called."""
 
 import contextlib
+import importlib
 import io
 import itertools
 import pickle
@@ -17,7 +18,7 @@ from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
 from skerry.shipping.packages import Declared, Undeclared
-from skerry.shipping.pickling.fingerprints import state_of
+from skerry.shipping.pickling.fingerprints import state_of, version_of
 from skerry.shipping.pickling.numba_functions import OutOfDate
 from skerry.shipping.pickling.pickler import dumps, is_unchanged
 from skerry.shipping.snapshots import Snapshot
@@ -40,7 +41,7 @@ class Captured:
 
     name: str
     blob: bytes = field(repr=False)
-    # Skerry's own code is not checked. A ufunc in C is audited, but its cells get no checksums.
+    # Skerry's own code is not checked. A tested package's ufunc is audited, but has no checksums.
     kind: Kind = "user's"
 
     @property
@@ -72,6 +73,13 @@ class Captured:
                 return snapshot.function(*operands)
             with snapshot.entered():
                 return snapshot.function(*operands)
+
+    def on_trial(self, *operands: Any, **keywords: Any) -> Any:
+        """On the driver, just after the capture: call a copy, so that nothing which the function
+        remembers of made-up operands reaches the script or a worker."""
+        snapshot = Snapshot(self.blob, is_on_trial=True)
+        with _FailingAlone(self.name), snapshot.entered():
+            return snapshot.function(*operands, **keywords)
 
     def __reduce__(self) -> Any:
         original = _is_recapturing.get() and self._original
@@ -118,7 +126,8 @@ class Plain(Captured):
     @classmethod
     def if_possible(cls, function: Callable[..., Any]) -> Captured | None:
         try:
-            _OnlyLibraries(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(function)
+            pickle.dump(version_of("scipy"), file := io.BytesIO())
+            _OnlyLibraries(file, pickle.HIGHEST_PROTOCOL).dump(function)
         except (pickle.PicklingError, AttributeError, TypeError):
             return None
         return cls(name_of(function), file.getvalue(), "ours")
@@ -129,7 +138,14 @@ class Plain(Captured):
 
     @cached_property
     def _function(self) -> Any:
-        return pickle.loads(self.blob)
+        if scripts := pickle.load(file := io.BytesIO(self.blob)):
+            importlib.import_module("scipy")
+            if (ours := version_of("scipy")) != scripts:
+                raise PlanError(
+                    f"scipy has {scripts} in the script, but {ours} on a worker. Install the same "
+                    f"on both"
+                )
+        return pickle.load(file)
 
     def refusing_draws(self) -> Any:
         return contextlib.nullcontext()
@@ -249,6 +265,9 @@ def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:
     if is_time != (result.dtype.kind in "mM") or not np.can_cast(result.dtype, dtype, "same_kind"):
         return False
     if not is_time and np.can_cast(result.dtype, dtype):
+        if casting == "same values" and result.dtype.kind in "iu" and dtype.kind in "fc":
+            with np.errstate(invalid="ignore"):  # NumPy calls it safe, though it rounds past 2**53.
+                return np.array_equal(result.astype(dtype).real.astype(result.dtype), result)
         return True
     if casting == "safe":
         return False

@@ -75,7 +75,6 @@ def slow_syncs(seconds, *processes):
         tracer.wait()
 
 
-@known_bug
 @case("wrong", seconds=150)
 def link_leads_to_a_half_deleted_version_that_reads_as_zeros():
     """A script is killed as it saves over a name. `<store>/<name>` then opens, and gives zeros.
@@ -120,7 +119,6 @@ with sk.Mesh(1, store=sys.argv[1]):
 """
 
 
-@known_bug
 @case("hang", seconds=200)
 def one_slow_voter_holds_every_save_for_many_minutes():
     """One disk of three takes 2 s for a sync. Four jobs' saves of 80 bytes each take 6 to 8
@@ -153,7 +151,6 @@ def one_slow_voter_holds_every_save_for_many_minutes():
             assert comes(lambda: not waiting(), 100), f"still saving after 100 s: {waiting()}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def save_commits_a_manifest_that_no_load_accepts():
     """A save of `timedelta64[1000000000ns]` returns. It can never be loaded, and the old one has
@@ -199,7 +196,6 @@ def suspended_in_its_save(saver, disk):
     saver.send_signal(signal.SIGSTOP)
 
 
-@known_bug
 @case("lost", seconds=90)
 def save_returns_though_rm_has_removed_it():
     """K5. Someone removes a name's old version to make room, while a job is saving the new one.
@@ -222,7 +218,6 @@ def save_returns_though_rm_has_removed_it():
         assert float(sk.load("state")["v0"][0, 0]) == 2.0
 
 
-@known_bug
 @case("wrong", seconds=150)
 def slow_saver_sets_the_link_back_for_a_moment():
     """K27. After a later save has returned, an earlier one points the link at its own version.
@@ -252,7 +247,6 @@ def slow_saver_sets_the_link_back_for_a_moment():
             del held
 
 
-@known_bug
 @case("wrong", seconds=90)
 def save_that_began_in_an_outage_replaces_a_later_one():
     """K28. A save begins while the servers restart. It replaces one that began later, and returned.
@@ -305,7 +299,6 @@ def one_names_doubt_stops_the_saves_of_all():
             sk.save(sk.ones(10), "another")
 
 
-@known_bug
 @case("wrong", seconds=120)
 def three_faults_undo_a_removal():
     """S1. One disk missed a removal, a second is emptied, and the third's record is damaged.
@@ -333,7 +326,6 @@ def three_faults_undo_a_removal():
         assert not back, f"these had been removed, and load: {back}"
 
 
-@known_bug
 @case("lost", seconds=120)
 def pins_of_a_live_reader_lapse_while_the_servers_are_down():
     """S2. The servers are off for eight days. As they start, they remove what a notebook has
