@@ -10,7 +10,7 @@ The mean of a file of twos was 1, and the workers kept its lock.
 
 ## Cause
 
-HDF5 answers a new handle from the caches of any older one of that inode. The version was that of the file, and not of the handle. An error of the reader process made a cycle that kept old handles open, but any living array did so too.
+HDF5 answers a new handle from the caches of any older one of that inode. The version was that of the file, and not of the handle. An error of the reader process made a cycle that kept old handles open, but a shard that is still being read does so too.
 
 ## Fix
 
@@ -24,4 +24,4 @@ A `stat` for each open file, at each call of the reader process.
 
 - `a_netcdf_file_that_is_copied_over_and_opened_again_gives_its_new_values`
 - `relative_link_in_hdf5_gives_the_values_of_an_earlier_folder`
-- `test_a_file_that_is_copied_over_is_read_anew_while_its_old_array_lives`
+- `test_a_file_that_is_copied_over_is_read_anew_while_an_old_handle_is_open`
