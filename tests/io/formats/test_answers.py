@@ -48,6 +48,16 @@ def test_a_file_that_is_copied_over_is_read_anew_while_an_old_handle_is_open(enc
             assert_array_equal(new.read(key), 2)
 
 
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+def test_only_a_file_that_is_open_for_writing_is_marked_so(libver):
+    with h5py.File("a.h5", "w", libver=libver) as writer, open("a.h5", "r+b") as file:
+        assert hdf5_sources.is_marked_as_open(file.fileno())
+        writer.close()
+        if libver == "earliest":
+            os.pwrite(file.fileno(), b"\3", 20)  # as HDF5 1.6 left its closed files
+        assert not hdf5_sources.is_marked_as_open(file.fileno())
+
+
 def write_virtual():
     with h5py.File("day.h5", "w") as file:
         file["sst"] = np.ones(4)
@@ -105,7 +115,7 @@ def test_no_read_empties_a_zip_file(mesh, way, is_closed, unchanging):
 def test_nor_does_a_function_that_holds_one(mesh):
     with ZipStore(os.path.abspath("a.zip"), mode="w") as store:
         table = zarr.create_array(store, data=np.ones(4))
-        with pytest.raises(Exception, match="zip file"):
+        with pytest.raises(Exception, match="ZipStore"):
             sk.map_blocks(lambda x: x + table[0], sk.zeros(4), dtype=float).to_numpy()
     with ZipStore("a.zip") as again:
         assert_array_equal(zarr.open_array(again, mode="r")[...], 1)

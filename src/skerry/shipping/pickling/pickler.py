@@ -477,8 +477,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not self._sends(home):
             if callable(obj) and any(x is obj for x in list(attributes_of(home).values())):
                 self._require(home)
-            if package_of(home) == "zarr" and getattr(obj, "_zmode", "r") in ("w", "x"):
-                raise pickle.PicklingError("a worker would empty its zip file; open that to read")
             if package_of(home) == "pandas":
                 self._keep_attributes(obj, _added_to(obj))
             return next(filter(None, (x(obj) for x in self._reducers)), NotImplemented)

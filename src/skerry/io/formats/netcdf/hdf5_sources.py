@@ -87,7 +87,8 @@ def has_signature(path: str) -> bool:
 def is_marked_as_open(file: int) -> bool:
     """HDF5 notes in a file that it has it open for writing, whether or not it takes a lock."""
     block = _superblock(file).ljust(_HEAD, b"\0")
-    return bool(block[20 if block[8] < 2 else 11] & 1)  # The flags' place depends on the version.
+    is_early = block[8] < 2  # by its version. HDF5 1.6 left 3 there in a closed file.
+    return block[20] == 1 if is_early else bool(block[11] & 1)
 
 
 def _superblock(file: int) -> bytes:
