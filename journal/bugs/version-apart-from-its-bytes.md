@@ -16,7 +16,7 @@ fsspec calls every failure "not found", drops the headers of an answer, and does
 
 `versions.asked_for` tells absent from forbidden and from failed. `reading/web.py` has aiohttp show it each answer, checks the range, and takes the version from there. `zarr/answers.py` checks every length. A server's second is let pass even if it sends an ETag.
 
-The first form missed a NetCDF file's first block, which xarray fetches as it is unpickled. That is now fetched again.
+The first form missed a NetCDF file's first block, which xarray fetches as it is unpickled. That is now fetched again. It also refused a server that sends its ETag with only some answers, as a tester found. Two versions are now compared by the best mark that both have.
 
 ## Cost
 

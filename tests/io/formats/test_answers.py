@@ -176,24 +176,28 @@ def test_references_that_the_script_reads_anew_are_read_anew_by_the_workers(mesh
 
 
 @pytest.mark.parametrize("kind", ["chunks", "shards", "references", "netcdf"])
-def test_new_bytes_are_noticed_though_a_cache_still_describes_the_old(mesh, kind):
+@pytest.mark.parametrize("untagged", [None, "HEAD", "GET"])
+def test_new_bytes_are_noticed_though_a_cache_still_describes_the_old(mesh, kind, untagged):
     def write(value):
         shards = (4,) if kind == "shards" else None
         zarr.create_array("a", data=np.full(4, value), chunks=(2,), shards=shards, overwrite=True)
         np.full(4, value).tofile("raw")
         field(value).to_netcdf("a.nc")
 
-    write(1.0)
-    with web_server(descriptions={}) as url, contextlib.ExitStack() as stack:
+    def opened():
         if kind == "netcdf":
             file = stack.enter_context(fsspec.open(f"{url}/a.nc"))
-            x = stack.enter_context(xr.open_dataset(file, engine="h5netcdf", **SKERRY)).sst.data
-        elif kind == "references":
+            return stack.enter_context(xr.open_dataset(file, engine="h5netcdf", **SKERRY)).sst.data
+        if kind == "references":
             options = write_references(f"{url}/raw", 0, 16)
             options["remote_options"] = {"asynchronous": True}
-            x = sk.open_zarr("reference://", storage_options=options)
-        else:
-            x = sk.open_zarr(f"{url}/a")
+            return sk.open_zarr("reference://", storage_options=options)
+        return sk.open_zarr(f"{url}/a")
+
+    write(1.0)
+    with web_server(descriptions={}, untagged=untagged) as url, contextlib.ExitStack() as stack:
+        assert_array_equal(opened(), 1)
+        x = opened()
         write(2.0)
         with pytest.raises(sk.StoreError, match="has changed"):
             x.to_numpy()

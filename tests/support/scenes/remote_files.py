@@ -28,6 +28,7 @@ def web_server(
     token=None,
     cache=None,
     descriptions=None,  # a dict, to keep the first answer to each HEAD
+    untagged=None,  # a method whose answers have a date, but no ETag
 ):
     """It serves the working folder on the loopback, and allows no listing. It gives its URL."""
 
@@ -61,6 +62,7 @@ def web_server(
                 body, about = descriptions.setdefault(file, (body, about))
             date = email.utils.formatdate(about.st_mtime, usegmt=True)
             headers = [("ETag", f'"{tag(about)}"'), ("Last-Modified", date)] if tag else []
+            headers = headers[self.command == untagged :]
             asked = re.match(r"bytes=(\d*)-(\d*)", self.headers.get("Range", ""))
             if not (asked and longest_range):
                 return self.answer(200, body, headers)

@@ -134,7 +134,7 @@ class _Remote(File):
     def stamp(self, part: tuple[int, ...]) -> int:
         """Not every answer tells its version."""
         now = stores.version_of_url(self._fs, self.name, **self._options)
-        return versions.of_answers({now, *self._answered})
+        return versions.of_answers([now, *self._answered])
 
 
 def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:

@@ -47,6 +47,24 @@ class NoVersion(StoreError):
     """Nothing would tell if this source changed."""
 
 
+class Told(int):
+    """A version, with the marks that it came with. A server may give others with each answer."""
+
+    marks: dict[str, int]  # what the version would be by each, with the best first
+
+    @classmethod
+    def by(cls, marks: dict[str, int]) -> "Told":
+        version = cls(next(iter(marks.values())))
+        version.marks = marks
+        return version
+
+
+def agree(one: int, other: int) -> bool:
+    """Whether two versions are the same, by the best mark that both have."""
+    ours, theirs = getattr(one, "marks", {}), getattr(other, "marks", {})
+    return next((x == theirs[name] for name, x in ours.items() if name in theirs), one == other)
+
+
 def version_of(size: int | None, mark: object) -> int:
     return EMPTY if size == 0 else max(UNKNOWN + 1, zlib.crc32(repr((size, mark)).encode()))
 
@@ -75,15 +93,17 @@ def of_entry(entry: Mapping[str, Any]) -> int:
 
 def in_entry(entry: Mapping[str, Any]) -> int:
     """The version in what a file system of fsspec's says about a file. A size alone is none."""
-    name = next((name for name in _MARKS if entry.get(name) not in (None, "")), None)
-    if name is None:
+    marks = {x: str(entry[x]) for x in _MARKS if entry.get(x) not in (None, "")}
+    if not marks:
         raise NoVersion(f"the server of {entry.get('name')} gives it no ETag or date")
-    return version_of(entry["size"], str(entry[name]).removeprefix("W/").strip('"'))
+    size = entry["size"]
+    return Told.by({k: version_of(size, x.removeprefix("W/").strip('"')) for k, x in marks.items()})
 
 
 def of_answers(found: Collection[int]) -> int:
     """The version of a file that came in several answers. If they differ, it is none of theirs."""
-    return min(found) if len(found) == 1 else version_of(None, sorted(found))
+    first = next(iter(found))
+    return first if all(agree(first, x) for x in found) else version_of(None, sorted(found))
 
 
 def asked_for(request: Callable[[], int]) -> int:

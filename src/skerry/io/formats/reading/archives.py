@@ -16,7 +16,7 @@ import numpy as np
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import File, Key, opening, oriented, span
 from skerry.io.formats.reading import working_folder
-from skerry.io.formats.versions import EMPTY, UNKNOWN, NoVersion
+from skerry.io.formats.versions import EMPTY, UNKNOWN, NoVersion, Told, agree
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.shipping import current_folder
@@ -140,6 +140,8 @@ class Watched(Archive):
             expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
             with self._in_its_folder():
                 stamp = file.stamp(part)
+                if stamp != expected and isinstance(stamp, Told):  # It may go by another mark.
+                    stamp = asked if agree(stamp, asked := file.stamp(part)) else stamp
             if UNKNOWN in (stamp, expected):
                 raise StoreError(f"{file.name} cannot be read: its server forbids its file {part}")
             if stamp != expected:

@@ -36,6 +36,8 @@ def version_of(reference: Reference, of_target: int) -> int:
     """Each worker reads the index for itself, so a chunk's version covers what that says of it."""
     if isinstance(reference, bytes):
         return versions.version_of(len(reference), zlib.crc32(reference))
+    if isinstance(of_target, versions.Told):
+        return versions.Told.by({k: version_of(reference, x) for k, x in of_target.marks.items()})
     is_known = of_target > versions.UNKNOWN
     return versions.version_of(None, (reference, of_target)) if is_known else of_target
 
