@@ -252,7 +252,6 @@ def pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store():
     assert until(lambda: not has_checkpoint(), 25), "its checkpoint is still there after 25 s"
 
 
-@known_bug
 @case("promise", seconds=60)
 def skerry_run_exits_with_0_before_the_scripts_pool_has_written():
     """P230: `skerry run` runs a script on a mesh that ends with it. Plain use.
@@ -550,7 +549,6 @@ def checkpoint_before_a_time_limit_is_tried_only_once():
     assert_outlives_its_limit(driver)
 
 
-@known_bug
 @case("crash", seconds=150)
 @isolated
 def mesh_whose_job_was_forgotten_cancels_the_users_next_job():

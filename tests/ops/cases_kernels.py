@@ -111,7 +111,6 @@ def a_formula_beside_its_own_transpose_passes_the_limit_by_three_shards():
     assert growth <= limit + MARGIN, f"{growth // MiB} MiB under a limit of {limit // MiB}"
 
 
-@known_bug
 @case("promise")
 def a_dry_run_with_a_histogram_predicts_half_the_peak():
     """P42: a dry run's `peak_bytes` is never lower than a real run's.

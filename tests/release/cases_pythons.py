@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.releases import needs
 
 warnings.simplefilter("ignore")
@@ -20,7 +20,6 @@ def needs_python(*least):
     needs("Python", sys.version.split()[0], *least)
 
 
-@known_bug
 @case("wrong")
 def swapped_collectives_are_noticed_on_python_3_14():
     """P10, P190. Rare: Python 3.14 or later, and a `local_map` in which ranks swap two lines that
@@ -101,7 +100,6 @@ def a_mesh_starts_on_the_python_of_conda_forge():
     assert done.returncode == 0, done.stderr.strip().rpartition("\n")[2]
 
 
-@known_bug
 @case("crash")
 def a_function_may_have_an_annotation_that_only_a_type_checker_knows():
     """P40, P238. Plain use on Python 3.14 and later, where annotations are lazy, so that a name

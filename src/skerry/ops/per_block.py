@@ -1,6 +1,7 @@
 """What a worker calls for each block, in `map_blocks` and its like."""
 
 import contextlib
+import sys
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass
 from inspect import signature
@@ -13,6 +14,12 @@ from skerry.shipping.capture import Casting, Guarded, WithConstants, as_results,
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, tuple[int, ...]]  # the lengths of each dimension's blocks
+
+_UNEVALUATED: dict[str, Any] = {}  # An annotation may name what only a type checker imports.
+if sys.version_info >= (3, 14):
+    from annotationlib import Format
+
+    _UNEVALUATED["annotation_format"] = Format.STRING
 
 
 @dataclass
@@ -27,7 +34,8 @@ class Positioned:
     def __post_init__(self) -> None:
         self.__name__, self.asked = name_of(self.func), set[str]()
         with contextlib.suppress(TypeError, ValueError):
-            self.asked = {"block_id", "block_info"} & {*signature(self.func.function).parameters}
+            names = signature(self.func.function, **_UNEVALUATED).parameters
+            self.asked = {"block_id", "block_info"} & {*names}
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
         kwargs = own_copy(self.kwargs)

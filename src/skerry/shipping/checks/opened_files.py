@@ -54,6 +54,7 @@ class Inputs(NamedTuple):
     present: list[str]  # the inputs that are files or folders there
     has_unnamed: bool  # It may have read more, as through another program or from a server.
     written: list[str]  # what the function itself has changed
+    updated: list[str]  # what it has read and then written, as a cache that others add to as well
     versions: dict[str, int]  # of inputs, as they were first opened
     outdated: list[str]  # what has changed since then, or has come into a folder that was listed
     reopened: list[str]  # the inputs that have been opened in two versions
@@ -91,10 +92,14 @@ class _Block:
     versions: dict[str, _Version]  # They are shared by all of an application's blocks.
     opened: dict[str, int] = field(default_factory=dict)  # with the flags of all its opens
     reopened: set[str] = field(default_factory=set)  # in another version
+    updated: set[str] = field(default_factory=set)  # read, and then written
     has_connected: bool = False
     has_started: bool = False  # another process
 
     def note(self, path: str, flags: int) -> None:
+        was_read = not self.opened.get(path, _WRITES) & _WRITES
+        if flags & _WRITES and was_read and self.versions.get(path, _Version(0)).mark:
+            self.updated.add(path)
         self.opened[path] = flags = flags | self.opened.get(path, 0)
         if flags & _WRITES or not _may_be_data(path):
             return
@@ -117,7 +122,7 @@ class Opener:
     def __init__(self) -> None:
         self._paths: Paths = {}
         self._versions: dict[str, _Version] = {}
-        self._written, self._reopened = set[str](), set[str]()
+        self._written, self._updated, self._reopened = set[str](), set[str](), set[str]()
         self._has_unnamed = False
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
@@ -131,6 +136,7 @@ class Opener:
             [path for path, x in seen.items() if x.mark],
             self._has_unnamed,
             sorted(self._written),
+            sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
             outdated,
             sorted(self._reopened),
@@ -171,6 +177,7 @@ class Opener:
     def _take(self, block: _Block, since: int, has_written: bool) -> None:
         """SQLite and `np.memmap` ask to write whether they will or not, and what C or another
         program writes is not reported. So a file's time must say whether the block changed it."""
+        self._updated |= block.updated
         for path, flags in block.opened.copy().items():
             if not _is_data(path):
                 continue
@@ -209,6 +216,7 @@ class OpenedFiles:
 
     def __init__(self) -> None:
         self._inputs, self._written, self._changed = set[str](), set[str](), set[str]()
+        self._updated = set[str]()
         self._outdated = set[str]()  # before they could be noted
         self._versions: dict[str, _Version] = {}
         self._has_unversioned = False
@@ -222,6 +230,8 @@ class OpenedFiles:
         for own in of_workers:
             self._inputs.update(filter(own.paths.get, own.paths))
             self._written.update(own.written, map(os.path.dirname, own.written))
+            self._updated.update(own.updated)
+        self._inputs -= self._updated
         others = (self._inputs & self._versions.keys()) - self._written
         meanwhile = {x for x in others if not self._versions[x].holds_for(x)}
         changed = (self._changed & self._inputs) | meanwhile | self._outdated

@@ -4,6 +4,8 @@ import runpy
 import sys
 import traceback
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -41,7 +43,28 @@ def prepare(script: str, arguments: Sequence[str]) -> Callable[[], dict[str, Any
     """
     sys.argv = [script, *arguments]
     sys.path.insert(0, str(Path(script).resolve().parent))
-    return lambda: runpy.run_path(script, run_name="__main__")
+    return partial(_run, script)
+
+
+def _run(script: str) -> dict[str, Any]:
+    """Python finishes the work of a script's thread pools as it exits, which is too late for work
+    that needs the mesh. No pool lists its work, so that is noted as it is submitted."""
+    pending, submit = set[Future[Any]](), ThreadPoolExecutor.submit
+
+    def noted(*args: Any, **kwargs: Any) -> Future[Any]:
+        pending.add(future := submit(*args, **kwargs))
+        future.add_done_callback(pending.discard)
+        return future
+
+    pools: Any = ThreadPoolExecutor
+    try:
+        pools.submit = noted
+        variables = runpy.run_path(script, run_name="__main__")
+        while pending:
+            wait(pending.copy(), timeout=1)  # It is not woken for one that is cancelled.
+        return variables
+    finally:
+        pools.submit = submit
 
 
 def report(error: Exception) -> None:

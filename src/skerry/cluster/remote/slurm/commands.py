@@ -114,11 +114,8 @@ def drained(nodes: str) -> tuple[str, ...]:
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
     description = _description(job, patience=None)
-    if not (
-        match := re.search(
-            r"(?m)^ +MinCPUsNode=\S+ MinMemory(CPU|Node)=([\d.]+[KMGT])", description
-        )
-    ):
+    line = r"(?m)^ +MinCPUsNode=\S+ MinMemory(CPU|Node)=([\d.]+[KMGT])"
+    if not (match := re.search(line, description)):
         return None
     return parse_bytes(match[2]), match[1] == "CPU"
 
