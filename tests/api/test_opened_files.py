@@ -15,6 +15,7 @@ import pyarrow
 import pytest
 
 import skerry as sk
+from skerry.shipping.checks.opened_files import Opener, in_two_versions
 
 
 def ways():
@@ -51,7 +52,13 @@ def ways():
             path.symlink_to(target)
         write(path.parent / "a/file", number)
 
+    def add_entry(path, number):
+        path.mkdir(exist_ok=True)
+        write(path / str(number), number)
+
     return {
+        "mapped in C": (write, lambda path: int(pyarrow.memory_map(str(path)).read())),
+        "listed": (add_entry, lambda path: len(list(path.iterdir()))),
         "sqlite": (write_table, lambda path: query(path, "select * from t")[0][0]),
         "memmap": (write, lambda path: int(np.memmap(path)[0])),
         "thread": (write, on_a_thread(Path.read_text)),
@@ -169,3 +176,37 @@ def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
     doubled = pytest.importorskip("numba").njit(lambda x: 2 * x, parallel=True)
     y = applied(lambda: doubled(np.ones(9))[0], rows)
     assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
+
+
+def test_other_entries_may_come_into_a_folder_that_a_function_searches(rows, tmp_path):
+    (tmp_path / "one.txt").write_text("1")
+    y = applied(lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows)
+    for row in 777, 1777:
+        assert y[row, 0] == row + 1
+        (tmp_path / f"{row}.out").touch()
+
+
+def test_a_stored_result_may_read_what_another_program_writes_for_each_block(rows, tmp_path):
+    def through_a_file(block):
+        path = tmp_path / str(os.getpid())
+        subprocess.run(f"echo {block[0]} >{path}", shell=True, check=True)
+        return np.full(1, float(path.read_text()))
+
+    y = sk.map_blocks(through_a_file, sk.rechunk(sk.arange(6.0), 1), dtype=float)
+    assert y.to_numpy().tolist() == [0, 1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("workers", [(0, 0), (0, 1)])
+@pytest.mark.parametrize(("new", "is_mixed"), [("1.txt", True), ("2.txt", True), ("out", False)])
+def test_two_blocks_of_one_computation_must_open_one_version(tmp_path, workers, new, is_mixed):
+    def read():
+        return [np.array(int(max(tmp_path.glob("*.txt")).read_text()))]
+
+    openers = Opener(), Opener()
+    (tmp_path / "1.txt").write_text("1")
+    openers[workers[0]].call(read, [], may_trace=False)
+    (tmp_path / new).write_text("2")
+    assert in_two_versions([x.inputs() for x in openers]) is None
+    openers[workers[1]].call(read, [], may_trace=False)
+    found = in_two_versions([x.inputs() for x in openers])
+    assert found == (str(tmp_path / new) if is_mixed else None)

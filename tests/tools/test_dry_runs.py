@@ -212,3 +212,29 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
         with pytest.raises(sk.PlanError, match="memory_limit"):
             result = job()  # noqa: F841
             mesh.stats()
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        "os.system('rm old/part-0.parquet')",
+        "os.waitpid(os.posix_spawnp('rm', ['rm', str(old)], os.environ), 0)",
+        "pa.parquet.write_table(table, old.as_uri())",
+        "table.to_pandas().to_parquet(old.as_uri())",
+        "pa.feather.write_feather(table, old)",
+        "pa.ipc.new_file(str(old), table.schema).close()",
+        "pa.dataset.write_dataset(table, 'old', format='parquet', existing_data_behavior=over)",
+    ],
+)
+def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypatch, job):
+    import pyarrow.dataset
+    import pyarrow.feather
+    import pyarrow.parquet
+
+    monkeypatch.chdir(tmp_path)
+    (old := tmp_path / "old/part-0.parquet").parent.mkdir()
+    old.write_text("last week's")
+    names = {"os": os, "pa": pyarrow, "old": old, "over": "overwrite_or_ignore"}
+    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really"):
+        exec(job, names | {"table": pyarrow.table({"a": [1]})})
+    assert old.read_text() == "last week's"
