@@ -80,7 +80,6 @@ def two_programs_that_fill_one_shard_both_keep_their_values():
     assert found == [[1.0], [2.0]], f"both writes returned, and the regions hold {found}"
 
 
-@known_bug
 @case("wrong")
 def an_enumerated_variable_is_written_with_its_own_names():
     """P41, P1. Plain use, for files with NetCDF 4's enumerated types: two such variables of one
@@ -117,7 +116,6 @@ def an_enumerated_variable_is_written_with_its_own_names():
     assert names == kinds["cloud"], f"the cloud types are now {names}"
 
 
-@known_bug
 @case("wrong")
 def members_of_a_partly_written_netcdf_file_are_not_mixed_up():
     """P1, P8, P191. Rare: a sound file in HDF5's newer format (`libver="latest"`, which a writer
@@ -150,7 +148,6 @@ def members_of_a_partly_written_netcdf_file_are_not_mixed_up():
     assert np.array_equal(got, expected), f"the mean is {got.mean()}, and not {expected.mean()}"
 
 
-@known_bug
 @case("promise")
 def a_missing_chunk_raises_if_zarr_has_been_told_that_it_must():
     """P8, P41. An ordinary fault: a copy of a store lacks a chunk. The script guards against that
@@ -208,7 +205,6 @@ def a_dataset_is_written_under_the_fused_pipeline_of_zarr():
     assert stored.time.values.tolist() == [1, 2] and (stored.sst == 1).all()
 
 
-@known_bug
 @case("promise")
 def zarr_with_chunks_of_several_lengths_opens():
     """P191, "any chunks that zarr reads". Rare: a rectilinear grid, such as a chunk for each month,

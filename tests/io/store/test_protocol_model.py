@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from skerry.io.store.protocol import manifests, records
+from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
 from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
 from tests.io.store import model
@@ -25,6 +26,24 @@ def retrying(disks, other, **options):
     roster = model.roster_of(disks)
     second = saver(roster, "1") if other == "save" else cleaner(roster, stamp(2, "9"))
     return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
+
+
+def coming_late(disks, **options):
+    """The first saver's clock is ahead."""
+    roster = model.roster_of(disks)
+    actors = model.latecomer(roster, 9, "9"), model.latecomer(roster, 5, "1")
+    return Scenario(disks, disks, actors, timed=True, **options)
+
+
+def lifting(disks):
+    roster = model.roster_of(disks)
+    return Scenario(disks, disks, (model.retrier(roster, "3"), cleaner(roster, stamp(5, "9"))))
+
+
+def barring(disks, **options):
+    roster = model.roster_of(disks)
+    actors = model.rewriter(roster, "9", **options), cleaner(roster, stamp(2, "9"))
+    return Scenario(disks, disks, actors)
 
 
 def loading(disks):
@@ -72,11 +91,14 @@ SMALL = {
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
+    "a late save after a crash, on 3": lambda: coming_late("ABC", in_turn=True),
+    "a late save and another at once, on 2": lambda: coming_late("AB"),
     "a save and its cleaner, on 2": lambda: cleaning("AB"),
     "a second attempt and a later save, on 2": lambda: retrying(
         "AB", "save", in_turn=True, snapshots=True
     ),
     "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
+    "a save that its cleaner bars, on 2": lambda: barring("AB"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
     "two saves, and an only disk that loses its roster": purging,
     "a salvage and a save": lambda: salvaging("ABC", "ABC", "save"),
@@ -92,6 +114,9 @@ LARGE = {
     "a save and its cleaner, on 3": lambda: cleaning("ABC"),
     "a second attempt and another save at once, on 2": lambda: retrying("AB", "save"),
     "a second attempt and a later save, on 3": lambda: retrying("ABC", "save", in_turn=True),
+    "a second attempt and a later save's cleaner, on 2": lambda: lifting("AB"),
+    "a save that its cleaner bars, on 3": lambda: barring("ABC"),
+    "a save and a newcomer that can write nothing": lambda: choosing("BC", tuple(Voter.WRITES)),
     "a save and a load": lambda: loading("ABC"),
     "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
     "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),
@@ -211,3 +236,14 @@ def test_it_catches_collecting_too_eagerly(monkeypatch):
     monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
     with pytest.raises(Violation):
         explore(cleaning("AB"))
+
+
+def test_it_catches_a_late_save_that_trusts_the_clocks(monkeypatch):
+    monkeypatch.setattr(Start, "stays_below", lambda *_: True)
+    with pytest.raises(Violation, match="outdated"):
+        explore(coming_late("AB", in_turn=True))
+
+
+def test_it_catches_a_barred_save_that_writes_no_new_chunks():
+    with pytest.raises(Violation, match="no chunks"):
+        explore(barring("AB", writes_again=False))

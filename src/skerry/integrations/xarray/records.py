@@ -10,7 +10,6 @@ import contextlib
 import copy
 import hashlib
 import itertools
-import os
 import pickle
 import threading
 import warnings
@@ -68,6 +67,8 @@ class Record:
     version: int | None = None  # of the file, if that is known to be the one that was described
     nodes: dict[Any, Any] = field(default_factory=dict)  # zarr's nodes or outlines, by their places
     reads: list[_Read] = field(default_factory=list)
+    labels: set[Any] = field(default_factory=set)  # the places of its coordinates and scalars
+    looks: dict[Any, _Read] = field(default_factory=dict)  # the script's own reads of those
 
 
 class _Use(NamedTuple):
@@ -122,7 +123,9 @@ class Scope:
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)
-        use = self.uses.setdefault(id(record), _Use(record, {}, list(record.reads)))
+        use = self.uses.setdefault(
+            id(record), _Use(record, {}, [*record.reads, *record.looks.copy().values()])
+        )
         use.backends[layers.place_of(backend)] = backend
         return use
 
@@ -231,6 +234,22 @@ class Scope:
 
 
 current: ContextVar[Scope | None] = layers.recorder
+
+
+def note_labels(group: Any) -> None:
+    """Of a dataset, or a tree's node, that has just been opened."""
+    for name, variable in group.variables.items():
+        backend = layers.backend_of(variable)
+        if (name in group.coords or not variable.dims) and layers.is_known(backend):
+            record_of(backend).labels.add(layers.place_of(backend))
+
+
+def note_look(backend: Any, key: Any, elements: Any) -> None:
+    """The script has read from a dataset. xarray may keep a label, and give it to later values."""
+    record = _records.get(id(layers.handle_of(backend)))
+    if record and (place := layers.place_of(backend)) in record.labels:
+        read = _Read(place, _bounded(key, backend.shape), _digest(elements))
+        record.looks[place, repr(key), read.digest] = read
 
 
 def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractContextManager[None]:
@@ -385,7 +404,7 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
     try:
         asked = current_folder.pickled(store), list(before), reads
         if isinstance(layers.opened_by(store), str):
-            *found, count = reader_process.call(_open_again_in, os.getcwd(), *asked)
+            *found, count = reader_process.call(_open_again, *asked)
         else:
             *found, count = _open_again(*asked)
     except Exception:  # Its successor may lack a variable, or be no NetCDF file at all.
@@ -398,11 +417,6 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
         return False
     has_grown = count > len(before) or any(old.shape != new.shape for old, new in pairs)
     return has_grown or (not must_have_grown and all(old == new for old, new in pairs))
-
-
-def _open_again_in(folder: str, *asked: Any) -> tuple[list[Any], list[Any], int]:
-    with contextlib.chdir(folder):
-        return _open_again(*asked)
 
 
 def _open_again(pickled: bytes, places: list[Any], reads: Any) -> tuple[list[Any], list[Any], int]:

@@ -7,7 +7,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from skerry.errors import StoreError
@@ -15,21 +15,24 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     GROUPS,
     split_version,
+    version_folder,
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.owners import Person
 from skerry.io.store.protocol import membership, records, salvaging
 from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.succession import check_seats
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
+    Document,
     NoQuorum,
     Procedure,
     Roster,
     Unfounded,
 )
-from skerry.io.store.protocol.voter import is_from_before_salvage
+from skerry.io.store.protocol.voter import has_records_of, is_from_before_salvage
 from skerry.io.store.recollection import Recollection
 from skerry.io.store.site import GROUP, Groups, Site
 from skerry.io.store.versions import (
@@ -64,7 +67,8 @@ class Access:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
-        self.place: Callable[[], str] = str  # gives the stamp that it took as it began, if any
+        # This gives the stamp that it took as it began, or else that moment, if either is known.
+        self.place: Callable[[], str | Start] = str
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
@@ -86,6 +90,7 @@ class Access:
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
             view, fleet = self._survey(), self.fleet
+            fleet.note_kernels(self.surveyed.view.seats)
             is_whole = view.seats.keys() == fleet.addresses.keys() and not fleet.unlisted
             if self.salvages and is_whole:
                 members = View(Roster(), view.seats).wanted(machine_of=fleet.machine_of)
@@ -98,7 +103,8 @@ class Access:
                     view = self._restore_roster(view)
                 elif not (self.founds or self.store.is_begun_by_a_save):
                     raise self._no_store()
-            self._view = view
+            self._view, voters = view, view.roster.members
+            fleet.quorum = voters, max(self.copies, len(voters) - view.roster.spare)
         return self._view
 
     def _no_store(self) -> Unfounded:
@@ -115,6 +121,9 @@ class Access:
             self._restore_only_roster(view)
         elif self.salvages:
             members = view.wanted(machine_of=self.fleet.machine_of)
+            for pins in self.fleet.ask(sorted(view.seats.keys() - {*members}), "pins").values():
+                if pins:  # That disk may have been a voter.
+                    self.fleet.ask(members, "pin", list(pins), list(pins.values()))
             self.fleet.run(salvaging.salvage(view, members, nonce()))
         else:
             raise NoQuorum(
@@ -302,28 +311,53 @@ class Access:
                 if self._is_checkpoint:
                     view = view._replace(roster=Roster(PROVISIONAL + nonce()))
             else:
-                self._need_no_doubts(view.roster)
+                self._need_no_doubts(*view)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
-    def _need_no_doubts(self, roster: Roster) -> None:
+    def note_unfit(self) -> None:
+        """Find the voters that answer, but have missed records since they can write none."""
+        view = self.view()
+        if view.roster.spare and self.fleet.run(records.look_up_all(view.roster)).uneven:
+            voters = [x for x in view.roster.members if x in view.seats and view.can_vote(x)]
+            # The lowest ballot binds nobody, but is written.
+            outcomes = self.fleet.each([(disk, "prepare", view.roster, "") for disk in voters])
+            for disk, outcome in zip(voters, outcomes):
+                if isinstance(outcome, OSError) and outcome.errno in _UNWRITABLE:
+                    self.store.unfit[disk] = time.monotonic() + _UNFIT_FOR
+
+    def _need_no_doubts(self, roster: Roster, seats: Mapping[str, Document]) -> None:
         """A change of the roster writes over every damaged record."""
         try:
             census = self.fleet.run(records.look_up_all(roster))
         except NoQuorum:
+            able = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
+            if len(able) >= roster.to_read and not any(seats[x]["next"] for x in able):
+                raise  # They are enough for a change, and one of them has not shown its records.
             return  # The change says what it lacks.
         if keys := self.in_doubt(census):
             raise NoQuorum(f"records/{min(keys)} {IN_DOUBT}")
 
     def in_doubt(self, census: records.Census) -> set[str]:
         """The keys whose damaged record must not be mended yet. The few sound copies may be out of
-        date, as there are chunks of a later save."""
+        date, as there are chunks of a later save, or a voter has removed the version they name."""
         if not census.doubtful:
             return set()
         self.widen()
-        held = self.fleet.ask(list(self.view().seats), "versions")
+        roster, seats = self.view()
+        held = self.fleet.ask(list(seats), "versions")
+        voters = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
+        if not held.keys() >= set(voters):
+            return census.doubtful
         versions = (split_version(folder) for folders in held.values() for folder in folders)
-        return {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
+        keys = {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}
+        for key in census.doubtful:
+            record = census.entries[key]["record"] or records.NOTHING
+            folder = version_folder(key, record["version"])
+            # Since format 2, every voter is given a version's manifest.
+            if isinstance(record["arrays"], dict) and any(folder not in held[x] for x in voters):
+                keys.add(key)
+        return keys
 
     def _enrol(self, view: View) -> None:
         """Tell new disks that have no vote whose they are, or another store would take their

@@ -1,26 +1,30 @@
 """The pins on a store's disks, and removing the versions that neither they nor a record keep."""
 
 import contextlib
+import math
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from skerry.errors import StoreError
-from skerry.io.store.access import Access
+from skerry.io.store.access import PIN_LAPSES, Access
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     kept_key,
+    key_of,
     pinned_version,
     split_version,
     this_holder,
+    version_folder,
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format import format2
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
+    Document,
     NoQuorum,
 )
-from skerry.io.store.versions import Version
+from skerry.io.store.versions import NoManifest, Unreadable, Version, read_manifest
 
 
 class Retention(Access):
@@ -36,7 +40,40 @@ class Retention(Access):
         pinned = self.pinned() if outdated else {}
         unused = {folder for _, _, folder in outdated if folder not in pinned}
         unused = {folder for folder in unused if not self._is_set_aside(folder)}
-        self.fleet.each([call for call in outdated if call[2] in unused])
+        if unused and self._is_whole(key, latest.record):
+            self.publish(key, latest.record)
+            self.fleet.each([call for call in outdated if call[2] in unused])
+
+    def _is_whole(self, key: str, record: Document) -> bool:
+        """Whether the disks show all of the version that a record names. In a copy of the store
+        that was cut short they do not, and another version may be all that there is."""
+        if record["arrays"] is None or record["version"] in self.stamps:  # We have just counted.
+            return True
+        try:
+            version = read_manifest(self.fleet, self.view(), Version.of("", key, record))
+        except (NoManifest, Unreadable):
+            return False
+        homes = sorted(self.vouched_for(version.disks))
+        return self._has_all(version, homes) or self._has_all(version, self.answering())
+
+    def _has_all(self, version: Version, disks: Sequence[str]) -> bool:
+        for saved in version.arrays.values():
+            found = {
+                index
+                for sizes in self.fleet.ask(disks, "sizes", saved.folder).values()
+                for name, size in sizes.items()
+                if (index := saved.index_of(name)) is not None and size == saved.file(index).size
+            }
+            if len(found) < math.prod(saved.grid):
+                return False
+        return True
+
+    def publish(self, key: str, record: Document) -> None:
+        """Anybody may have written the record, so only a name that has this key is believed."""
+        with contextlib.suppress(ValueError):
+            if key_of(name := str(record.get("name", ""))) == key:
+                folder = version_folder(key, record["version"])
+                self.store.publish(name, None if record["arrays"] is None else folder)
 
     def _is_set_aside(self, folder: str) -> bool:
         if not (roster := self.view().roster).ancestors:
@@ -70,7 +107,7 @@ class Retention(Access):
         return self.fleet.addresses
 
     def pin(self, tickets: Mapping[str, str]) -> bool:
-        """Make or renew pins, each with its version's ticket. False if no disk may be written."""
+        """Make or renew pins, each with its version's ticket. True if a majority took them."""
         roster = self.reach().roster
         takers = self.fleet.ask(roster.members, "pin", tickets)
         self.fleet.try_reading()
@@ -81,7 +118,7 @@ class Retention(Access):
                 f"the store is too full to note that a version is being read, so making room "
                 f"might destroy it. Make some room, then load again{self.fleet.troubles()}"
             )
-        return bool(takers)
+        return len(takers) >= roster.to_write
 
     def unpin(self, wanted: Container[str]) -> bool:
         """Remove this process's other pins, and what only they kept. False if a disk was missed.
@@ -110,13 +147,16 @@ class Retention(Access):
             raise NoQuorum("too few disks answered to tell which versions are being read")
         for name, age in (item for reply in replies.values() for item in reply.items()):
             ages[name] = min(age, ages.get(name, age))
+        alive = {name: is_holder_alive(name) for name in ages}
+        silent = {name for name in ages if alive[name] is None and ages[name] >= self.pin_lapses}
+        if self.pin_lapses == PIN_LAPSES:  # Otherwise a person has said when they lapse.
+            silent = self.store.surely_lapsed(silent)
         lapsed = []
         for name in sorted(ages, key=ages.__getitem__):
-            is_alive = is_holder_alive(name)
-            if ages[name] < self.pin_lapses if is_alive is None else is_alive:
-                versions.setdefault(pinned_version(name), ages[name])
-            else:
+            if alive[name] is False or name in silent:
                 lapsed.append(name)
+            else:
+                versions.setdefault(pinned_version(name), ages[name])
         if lapsed:
             self.fleet.ask(list(replies), "unpin", lapsed)
         return versions

@@ -16,11 +16,11 @@ from typing import Any, NamedTuple, Protocol
 
 from skerry.io.store.disks import beneath, direct, warm
 from skerry.io.store.disks.keys import VERSION_FILE, draft_of
-from skerry.io.store.disks.stalls import advance
+from skerry.io.store.disks.stalls import STUCK_AFTER, advance, stuck
 from skerry.io.store.disks.tree import Tree
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
-from skerry.system.watchdog import Watchdog
+from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import KiB, MiB
 
 Bytes = Any  # anything with the buffer protocol
@@ -32,6 +32,7 @@ _SPARE = "ballast.spare"  # A commit makes two entries, and a quota may count fi
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
+_MOST_CONFLICTS = 32
 _LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
@@ -99,12 +100,20 @@ class Volume(Protocol):
         """Make the reads and replacements in a block atomic, or raise `Conflict`."""
 
 
+def atomically(volume: Volume, change: Callable[[], Any]) -> Any:
+    for _ in range(_MOST_CONFLICTS):
+        with contextlib.suppress(Conflict), volume.locked():
+            return change()
+    raise Conflict("too many others are saving under this name")
+
+
 class Folder(Tree):
     """Any number of processes, of any members of the folder's group, may use it at once."""
 
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         super().__init__(root, is_private)
         self._here = threading.local()  # a thread's state within `locked`
+        self._writing = threading.Lock()
         self._is_slow, self._run = False, secrets.token_hex(8)
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
@@ -234,6 +243,10 @@ class Folder(Tree):
                 advance()
         return sizes
 
+    def size(self, key: str) -> int:
+        with self._entry(key) as (folder, name):
+            return os.lstat(name, dir_fd=folder).st_size
+
     def names(self, key: str) -> list[str]:
         names = list[str]()
         with contextlib.suppress(FileNotFoundError), self._opened(f"{key}/.") as folder:
@@ -266,29 +279,40 @@ class Folder(Tree):
             os.rename(name, new, src_dir_fd=folder, dst_dir_fd=folder)
         return new
 
-    def link(self, key: str, target: str | None, among: str) -> None:
-        """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
-        with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
-            return self._link(key, target, among)
-        return self._link(key, target, among)
+    def link(self, key: str, target: str | None, among: str, draft: str) -> None:
+        """Make, move or remove a link to an entry of the folder `among`, and nothing else.
 
-    def _link(self, key: str, target: str | None, among: str) -> None:
+        Each is a rename from `draft` or to it, and so fails if that one's folder has gone.
+        """
+        with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
+            return self._link(key, target, among, draft)
+        return self._link(key, target, among, draft) if target else None
+
+    def _link(self, key: str, target: str | None, among: str, draft_key: str) -> None:
         *names, name = map(beneath.check_name, key.split("/"))
         way = self._descending(names, makes=bool(target), for_links=True)
-        with self._entry(among) as (drafts, _), way as folder:
-            with contextlib.suppress(FileNotFoundError):
-                if f"{among}/" not in os.readlink(name, dir_fd=folder):
+        ours = "../" * len(names) + f"{among}/"  # A store within this one climbs less far.
+        with self._entry(draft_key) as (drafts, draft), way as folder:
+            with contextlib.suppress(*[FileNotFoundError] * bool(target)):
+                if ours not in os.readlink(name, dir_fd=folder):
                     return
-                if target is None:
-                    os.unlink(name, dir_fd=folder)
-                    self._prune(names)
-            if target:
-                draft = f"link-{secrets.token_hex(4)}"
-                os.symlink("../" * key.count("/") + f"{among}/{target}", draft, dir_fd=drafts)
-                try:
+            try:
+                if target:
+                    os.symlink(ours + target, draft, dir_fd=drafts)
                     os.rename(draft, name, src_dir_fd=drafts, dst_dir_fd=folder)
-                finally:
-                    beneath.remove(drafts, draft)
+                else:
+                    os.rename(name, draft, src_dir_fd=folder, dst_dir_fd=drafts)
+            finally:
+                beneath.remove(drafts, draft)
+            beneath.sync(folder)
+        if not target:
+            self._prune(names)
+
+    @contextlib.contextmanager
+    def draft_in_turn(self) -> Iterator[str]:
+        """Within `locked`, a key that can be used only for as long as the lock is held."""
+        with _in_turn():
+            yield f"{self._here.turn}/draft"
 
     def _prune(self, names: Sequence[str]) -> None:
         """Remove the folders that a link has left empty, which would keep out a shorter name's."""
@@ -304,6 +328,24 @@ class Folder(Tree):
         The holder is whoever has the only folder in `writers`, and every replacement is a rename
         out of that folder. So once another has removed it, the old holder can change nothing.
         """
+        with self._queueing(), self._holding_the_turn():
+            yield
+
+    @contextlib.contextmanager
+    def _queueing(self) -> Iterator[None]:
+        """A server's threads are never suspended alone, so none takes another's turn."""
+        waiting = Watchdog(STUCK_AFTER)
+        while not self._writing.acquire(timeout=TICK):
+            if waiting.expired():
+                raise stuck()
+        try:
+            yield
+        finally:
+            self._writing.release()
+
+    @contextlib.contextmanager
+    def _holding_the_turn(self) -> Iterator[None]:
+        advance()
         # If the disk is only slow, writers must not take the lock from one another for ever.
         losses = getattr(self._here, "losses", 0)
         turn = self._here.turn = self._take_turn(_TURN * 2**losses)
@@ -323,15 +365,18 @@ class Folder(Tree):
         with self._entry(_BALLAST) as (root, name):
             with contextlib.suppress(OSError):
                 self._put_by_spare()
+            kept = 0
             with contextlib.suppress(FileNotFoundError):
-                if os.lstat(name, dir_fd=root).st_size >= size:
+                kept = os.lstat(name, dir_fd=root).st_size
+            while size > kept:  # What a write has left of it must be taken back, though it is less.
+                try:
+                    with self._for_writing(draft := f"{name}.draft") as fd:
+                        os.posix_fallocate(fd, 0, size)
+                    os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
                     return
-            try:
-                with self._for_writing(draft := f"{name}.draft") as fd:
-                    os.posix_fallocate(fd, 0, size)
-                os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
-            except OSError:
-                beneath.remove(root, draft)
+                except OSError as error:
+                    beneath.remove(root, draft)
+                    size = size - max(size // 8, 4 * KiB) if error.errno in FULL else 0
 
     def _put_by_spare(self) -> None:
         """It raises only if there is no room."""
