@@ -1,7 +1,9 @@
 """A dry run's block runs a true beginning of its job, and counts all of that or refuses it."""
 
 import contextlib
+import ctypes.util
 import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -238,3 +240,9 @@ def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypa
     with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really"):
         exec(job, names | {"table": pyarrow.table({"a": [1]})})
     assert old.read_text() == "last week's"
+
+
+def test_a_package_may_still_ask_about_the_machine():
+    outside = ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])
+    with sk.Mesh(2, dry_run=True):
+        assert (ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])) == outside

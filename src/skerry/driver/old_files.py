@@ -25,6 +25,8 @@ _CHANGES: dict[str, tuple[int, int | None]] = {
     "shutil.rmtree": (0, 1),
 }
 _STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.exec"
+# These only describe the machine. Python and the listed packages run them, often as they import.
+_QUERIES = ["ldconfig", "-p"], ["uname"], ["file", "-b"], ["fc-list"], ["lscpu"], ["nproc"]
 EVENTS = frozenset((*_CHANGES, *_STARTS))
 
 
@@ -43,8 +45,8 @@ class OldFiles:
 
     def audit(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event in _STARTS:
-            if event != "os.system" and is_python_command(list(arguments[1])):
-                return  # It is one of our own, such as the reader of NetCDF files.
+            if event != "os.system" and _is_harmless(list(arguments[1])):
+                return
             raise OldFileError(
                 f"this would really run {arguments[0]!r} during a dry run, which could change any "
                 f"file. Do it before or after the block. To plan a job that does it, use "
@@ -75,6 +77,12 @@ class OldFiles:
                 f"this would really change {path} during a dry run. If you mean to, do it before "
                 f"or after the block. To plan a job that does it, use sk.explain(job)"
             )
+
+
+def _is_harmless(words: list[Any]) -> bool:
+    """Whether it is a query, or a helper of our own such as the reader of NetCDF files."""
+    short = [*map(os.path.basename, words[:1]), *words[1:]]
+    return is_python_command(words) or any(short[: len(x)] == x for x in _QUERIES)
 
 
 def _resolved(name: Any, folder: int | None) -> str:

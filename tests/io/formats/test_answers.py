@@ -15,8 +15,7 @@ import pytest
 import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
-from zarr.experimental.cache_store import CacheStore
-from zarr.storage import LocalStore, ZipStore
+from zarr.storage import ZipStore
 
 import skerry as sk
 from skerry.io.formats.netcdf import hdf5_sources

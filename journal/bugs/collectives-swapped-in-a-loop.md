@@ -1,0 +1,21 @@
+# Collectives that are swapped within a loop go unnoticed
+
+Kind: wrong. State: open.
+
+Found by a model tester.
+
+## How it showed
+
+Two ranks went through one loop in different orders, and a mean of hundreds was 1.
+
+## Cause
+
+The calls have the same line, shape and dtype, and differ only in their data.
+
+## What has been tried
+
+Nothing was built, as no check can tell. A right program makes just these calls when its ranks mean to add unlike terms, as in a ring where each begins with its own part. To compare the loop's variable would refuse that one.
+
+## Tests
+
+`collectives_in_a_loop_are_swapped_with_no_error`.
