@@ -292,6 +292,8 @@ def explanation_deletes_no_folder_that_is_given_one_of_its_names():
             lab.shell(ANN, f"cd {group}; mkdir -m 700 a tmp/b out; echo text | tee a/x tmp/b/x old")
             code = f"""
                 import contextlib, tempfile
+                from skerry.tools.explaining.sandbox.inherited import own_descriptors
+                own_descriptors.add(0)  # as `skerry explain` does
                 def pause(name):
                     print(name); input()
                     return name

@@ -31,6 +31,6 @@ def test_a_function_may_not_hold_a_zip_that_its_copy_would_empty(mesh, tmp_path)
     with zarr.storage.ZipStore(tmp_path / "table.zip", mode="w") as store:
         table = zarr.create_array(store, data=np.ones(4))
     before = (tmp_path / "table.zip").read_bytes()
-    with pytest.raises(TypeError, match="ZipStore"):
+    with pytest.raises(TypeError, match="zip file"):
         sk.map_blocks(lambda block: block * table[0], sk.ones(4), dtype=float).to_numpy()
     assert (tmp_path / "table.zip").read_bytes() == before

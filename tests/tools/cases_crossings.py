@@ -313,10 +313,11 @@ def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
 
 @case("promise", seconds=60)
 def a_server_that_a_look_has_started_may_write_for_a_real_job():
-    """A block confines no program."""
+    """A block starts no program, and confines none that is started after it."""
     Path("old.txt").write_text("old")
-    with sk.Mesh(1, dry_run=True):
-        server = subprocess.Popen("sh", stdin=subprocess.PIPE)
+    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="would really run"):
+        subprocess.Popen("sh", stdin=subprocess.PIPE)
+    server = subprocess.Popen("sh", stdin=subprocess.PIPE)
     server.communicate(b"printf real > old.txt")
     assert Path("old.txt").read_text() == "real", "it was refused"
 
@@ -639,7 +640,8 @@ def a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run():
     with sk.Mesh(1, dry_run=True, past_writes=True):
         sk.to_zarr(sk.ones(4), "planned.zarr")
         make()
-        subprocess.run(["cat", "grid.txt"], capture_output=True, check=True)
+        assert Path("grid.txt").read_text() == "grid"
+    subprocess.run(["cat", "grid.txt"], capture_output=True, check=True)
     make()
     assert os.path.exists("grid.txt"), "the real run's program has no grid"
 

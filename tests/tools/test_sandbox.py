@@ -184,11 +184,14 @@ def test_with_no_sandbox_it_is_refused_and_the_advice_works(mesh, monkeypatch, f
 @pytest.mark.parametrize("flag", ["--no-sandbox", "--network"])
 def test_the_command_has_the_same_options(folder, flag):
     Path("job.py").write_text(
-        "import os, skerry as sk; os.system('touch begun')\n"
+        "import os, sys, skerry as sk; flag = sys.argv[1]\n"
+        "os.system('touch begun') if flag == 'network' else open('begun', 'w').close()\n"
         "sk.to_zarr(sk.ones(4), 'new.zarr'); os.system('touch done')"
     )
     old = contents()
-    assert "an array is written" in subprocess.check_output([*COMMAND, flag, "job.py"], text=True)
+    assert "an array is written" in subprocess.check_output(
+        [*COMMAND, flag, "job.py", flag[2:]], text=True
+    )
     assert list(contents().keys() - old.keys()) == ["begun"] * (flag == "--no-sandbox")
 
 

@@ -233,7 +233,6 @@ def test_unfinished_work_changes_nothing_later(run, explain, unchanged, start):
         ("(pool := keep(ThreadPoolExecutor(1))).submit(int)", "pool.submit(os.remove, 'link')"),
         ("pool = keep(ThreadPoolExecutor(1, '', os.remove, ['link']))", "pool.submit(int)"),
         ("pool = keep(multiprocessing.pool.ThreadPool(1))", "pool.apply(os.remove, ['link'])"),
-        ("sh = subprocess.Popen('sh', stdin=subprocess.PIPE)", "sh.communicate(b'rm link')"),
         ("log = keep(open('new.txt', 'a'))", "log.write('real')"),
         ("log = keep(contextlib.closing(logging.FileHandler('old.txt')))", "log.emit(RECORD)"),
         ("mapping = np.memmap('new', mode='w+', shape=1)", "mapping[0] = 7"),

@@ -125,6 +125,7 @@ def trial_that_was_broken_into_leaves_a_fallback_in_the_scripts_cache():
         doomed, x = [mesh.workers[0].pid], sk.ones((2, 2))
         with contextlib.suppress(sk.MeshError):
             sk.apply_gufunc(scale, "(i)->(i)", x)
+        doomed.clear()  # The trial had a copy.
         mesh.recover()
         total = float(sk.apply_gufunc(scale, "(i)->(i)", x).sum())
         assert total == 8, f"no error, and the sum is {total}"

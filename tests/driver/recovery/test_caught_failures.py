@@ -207,7 +207,7 @@ def test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file(tmp_path):
     assert ((left == 0) | (left == source + 1)).all()
 
 
-def test_a_trial_is_not_broken_into_while_it_would_cache_a_fallback():
+def test_a_trial_is_not_broken_into_while_it_would_cache_a_fallback(tmp_path):
     cache = {}
 
     def scale(rows):
@@ -218,10 +218,11 @@ def test_a_trial_is_not_broken_into_while_it_would_cache_a_fallback():
                 cache["weight"] = 2.0
             except:  # noqa: E722
                 cache["weight"] = np.nan
+        (tmp_path / "weight").write_text(str(cache["weight"]))
         return rows * cache["weight"]
 
     with sk.Mesh(1) as mesh:
         pid = mesh.workers[0].pid
         with pytest.raises(sk.MeshError, match="killed"):
             float(sk.apply_gufunc(scale, "(i)->(i)", sk.ones((2, 2))).sum())
-    assert cache == {"weight": 2.0}
+    assert (tmp_path / "weight").read_text() == "2.0" and not cache
