@@ -628,9 +628,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._classes.setdefault(cls, [])
         self._note_arrays(attributes.values())
         attributes.pop(transforms.CACHE, None)
-        if vars(cls).get("__annotate_func__"):  # cloudpickle leaves out lazy annotations.
-            attributes.pop("__annotations_cache__", None)
-            attributes["__annotations__"] = reductions.annotations_of(cls)
+        reductions.add_lazy_annotations(cls, attributes)
         hooks = ("__init_subclass__", *(("__new__", "__init__") if issubclass(cls, type) else ()))
         self._hooks += ((cls, name, attributes.pop(name)) for name in hooks if name in attributes)
         for base in (x for x in _ABSTRACT if issubclass(cls, x) and x not in cls.__mro__):

@@ -36,6 +36,13 @@ def annotations_of(x: Any) -> dict[str, Any]:
         return dict(library.get_annotations(x, format=library.Format.STRING))
 
 
+def add_lazy_annotations(cls: type, attributes: dict[str, Any]) -> None:
+    """cloudpickle leaves them out."""
+    if vars(cls).get("__annotate_func__"):
+        attributes.pop("__annotations_cache__", None)
+        attributes["__annotations__"] = annotations_of(cls)
+
+
 def with_readable_annotations(function: FunctionType) -> FunctionType:
     """The function itself, or a twin if to read them would raise."""
     with contextlib.suppress(Exception):
