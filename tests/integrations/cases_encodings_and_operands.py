@@ -97,9 +97,9 @@ def a_web_store_whose_head_lacks_the_etag_can_be_read():
 
     class Handler(http.server.SimpleHTTPRequestHandler):
         def end_headers(self):
-            if self.command == "GET" or not TRIGGER:
-                if os.path.isfile(path := self.translate_path(self.path)):
-                    self.send_header("ETag", f'"{os.stat(path).st_mtime_ns}"')
+            has_etag = self.command == "GET" or not TRIGGER
+            if has_etag and os.path.isfile(path := self.translate_path(self.path)):
+                self.send_header("ETag", f'"{os.stat(path).st_mtime_ns}"')
             super().end_headers()
 
     xr.Dataset({"v": ("x", [1.0, 2, 3])}).to_zarr("a.zarr")

@@ -44,7 +44,7 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     if not os.path.exists(
         data := os.path.abspath(os.path.expanduser(data))
     ) and data != os.path.expanduser(_DATA):
-        mounts.check_new(data, f"run `mkdir -p {shlex.quote(data)}`")
+        mounts.check_mounted(data, f"run `mkdir -p {shlex.quote(data)}`")
     firsts, nodes = range(port, port + machines * _PORTS_EACH, _PORTS_EACH), []
     address = ",".join(f"127.0.0.1:{first}" for first in firsts[:_HEADS])
     cores = cores or max(4, len(os.sched_getaffinity(0)) // machines)
