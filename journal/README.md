@@ -282,6 +282,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
 - [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md). **Open.**
 - [An append took a NetCDF 4 file from a writer that had no lock](bugs/writer-without-a-lock.md)
 - [A write deleted a folder that a killed writer had swapped away](bugs/stranger-in-a-lobby.md)
@@ -381,6 +382,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
 - [A web server's failures passed for absence, and its versions came apart from the bytes](bugs/version-apart-from-its-bytes.md)
@@ -579,6 +581,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [A trial's program outlasted a dead worker](bugs/trials-copy-outlasted-a-dead-worker.md)
 - [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
 - [One slow or switched-off voter held up every save](bugs/slow-voter-held-every-save.md)
 - [A remote or silent file could hold a script, or end its mesh](bugs/remote-file-holds-the-script.md)

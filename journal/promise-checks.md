@@ -1096,3 +1096,15 @@ There was no wrong value, lost save or hang. **But these runs were not clean.**
 | A worker that woke beside its successor | None, and one each in 12106 and 12108 | Not counted |
 
 Not checked: real machines, a second driver on another machine, a successor below another agent, racks from Slurm's topology, and that copies stay in their groups.
+
+## Full and frozen disks, at 444eece
+
+A model tester who wrote none of the library ran an outside checker, with full and frozen disks among its faults. No run drew an old, empty or damaged disk.
+
+| Seed | World | Calls | Faults | Violations |
+|---|---|--:|--:|---|
+| 72001 | cluster | 1,924 | 100 | P138, three times; not traced |
+| 72002 | servers | 3,328 | 106 | None |
+| 72003 | racks | 2,565 | 89 | None |
+| 72004 | cluster | 985 | 42 | None |
+| 72005 | bucket | 450 | 47 | None |

@@ -183,11 +183,10 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
             except (MeshError, Cancelled):
                 has_failed = True
                 for entry in entries[:1]:
-                    is_unheard = any(request.entry is entry for request in _requests[:])
-                    if (is_urgent := patience.expired()) and is_unheard:
-                        _requests[:] = [_BreakIn(entry, Unwinding(), True)]
-                        _end_program_of(entry)  # A signal would wake it, and hide what it awaits.
-                    _break_in(_BreakIn(entry, Unwinding(), is_urgent))
+                    is_unheard = bool(_requests)  # The `Lookout`'s may have replaced ours.
+                    _break_in(_BreakIn(entry, Unwinding(), is_urgent := patience.expired()))
+                    if is_urgent and is_unheard:
+                        _end_program_of(entry)
 
     def on_error(error: BaseException, frame: FrameType | None) -> None:
         """Nor may the function take Ctrl-C for a failure of its own."""

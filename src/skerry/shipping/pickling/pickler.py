@@ -413,7 +413,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise pickle.PicklingError("a shared library is known by an address in this process")
         elif issubclass(kind, attributes_of("zarr.storage").get("ZipStore", ())):
             if not obj.read_only:
-                raise pickle.PicklingError('a copy would spoil its ZipStore; use mode="r"')
+                raise pickle.PicklingError('a ZipStore copy spoils its zip file; use mode="r"')
         elif kind in _LOCKS and self._copies_locks:
             self.has_locks = True
             return _LOCKS[kind], ()
