@@ -386,7 +386,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
 - [A web server's failures passed for absence, and its versions came apart from the bytes](bugs/version-apart-from-its-bytes.md)
-- [Verify reads the page cache and passes a copy that is damaged on its drive](bugs/verify-reads-the-page-cache-and-passes-a-copy-that-is-damaged-on-its-drive.md). **Open.**
+- [Verify reads the page cache and passes a copy that is damaged on its drive](bugs/verify-reads-the-page-cache-and-passes-a-copy-that-is-damaged-on-its-drive.md)
 - [`verify` passed bad headers, and records with too few copies](bugs/verify-passed-weak-records.md)
 - [A write through a cache gave its other readers blanks](bugs/vanishing-cache-entry.md)
 - [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)

@@ -1,6 +1,6 @@
 # Verify reads the page cache and passes a copy that is damaged on its drive
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -12,9 +12,9 @@ Trigger: a bit flips on the drive itself (an ext4 image), under a file that is c
 and `verify` exit with 0. That machine restarts, the other is lost, and the save is gone.
 Cause: `Disk.is_sound` reads through the page cache, and so also keeps the file there.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A copy's cached pages are dropped before it is checked. A check of a recent save now goes at the drive's speed; that was not timed.
 
 ## Tests
 

@@ -297,7 +297,6 @@ def one_lost_machine_stops_all_loads_while_two_are_being_added():
             assert np.array_equal(got := loaded("x"), noise(200, 200)), got
 
 
-@known_bug
 @case("wrong")
 def verify_reads_the_page_cache_and_passes_a_copy_that_is_damaged_on_its_drive():
     """P50, P93, P5: `verify` reads every copy, and finds damage that keeps a file's size.

@@ -40,7 +40,7 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
-from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Volume, atomically
+from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.order import steady_clock
 from skerry.io.store.protocol.records import NOTHING
@@ -369,6 +369,8 @@ class Disk:
 
     def is_sound(self, key: str, size: int, mark: str, count: int = 0) -> bool:
         file = shards.File(key, size, mark, count)
+        if isinstance(self._volume, Folder):
+            self._volume.uncache(_path(key))
         return shards.is_sound(file, partial(self._get, None, key, ""), advance)
 
     def _need_room(self, data: Bytes) -> None:

@@ -196,6 +196,10 @@ class Folders(Folder):
         first, *others = self._all if key.startswith("versions") else [self]
         return [first, *(x for x in others if not (_is_away(x) or self._is_anothers(x)))]
 
+    def uncache(self, key: str) -> None:
+        for part in self._parts(key):
+            Folder.uncache(part, key)
+
     def away(self) -> list[Path]:
         """The further folders whose drives have failed, or are not mounted."""
         return [part._root for part in self._all[1:] if _is_away(part)]

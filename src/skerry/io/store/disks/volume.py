@@ -127,6 +127,11 @@ class Folder(Tree):
                 advance()
             return into[:filled]
 
+    def uncache(self, key: str) -> None:
+        """The next read then shows what is on the drive."""
+        with contextlib.suppress(OSError), self._opened(key, os.O_RDONLY) as fd:
+            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
