@@ -294,7 +294,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
-- [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md). **Open.**
+- [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -395,7 +395,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md). **Open.**
 - [Times behaved unlike NumPy's beside xarray and pandas](bugs/times-unlike-numpys-in-xarray.md)
 - [Variables and PyYAML's tables did not reach the workers](bugs/state-that-stayed-in-the-script.md)
-- [A second run gave the stale result of a function](bugs/stale-results-of-functions.md). **Open.**
+- [A second run gave the stale result of a function](bugs/stale-results-of-functions.md).
 - [SciPy's linear algebra was taken for NumPy's](bugs/scipys-linalg-taken-for-numpys.md)
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
@@ -684,7 +684,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
-- [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md). **Open.**
+- [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)

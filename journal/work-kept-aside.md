@@ -3,10 +3,6 @@
 These commits are reachable from main, and none of their changes to the library is in it. Take each with `git cherry-pick`.
 They were not ready in time for a full CI, and no tester has tried them.
 
-- `c9474734` Resume only Skerry's own work, and let go only of checked copies
-- `bac32d7e` Test that a function runs again in every run
-- `7864a048` Describe the mended recoveries, and record their bugs
-- `578850a7` Keep recovery within the lint's limits
 - `f4f8f3ff` Keep more of the promises on memory, dry runs and NumPy's calls
 - `9ef4cccf` Store a formula that would be one tile, and test the siblings
 - `1df649ab` Try a function on one element if it refuses a made-up line

@@ -1,6 +1,6 @@
 # A second run gave the stale result of a function
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester.
 
@@ -33,7 +33,3 @@ A second run repeats all the work from its first function on.
 - `rerun_misses_that_a_file_has_appeared`
 - `resumed_job_ignores_a_changed_variable_of_the_environment`
 - `resumed_job_ignores_a_link_that_now_leads_to_another_table`
-
-## Still failing
-
-`rerun_does_not_wait_for_a_function_that_the_first_run_never_ran`, `rerun_gives_one_array_two_values_if_its_function_has_no_seed`, `rerun_lets_a_persisted_function_list_a_later_folder`, `rerun_misses_a_change_to_a_file_that_was_mapped`, `rerun_misses_a_change_to_a_table_among_installed_packages`, `rerun_misses_that_a_file_has_appeared`, `rerun_misses_that_a_kernel_in_c_was_compiled_again`, `rerun_misses_that_a_link_leads_to_another_file`, `resumed_job_ignores_a_link_that_now_leads_to_another_table`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

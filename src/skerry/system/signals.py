@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import itertools
 import operator
+import os
 import signal
 import sys
 import threading
@@ -196,3 +197,36 @@ def send_again(number: int) -> None:
 
     main = threading.main_thread().ident or 0
     threading.Timer(_PAUSE, send).start()
+
+
+class _Arrivals:
+    """Python writes to a pipe the number of each signal whose handler it is about to run."""
+
+    _pipe: tuple[int, int] | None = None
+    _count = 0
+
+    def count(self) -> int:
+        """It grows whenever one of the script's own handlers has run since the last call, or may
+        have: only the main thread can ask for that pipe, and an event loop may have it."""
+        self._pipe = self._pipe or os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        handlers = {number: _unwrapped(_signal.getsignal(number)) for number in _SIGNALS}
+        come = set() if _wakes(self._pipe[1]) else {k for k, x in handlers.items() if callable(x)}
+        with contextlib.suppress(BlockingIOError):
+            come.update(os.read(self._pipe[0], 2**20))
+        self._count += any(
+            handlers[k] is not signal.default_int_handler for k in come & {*handlers}
+        )
+        return self._count
+
+
+def _wakes(pipe: int) -> bool:
+    """Have signals written to a pipe, unless another has them. Returns whether they were before."""
+    if threading.current_thread() is not threading.main_thread():
+        return False
+    if (found := signal.set_wakeup_fd(pipe, warn_on_full_buffer=False)) not in (-1, pipe):
+        with contextlib.suppress(OSError, ValueError):  # Its owner may have closed it.
+            signal.set_wakeup_fd(found)
+    return found == pipe
+
+
+count_arrivals = _Arrivals().count

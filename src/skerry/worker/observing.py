@@ -50,14 +50,12 @@ class Observer:
     application: int
     share: float  # of the blocks, that are kept for the audit
     function: Callable[..., Blocks] | None  # None if the kernel has it
-    notes_inputs: bool = False  # even if its result is stored
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence, began = docket.running(self.application), time.monotonic()
-        may_trace = _grid is not None or self.notes_inputs
-        results = evidence.opener.call(self.function, blocks, may_trace)
+        results = evidence.opener.call(self.function, blocks, may_trace=_grid is not None)
         evidence.seconds += (seconds := time.monotonic() - began)
         # A function that has caught a cancellation may have returned a stand-in.
         if docket.worker.has_abandoned or not any(x.size for x in results):

@@ -52,7 +52,6 @@ def run_a_job_whose_logs_give_way(machines, turns, last_line):
         assert job.returncode == 0, f"a minute after the kill, its status is {job.returncode}"
 
 
-@known_bug
 @case("lost")
 def persist_in_a_rerun_trusts_a_checkpoint_that_it_has_not_read():
     """In a second run `persist()` returns, the script deletes its input, and the array is gone.
@@ -92,7 +91,6 @@ def persist_in_a_rerun_trusts_a_checkpoint_that_it_has_not_read():
         assert np.array_equal(np.load("result.npy"), 2 * noise(2000, 1000))
 
 
-@known_bug
 @case("lost")
 def release_relies_on_a_save_that_has_no_pin():
     """A job loads a name, and saves over it. `release()` gives True, another script saves over the

@@ -68,7 +68,6 @@ def trial_of_a_slow_machine_rolls_back_a_functions_files():
     assert turns == [12, 12], f"the files hold the turns {turns}"
 
 
-@known_bug
 @case("lost")
 def persist_keeps_no_copy_of_what_a_function_read_from_files():
     """A function reads a file for each chunk, as one does for a format that Skerry lacks. The
@@ -106,7 +105,6 @@ def persist_keeps_no_copy_of_what_a_function_read_from_files():
         assert (x.to_numpy() == data).all()
 
 
-@known_bug
 @case("lost")
 def release_ends_the_workers_though_a_checkpoint_had_no_memory():
     """`release()` gives True and ends the workers, though it could not checkpoint a persisted
@@ -176,7 +174,6 @@ def recovery_runs_a_function_on_zeros_and_so_overwrites_its_files():
     assert (tiles == data).all(), f"{(tiles == 0).mean():.0%} of what was exported is now zero"
 
 
-@known_bug
 @case("lost")
 def release_relies_on_a_damaged_copy_on_the_drivers_disk():
     """The workers hold a persisted array, and its copy on the driver's disk has been damaged.

@@ -59,7 +59,6 @@ class Bug(Exception):
     """Ends a first run."""
 
 
-@known_bug
 @case("lost")
 def rerun_skips_a_save_whose_version_is_damaged():
     """`sk.save` returns in a second run, with nothing written, though the name cannot be loaded.
@@ -98,7 +97,6 @@ def rerun_skips_a_save_whose_version_is_damaged():
         assert (sk.load("result").to_numpy() == expected).all()
 
 
-@known_bug
 @case("lost")
 def skipped_save_is_replaced_by_one_that_began_earlier():
     """A colleague's save of a name has begun, and waits for its mesh's earlier work. A second run
@@ -140,7 +138,6 @@ def skipped_save_is_replaced_by_one_that_began_earlier():
         del earlier_work
 
 
-@known_bug
 @case("wrong")
 def rerun_gives_one_array_two_values_if_its_function_has_no_seed():
     """A function perturbs its blocks with a generator that has no seed, and its result is
@@ -182,7 +179,6 @@ def rerun_gives_one_array_two_values_if_its_function_has_no_seed():
         assert read == written, f"it read {read}, and wrote {written}"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_that_a_link_leads_to_another_file():
     """A function reads `calibration.db`, a link to the current version. The link is turned to a new
@@ -221,7 +217,6 @@ def rerun_misses_that_a_link_leads_to_another_file():
     assert (mean := run_job()) == 3, f"the second run gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_a_change_to_a_file_that_was_mapped():
     """A function reads a Parquet table with `memory_map=True`. The table is rewritten between two
@@ -259,7 +254,6 @@ def rerun_misses_a_change_to_a_file_that_was_mapped():
     assert (mean := run_job()) == 3, f"the second run gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_that_a_kernel_in_c_was_compiled_again():
     """A function calls the user's own library through cffi. A mistake in the C is mended between
@@ -331,7 +325,6 @@ def rerun_misses_a_variable_that_workers_inherit():
     assert (mean := run_job(**{name: os.path.abspath("final")})) == 3, f"it gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_does_not_wait_for_a_function_that_the_first_run_never_ran():
     """A script applies a function to a source, calls `mesh.wait()`, and rewrites the function's
@@ -368,7 +361,6 @@ def rerun_does_not_wait_for_a_function_that_the_first_run_never_ran():
         assert (mean := job(ends_early=False)) == 2, f"the second run gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_lets_a_persisted_function_list_a_later_folder():
     """A function multiplies by every table in a folder, and its result is persisted. The script
@@ -405,7 +397,6 @@ def rerun_lets_a_persisted_function_list_a_later_folder():
         assert (mean := job(ends_early=False)) == 2, f"the second run gave {mean}"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_a_change_to_a_table_among_installed_packages():
     """A function reads a table that lies under `site-packages`, as a lab's package of data puts it
@@ -432,7 +423,6 @@ def rerun_misses_a_change_to_a_table_among_installed_packages():
     assert (mean := run_job()) == 3, f"the second run gave {mean}"
 
 
-@known_bug
 @case("hang")
 def rerun_waits_for_a_dead_driver_as_long_as_the_clock_went_back():
     """The driver's machine crashes, and comes back with its clock an hour earlier. `sk.Mesh(...,
@@ -460,7 +450,6 @@ def rerun_waits_for_a_dead_driver_as_long_as_the_clock_went_back():
     assert float(second.stdout) == 2
 
 
-@known_bug
 @case("promise")
 def handler_that_closes_the_mesh_during_wait_removes_its_checkpoint():
     """A handler of SIGTERM calls `mesh.close()` and exits. If the signal lands in `mesh.wait()`,
@@ -532,7 +521,6 @@ def mistake_in_an_edit_replaces_the_checkpoint_with_an_empty_one():
     assert (last := job()) < first / 4, f"the last run moved {last} bytes, and the first {first}"
 
 
-@known_bug
 @case("promise")
 def two_meshes_that_open_together_both_get_one_name():
     """Two meshes ask for a new `resume=` name at the same moment, as when a job is submitted twice.
@@ -563,7 +551,6 @@ def two_meshes_that_open_together_both_get_one_name():
         assert len(meshes) == 1, f"{len(meshes)} meshes opened"
 
 
-@known_bug
 @case("wrong")
 def rerun_misses_that_a_file_has_appeared():
     """K19. A function applies a correction if its file exists. The file is added between two runs,
@@ -682,6 +669,30 @@ def step_whose_audit_outlasts_its_job_is_tried_in_job_after_job():
     if done.returncode == 77:
         raise Skipped("Slurm did not start")
     assert not done.returncode, done.stdout
+
+
+@case("promise")
+def close_keeps_the_checkpoint_only_after_a_signal():
+    """P222. The handler need not call `close()` itself, and one that never runs changes nothing."""
+    import asyncio
+
+    def by_a_flag(mesh):
+        signal.raise_signal(signal.SIGTERM)
+        float(sk.ones(3).sum())
+        mesh.close()
+
+    async def by_asyncio(mesh):
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, mesh.close)
+        signal.raise_signal(signal.SIGUSR1)
+        await asyncio.sleep(0.5)
+
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    ends = {"flag": by_a_flag, "loop": lambda x: asyncio.run(by_asyncio(x)), "calm": sk.Mesh.close}
+    for name, end in ends.items():
+        end(sk.Mesh(1, store=store(), resume=name))
+    command = [sys.executable, "-m", "skerry", "store", "ls", store()]
+    listed = subprocess.run(command, capture_output=True, text=True).stdout
+    assert [name for name in ends if f"resume/{name}" in listed] == ["flag", "loop"], listed
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.sites import last_line, python
 
 RESUMED = """
@@ -41,7 +41,6 @@ def resumed_job_ignores_a_changed_variable_of_the_environment():
     assert got == "3.0" or (TRIGGER and "Error" in got), f"with {name}=3 it gives {got}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def resumed_job_ignores_a_link_that_now_leads_to_another_table():
     """P137: a value is used again only if all behind it is the same. Plain use, after a run that

@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.drivers import (
     STORE,
     elsewhere,
@@ -34,7 +34,6 @@ _LOST_WITH_ITS_MACHINE = """
 """
 
 
-@known_bug
 @case("lost")
 def a_save_that_resume_skips_is_replaced_by_one_that_began_earlier():
     """P45, P4, P137. Rare: the second run of a `resume=` job skips a save, while another script's
@@ -80,7 +79,6 @@ def a_save_that_resume_skips_is_replaced_by_one_that_began_earlier():
         assert int(sk.load("result")[0]) == 2, "the save that began first has won"
 
 
-@known_bug
 @case("hang", seconds=150)
 def a_resumed_job_waits_for_as_long_as_one_disks_clock_was_set_back():
     """P24, P138, P7. Rare: a `resume=` job is lost with its machine, and the clock of one voting
@@ -105,7 +103,6 @@ def a_resumed_job_waits_for_as_long_as_one_disks_clock_was_set_back():
         assert second_run.poll() is not None, "the mesh has neither opened nor raised in 60 s"
 
 
-@known_bug
 @case("promise", seconds=300)
 def two_scripts_that_start_together_both_hold_one_resume_name():
     """P138. Plain use: a job that has a checkpoint is started twice at once, as by a requeue and a
@@ -145,7 +142,6 @@ def two_scripts_that_start_together_both_hold_one_resume_name():
             assert said.count("open\n") < 2, "two open meshes hold the name"
 
 
-@known_bug
 @case("promise")
 def a_driver_that_lost_its_resume_name_removes_its_heirs_checkpoint():
     """P138, P222. An ordinary fault: a script is suspended, and the job is started again. The first
@@ -228,7 +224,6 @@ def the_checkpoints_of_resume_leave_a_job_with_no_successors():
         assert not mesh.recovery_counts["restarts"], dict(mesh.recovery_counts)
 
 
-@known_bug
 @case("promise")
 def a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint():
     """P222, P27. Plain use: a job is pre-empted, and its handler of SIGTERM calls `mesh.close()`,

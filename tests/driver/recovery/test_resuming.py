@@ -176,6 +176,8 @@ INGREDIENTS = {
     "a Zarr array": from_zarr,
     "Zarr through xarray": through_xarray("zarr"),
     "NetCDF through xarray": through_xarray("nc"),
+}
+FUNCTIONS = {
     "a closure": lambda _, k: applied(lambda x: x * k),
     "a function's code": lambda _, k: applied([lambda x: x + 3, lambda x: x - 3][k - 1]),
     "a dict's order": lambda _, k: applied(
@@ -233,11 +235,18 @@ def listing_a_folder(folder, k):
     return applied(lambda x: x * len(list(folder.glob("tables/*"))))
 
 
-@pytest.mark.parametrize("make", [reading_a_file, reading_in_c, listing_a_folder])
-def test_a_function_runs_again_once_a_file_that_it_read_has_changed(tmp_path, make):
-    assert reads(tmp_path, {"f": make}) == {"f": (9, False)}
-    assert reads(tmp_path, {"f": make}) == {"f": (9, True)}
-    assert reads(tmp_path, {"f": make}, ["f"]) == {"f": (18, False)}
+def through_apply_ufunc(_, k):
+    x = xr.DataArray(sk.ones(9))
+    return xr.apply_ufunc(lambda x: x * k, x, dask="parallelized", output_dtypes=[float]).data
+
+
+def test_a_function_runs_again_in_every_run(tmp_path):
+    others = reading_a_file, reading_in_c, listing_a_folder, through_apply_ufunc
+    table = FUNCTIONS | {make.__name__: make for make in others}
+    for k in 1, 1, 2:
+        with sk.Mesh(2):
+            truth = {name: (float(make(tmp_path, k).sum()), False) for name, make in table.items()}
+        assert reads(tmp_path, table, table if k == 2 else ()) == truth
 
 
 def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
@@ -255,21 +264,6 @@ def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
     for make in changed_meanwhile, changed_meanwhile, by_a_program:
         assert reads(tmp_path, {"f": make}) == {"f": (9, False)}
     assert reads(tmp_path, {"f": by_a_program}, ["f"]) == {"f": (18, False)}
-
-
-def test_what_the_script_has_imported_is_no_part_of_a_function_within_another(
-    tmp_path, monkeypatch
-):
-    def by_xarray(_, k):
-        x = xr.DataArray(sk.ones(9))
-        return xr.apply_ufunc(lambda x: x * k, x, dask="parallelized", output_dtypes=[float]).data
-
-    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, False)}
-    monkeypatch.delitem(sys.modules, "threadpoolctl")  # An audit imports it.
-    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, True)}
-    monkeypatch.undo()
-    assert reads(tmp_path, {"f": by_xarray}) == {"f": (9, True)}
-    assert reads(tmp_path, {"f": by_xarray}, ["f"]) == {"f": (18, False)}
 
 
 def test_a_function_that_has_written_a_file_is_never_reused(tmp_path):
@@ -295,7 +289,7 @@ def test_a_function_is_not_put_off_until_the_script_has_changed_its_file(tmp_pat
         assert zarr.open_array(tmp_path / "out.zarr")[:].tolist() == [1] * 9
 
 
-def test_a_function_that_was_put_off_raises_if_its_file_has_changed_by_then(tmp_path):
+def test_a_function_is_not_put_off_though_the_last_run_dropped_its_result(tmp_path):
     with unfinished(tmp_path):
         reading_a_file(tmp_path, 1).persist()
     with rerun(tmp_path):
@@ -303,8 +297,7 @@ def test_a_function_that_was_put_off_raises_if_its_file_has_changed_by_then(tmp_
         assert early.to_numpy().tolist() == [1] * 9
         (tmp_path / "table").write_text("2")
         assert float(early.sum()) == 9
-        with pytest.raises(RuntimeError, match=f"table has changed .* rm STORE {NAME}"):
-            late.to_numpy()
+        assert late.to_numpy().tolist() == [1] * 9
 
 
 def test_a_rerun_keeps_the_checkpoint_however_long_it_took_to_read(tmp_path):
@@ -372,9 +365,13 @@ def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, even
 
 
 def test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin(tmp_path):
+    def waits():
+        seen.append(True)
+        raise Crash
+
     def pin(*arguments):
-        with store.catalog() as catalog:
-            seen.append(claim.Claim(store, "job")._may_be_held(catalog))
+        with store.catalog() as catalog, contextlib.suppress(Crash):
+            claim.Claim(store, "job")._outwait_holders(catalog, waits)
         return real(*arguments)
 
     with unfinished(tmp_path, 1) as mesh:
@@ -522,7 +519,7 @@ SCRIPT = """
     with sk.Mesh((2, 1), store="file://" + sys.argv[1], resume="job") as mesh:
         x = sk.random.default_rng(0).random((400, 300))
         for cycle in range(3):
-            x = sk.apply_gufunc(np.tanh, "()->()", x, output_dtypes=float)
+            x = np.tanh(x)
             x = sk.sort(x @ sk.linalg.eigh(x.T @ x)[1], axis=0).cumsum(axis=0) / x.std()
             print(float(sk.fft.rfft(x, axis=0).real.sum()), flush=True)
         if input() == "die":

@@ -101,7 +101,9 @@ class Place:
             self._ended.put(True)
 
         is_real = program.checkpoints and not program.closed and not dry_run.here()
-        if is_real and (store := program.owner._store):
+        # A stamp of its own would hide any other that has been taken since the last run's save.
+        may_be_skipped = program.job and program.job.may_skip_save(name)
+        if is_real and not may_be_skipped and (store := program.owner._store):
             in_background(take, store)
             self._is_pending = True
 
@@ -184,7 +186,7 @@ def _pin_if_current(program: Program, version: Version) -> Pin | None:
         pin = store_of(program).pin(version.name, _check(program))
     except StoreError:  # the save is committed, whatever has become of the store since
         return None
-    return pin if pin.version.folder == version.folder else None
+    return pin if pin.is_held and pin.version.folder == version.folder else None
 
 
 def shelve(new_name: Callable[[], str], value: Value) -> Source:

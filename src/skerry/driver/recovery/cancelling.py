@@ -165,6 +165,7 @@ def _fetch(program: Program, node: Node) -> str | None:
         else:
             with interrupts.held_back():
                 program.graph.hand_over(twin.node, node)
+                source.is_doubted = False
                 if node.is_passed and is_safe(node):  # Nothing behind it was ever computed.
                     node.cut()
             return None

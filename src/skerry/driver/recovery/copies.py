@@ -62,7 +62,7 @@ def on_disk(data: np.ndarray, put: Put, look: Callable[[], None] = lambda: None)
     with contextlib.suppress(OSError):
         if _SMALLEST < data.nbytes <= _room(_given, _SHARE):
             _given.add(file := _File(data.shape, data.dtype, pieces()))
-            return Source(partial(file.fetch, put))
+            return Source(partial(file.fetch, put), is_intact=file.is_intact)
     return None
 
 
@@ -76,7 +76,7 @@ def shelve(value: Value) -> Source:
     """Copy a value of one dimension to the driver's disk. Raises `OSError` if there is no room."""
     check_room(value.spec.nbytes)
     _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value), value))
-    return Source(partial(file.fetch, transfers.uploader(value.spec)))
+    return Source(partial(file.fetch, transfers.uploader(value.spec)), is_intact=file.is_intact)
 
 
 def _room(files: Iterable["_File"], share: float) -> int:
@@ -144,13 +144,21 @@ class _File:
                 map_over(self._data.ctypes.data + start, stop - start, file.fileno())
         return checksums
 
-    def fetch(self, put: Put, program: Program) -> Value:
+    def is_intact(self, program: Program) -> bool:
         content = self._data.reshape(-1).view(np.uint8)
         try:
             for (start, stop), checksum in self._checksums.items():
                 program.look()
                 if google_crc32c.value(content[start:stop].tobytes()) != checksum:
-                    raise StoreError("the driver's copy of it has been damaged on disk")
+                    return False
+            return True
+        finally:
+            self._pages.madvise(mmap.MADV_DONTNEED)
+
+    def fetch(self, put: Put, program: Program) -> Value:
+        if not self.is_intact(program):
+            raise StoreError("the driver's copy of it has been damaged on disk")
+        try:
             return put(self._data, program)
         finally:
             self._pages.madvise(mmap.MADV_DONTNEED)

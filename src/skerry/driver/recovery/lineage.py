@@ -9,6 +9,7 @@ from typing import Any
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.units import MiB
+from skerry.worker.fault_votes import runs_users_code
 
 MOST_BYTES = 256 * MiB
 MOST_NODES = 100_000
@@ -25,7 +26,8 @@ class Source:
     name: str | None = None  # of the saved array that it reads, which anyone may replace
     discard: Callable[[], None] | None = None  # frees what only it uses
     pin: Any = None  # keeps that saved array readable all the same
-    is_doubted: bool = False  # it could not be read back, so another is wanted
+    is_doubted: bool = False  # it has not been read back, so another is wanted
+    is_intact: Callable[[Program], bool] | None = None  # if it can tell without the workers
     is_halfway: bool = False  # a replay made it on its way, so its next copies replace it
     move_to_disk: "Callable[[], Source | None] | None" = None  # an equal one, that takes no memory
     shards: Any = None  # end to end, if it is a checkpoint in the driver's memory
@@ -36,10 +38,16 @@ def is_safe(node: Node) -> bool:
     return any((x.name is None or x.pin) and not x.is_doubted for x in node.sources)
 
 
-def reads_files(node: Node) -> bool:
-    """Whether it could be had again only from the user's files, which nothing pins."""
-    needed = (x for x in ancestors([node], is_safe) if not is_safe(x))
-    return any(x.came_from_files or (x.step.is_file and not x.step.stays_loaded) for x in needed)
+def reads_files(node: Node, by_functions: bool = False) -> bool:
+    """Whether it could be had again only from the user's files, which nothing pins. If
+    `by_functions`, any function of the user's is taken to read some."""
+    return any(
+        x.came_from_files
+        or (x.step.is_file and not x.step.stays_loaded)
+        or (by_functions and runs_users_code(x.step))
+        for x in ancestors([node], is_safe)
+        if not is_safe(x)
+    )
 
 
 class Lineage:

@@ -21,6 +21,7 @@ from skerry.driver.recovery.only_copies import OnlyCopies
 from skerry.driver.recovery.resuming.job import Job
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
+from skerry.plan.instructions import Fault
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import CHECK
 
@@ -222,24 +223,24 @@ class CheckpointPolicy:
 
         for node in self.lineage.stored():
             for source in node.sources:
-                source.is_doubted = bool(source.pin) and not can_read(source.fetch)
+                if source.is_intact:
+                    source.is_doubted = not source.is_intact(program)
+                else:
+                    source.is_doubted = bool(source.pin) and not can_read(source.fetch)
             if node.rereadable and not is_safe(node):
                 loads = (x for x in ancestors([node], lambda _: False) if x.renew)
-                node.is_loaded = all(can_read(partial(_loaded_again, x)) for x in loads)
+                node.is_loaded = all(
+                    x.pin.is_held and can_read(partial(_loaded_again, x)) for x in loads
+                )
         self.only_copies.pin([x for x in self.lineage.stored() if x.is_cut and not is_safe(x)])
 
     def _is_faulty(self, node: Node, error: Exception) -> bool:
         """Whether a checkpoint failed only for an error that the value carries, and would again."""
         if node.is_cut or (isinstance(error, PlanError) and reads_files(node)):
             return False  # It has no lineage, or one whose files may have gone.
-        if not isinstance(error, OSError) or isinstance(error, StoreError):
-            return not isinstance(error, OSError)
-        try:  # A user's function may have raised it, or else the driver's own machine.
-            with self._program.aside():
-                self._program.ask(CHECK, [Value(self._program, node)])
-        except OSError:
-            return True
-        return False
+        with self._program.aside():
+            replies, _ = self._program.ask_with_faults(CHECK, [Value(self._program, node)], ())
+        return Fault in map(type, replies.values()) and not isinstance(error, StoreError)
 
     @property
     def keeps_progress(self) -> bool:

@@ -5,6 +5,9 @@ sees a renewal, and is refused, or until the holder is dead or has been silent f
 
 It then takes a stamp by a vote of the store. All its checkpoints take the stamps just above that,
 as the attempts of one save do. So no driver can replace the checkpoint of one that came later.
+
+Two may get so far together. So each makes its pin, and then reads the latest stamp. Either it sees
+a later one and gives way, or the later driver has yet to look at the pins a second time.
 """
 
 import contextlib
@@ -19,6 +22,8 @@ from skerry.io.store.disks.keys import CHECKPOINTS, is_holder_alive, pinned_vers
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Check, Store
 from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.protocol.voter import merged
+from skerry.system import watchdog
 from skerry.system.threads import in_background
 
 FOLDER = f"{CHECKPOINTS}/resume"
@@ -27,24 +32,42 @@ _PAUSE = 0.25
 _log = logging.getLogger("skerry")
 
 
+def last_reserved(catalog: Catalog, key: str) -> str:
+    """The stamp of the latest save or claim to have begun, whatever has become of it."""
+    roster = catalog.persist("reach the store", catalog.view).roster
+    replies = catalog.fleet.ask(roster.members, "read", roster, key).values()
+    if len(replies) < roster.to_read:
+        raise StoreError(f"too few of the store's disks answer{catalog.fleet.troubles()}")
+    return str(merged(reply["entry"] for reply in replies)["reserved"])
+
+
 class Claim:
     pin: Pin | None = None  # of the latest checkpoint that this driver has found or made
-    _ages: dict[str, float] | None = None  # of the pins on its versions, at the last look
     _renewer: threading.Thread | None = None
 
     def __init__(self, store: Store, job: str) -> None:
         self._store, self._job, self.name = store, job, f"{FOLDER}/{job}"
         self._ended, self.stamps = threading.Event(), list[str]()
+        self._silent: set[str] = set()  # pins that went unrenewed, whatever their dates say
 
     def take(self, check: Check) -> bool:
         """Raises if the name is held. Returns whether it has a checkpoint."""
         with self._store.catalog(check, patient=True) as catalog:
             catalog.take_place(self.name)  # This begins a new store, and refuses another's name.
-            while self._may_be_held(catalog):
-                check()
-                time.sleep(_PAUSE)
+            self._outwait_holders(catalog, check)
             self.stamps = [*filter(None, [catalog.take_place(self.name)])]
             return catalog.current_folder(self.name) is not None
+
+    def confirm(self, check: Check) -> None:
+        """After the first `hold`. Raises if another driver has asked for the name meanwhile."""
+        with self._store.catalog(check, patient=True) as catalog:
+            if not self.pin or self._is_outranked(catalog, self.pin.version.folder):
+                raise self._refusal("that has just opened")
+            self._outwait_holders(catalog, check)
+
+    def _is_outranked(self, catalog: Catalog, folder: str) -> bool:
+        key = split_version(folder)[0]
+        return bool(self.stamps) and last_reserved(catalog, key) > self.stamps[-1]
 
     def hold(self, pin: Pin) -> None:
         self.pin = pin
@@ -58,7 +81,10 @@ class Claim:
         with self._store.catalog(check, patient=True) as catalog:
             if (folder := catalog.current_folder(self.name)) is None and self.pin:
                 self.stamps.clear()  # Somebody has removed the name, with a stamp above ours.
-            return folder is not None and not self.is_ours(folder)
+            if folder is None or not self.is_ours(folder):
+                return folder is not None
+            # An heir that has found a checkpoint has only a stamp and a pin, until it makes one.
+            return self._is_outranked(catalog, folder) and bool(self._others(catalog, folder))
 
     def end(self, is_finished: bool = False) -> None:
         was_held = not self._ended.is_set()
@@ -79,19 +105,29 @@ class Claim:
         except (StoreError, RuntimeError) as error:  # Newer Pythons start no threads at exit.
             _log.warning("skerry: %s stays in the store: %s", self.name, error)
 
-    def _may_be_held(self, catalog: Catalog) -> bool:
-        """Raises if it surely is."""
-        folder, before = catalog.current_folder(self.name), self._ages
-        # A holder that has just committed has yet to move its pin from the version before.
-        self._ages = ages = self._others(catalog, split_version(folder)[0]) if folder else {}
-        if before is not None and any(age < before.get(x, math.inf) for x, age in ages.items()):
-            pid = next(iter(ages)).partition(".")[2].split("-")[1]
-            where = "this machine" if any(map(is_holder_alive, ages)) else "another machine"
-            raise StoreError(
-                f"resume={self._job!r} is held by a mesh that is still open, in process {pid} on "
-                f"{where}. Close that mesh, or give this one another name"
-            )
-        return bool(ages)
+    def _outwait_holders(self, catalog: Catalog, check: Check) -> None:
+        """Raises if one shows life. The wait goes by our own clock, as a disk's may be set back."""
+        first, until = catalog.current_folder(self.name), watchdog.now() + SILENCE
+        ages = dict[str, float]()
+        while folder := catalog.current_folder(self.name):
+            # A holder that has just committed has yet to move its pin from the version before.
+            before, ages = ages, self._others(catalog, split_version(folder)[0])
+            is_renewed = any(age < before.get(x, -math.inf) for x, age in ages.items())
+            if is_renewed or (ages and folder != first):
+                pid = next(iter(ages)).partition(".")[2].split("-")[1]
+                where = "this machine" if any(map(is_holder_alive, ages)) else "another machine"
+                raise self._refusal(f"that is still open, in process {pid} on {where}")
+            if not ages or watchdog.now() > until:
+                self._silent.update(ages)
+                return
+            check()
+            time.sleep(_PAUSE)
+
+    def _refusal(self, which: str) -> StoreError:
+        return StoreError(
+            f"resume={self._job!r} is held by a mesh {which}. Close that mesh, or give this one "
+            f"another name"
+        )
 
     def _others(self, catalog: Catalog, prefix: str) -> dict[str, float]:
         """The ages of the others' pins that may be alive, on one version or on all of a key's."""
@@ -100,7 +136,7 @@ class Claim:
         for pin, age in (
             x for own in catalog.fleet.ask(members, "pins").values() for x in own.items()
         ):
-            is_others = pinned_version(pin).startswith(prefix) and pin != ours
+            is_others = pinned_version(pin).startswith(prefix) and pin not in (ours, *self._silent)
             if is_others and age < ages.get(pin, SILENCE) and is_holder_alive(pin) is not False:
                 ages[pin] = age
         return ages

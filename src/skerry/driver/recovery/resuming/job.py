@@ -18,10 +18,8 @@ from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.recovery import cancelling, checkpoints
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.resuming import keys
-from skerry.driver.recovery.resuming.claim import Claim
-from skerry.driver.recovery.resuming.functions import Functions
+from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
-from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.disks.keys import split_version
 from skerry.io.store.pins import Pin
@@ -54,21 +52,17 @@ class Job:
             program.checkpoints.restartable,
         )
         self._store, self._check = saving.store_of(program), saving._check(program)
-        keys.import_lazy_modules()
         root = keys.digest((program.mesh, program.policy, settings))
         assert root
         self._root = root.bits
         self._steps = weakref.WeakKeyDictionary[Step, keys.Digest | None]()
-        self._functions: Functions | None = None
         self._calls, self._reads, self._bytes_read = bytearray(), dict[bytes, bytes](), 0
         self._forget_earlier_run()
         self._is_catching_up, self._is_sending_ahead = True, False
-        self._put_off = weakref.WeakSet[Application]()  # passed over, and may read files
         self.claim, self.has_name = Claim(self._store, name), True
 
-    def open(self, knows_functions: bool) -> None:
-        """Take the name, and read its checkpoint. If not `knows_functions`, users' functions may
-        depend on more than their pickles and the files that they open."""
+    def open(self) -> None:
+        """Take the name, and read its checkpoint."""
         program, restartable = self._program, self._restartable
         claim, is_there = self.claim, self.claim.take(program.look)
         try:
@@ -79,10 +73,9 @@ class Job:
             _log.warning(
                 "skerry: %r starts afresh, as its checkpoint is unreadable: %s", self._name, error
             )
-        if knows_functions:
-            self._functions = Functions(self._earlier.salt, self._earlier.files)
-        if not (claim.pin or restartable(partial(self._commit, {}, {}))):
-            self._give_up_name()
+        if not claim.pin:
+            restartable(partial(self._commit, {}, {}))
+        claim.confirm(program.look)
 
     def note(self, nodes: list[Node]) -> list[Node]:
         """Give keys to the nodes of a new call. Returns those that may be started unasked."""
@@ -135,10 +128,13 @@ class Job:
         folder = self._earlier.reads.get(key := keys.joined(*own, form.bits, b"save"))
         if not (folder and self._stands(name, folder.decode())):
             folder = version.folder.encode() if (version := save()) else b""
-        self._reads[key] = folder
+        self._reads[key], self._reads[_key_of_name(name)] = folder, b""
+
+    def may_skip_save(self, name: str) -> bool:
+        return _key_of_name(name) in self._earlier.reads
 
     def _stands(self, name: str, folder: str) -> bool:
-        """A real save would also outrank a later one that was cut off, and may yet be found."""
+        """A real save would also outrank any other that has begun since, and may yet commit."""
         with (
             contextlib.suppress(StoreError, NoQuorum),
             self._store.catalog(self._program.look) as catalog,
@@ -148,8 +144,12 @@ class Job:
             held = fleet.ask(catalog.view().roster.members, "versions").values()
             begun = (split_version(x) for folders in held for x in folders)
             is_in_doubt = fleet.errors or any(k == key and at > stamp for k, at in begun)
-            if version.folder == folder and not is_in_doubt:
-                return not inspect(catalog, version, deep=False).short
+            if (
+                version.folder == folder
+                and not is_in_doubt
+                and last_reserved(catalog, key) <= stamp
+            ):
+                return not inspect(catalog, version, deep=True).short
         return False
 
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
@@ -164,8 +164,6 @@ class Job:
 
     def send_ahead(self, wanted: list[Node], send: Callable[[list[Node]], None]) -> None:
         """Calls that were passed over are needed after all, and may be too many for one batch."""
-        if self._put_off:
-            self._refuse_if_too_late(wanted)
         if self._is_sending_ahead or len(self._program.graph.pending) <= 2 * BATCH_LENGTH:
             return
         route = [x for x in ancestors(wanted, _is_given) if x.is_passed and not _is_given(x)]
@@ -176,19 +174,6 @@ class Job:
                 send(route[start : (start := start + cut)])
         finally:
             self._is_sending_ahead = False
-
-    def _refuse_if_too_late(self, wanted: list[Node]) -> None:
-        """A function that was put off must find its files as they were when it was applied."""
-        needed = (x for x in ancestors(wanted, _is_given) if not _is_given(x))
-        due = {own for x in needed if (own := _application_of(x)) and own in self._put_off}
-        path = due and self._functions and self._functions.changed_since_earlier_run()
-        for application in due if path else ():
-            application.failure = (
-                f"resume= put off {application.name}, which the last run had got past. It is "
-                f"needed after all, and {path} has changed meanwhile. To start afresh, run "
-                f"`skerry store rm STORE {self.claim.name}`"
-            )
-        self._put_off -= due
 
     @property
     def may_checkpoint(self) -> bool:
@@ -228,7 +213,9 @@ class Job:
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
                 return self._give_up_name()
             with interrupts.held_back():
-                for node, source in (copies | {x: _in_store(pin, x) for x in large}).items():
+                for node, source in (
+                    copies | {x: _in_store(pin, x) for x in large if pin.is_held}
+                ).items():
                     if node.name is not None:
                         self._lineage.cut(node, source)
         finally:
@@ -239,9 +226,8 @@ class Job:
 
     def _commit(self, small: dict[bytes, bytes], large: dict[Label, Node]) -> Pin | None:
         """None if a later driver's checkpoint stands."""
-        program, claim, functions = self._program, self.claim, self._functions
-        salt, files = functions.for_next_run() if functions else (b"", {})
-        data = Record(self._root, bytes(self._calls), self._reads, small, salt, files).encoded()
+        program, claim = self._program, self.claim
+        data = Record(self._root, bytes(self._calls), self._reads, small).encoded()
         with program.aside():
             record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
             try:
@@ -286,13 +272,13 @@ class Job:
             )
 
     def _forget_earlier_run(self) -> None:
-        self._earlier, self._passed = Record(self._root, b"", {}, {}, b"", {}), set[bytes]()
+        self._earlier, self._passed = Record(self._root, b"", {}, {}), set[bytes]()
         self._earlier_pin = None
 
     def _key(self, node: Node) -> bytes:
         """Empty if the node has no dependable identity."""
-        step, arguments, salt = node.step, node.arguments, b""
-        if not all(operands := [x.key for x in node.operands]):
+        step, arguments = node.step, node.arguments
+        if step.foreign or not all(operands := [x.key for x in node.operands]):
             return b""
         if step not in self._steps:
             self._steps[step] = keys.digest(step)
@@ -301,24 +287,21 @@ class Job:
         own, given = self._steps[step], keys.digest(arguments) if arguments else _NO_ARGUMENTS
         if not (own and given):
             return b""
-        if own.has_users_code or given.has_users_code:
-            application, functions = _application_of(node), self._functions
-            if not (application and functions and (salt := functions.salt_for(application))):
-                return b""
-        return keys.joined(salt or self._root, own.bits, given.bits, *operands)
+        return keys.joined(self._root, own.bits, given.bits, *operands)
 
     def _identify(self, node: Node, key: bytes) -> None:
         node.key = key
         self._calls += key[:_PREFIX]
         node.is_passed = self._is_catching_up = key[:_PREFIX] in self._passed
-        if node.is_passed and self._earlier.files and (application := _application_of(node)):
-            self._put_off.add(application)
 
     def _found(self, node: Node) -> Source | None:
         if (shards := self._earlier.small.get(node.key)) is not None:
             return checkpoints.on_driver(np.frombuffer(shards, node.spec.dtype), node.spec)
         pin = self._earlier_pin
-        return _in_store(pin, node) if pin and node.key.hex() in pin.version.arrays else None
+        if not (pin and node.key.hex() in pin.version.arrays):
+            return None
+        (source := _in_store(pin, node)).is_doubted = True  # until it has been read
+        return source
 
 
 _NO_ARGUMENTS = keys.digest(())
@@ -348,8 +331,8 @@ def _in_store(pin: Pin, node: Node) -> Source:
     return source
 
 
-def _application_of(node: Node) -> Application | None:
-    return next((x for x in node.arguments[:1] if type(x) is Application), None)
+def _key_of_name(name: str) -> bytes:
+    return keys.joined(ascii(name).encode(), b"saved")
 
 
 def _is_given(node: Node) -> bool:

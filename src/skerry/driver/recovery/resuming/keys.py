@@ -7,14 +7,11 @@ step is covered at once, and one that varies from run to run can only cost time.
 import contextlib
 import functools
 import hashlib
-import io
 import marshal
 import os
 import pickle
-import pickletools
 import platform
 import sys
-from importlib import import_module
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -23,20 +20,16 @@ from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
 from skerry.shipping.capture import Captured
-from skerry.shipping.environment.option_table import TABLE
-from skerry.shipping.importing import Imports
 from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
 LENGTH = 24  # bytes
 # These choose the loops of NumPy, BLAS and the C library, and local workers inherit them.
 _TUNING = "NPY_", "OPENBLAS_", "MKL_", "GLIBC_TUNABLES", "LD_PRELOAD"
-_SNAPSHOT = Imports.__module__.encode()  # Each names this in its first bytes.
 
 
 class Digest(NamedTuple):
     bits: bytes
-    has_users_code: bool
     has_file: bool  # with versions
 
 
@@ -49,19 +42,11 @@ def digest(thing: object) -> Digest | None:
         pickler.dump(thing)
     except Exception:
         return None
-    return Digest(hashed.digest()[:LENGTH], pickler.has_users_code, pickler.has_file)
+    return Digest(hashed.digest()[:LENGTH], pickler.has_file)
 
 
 def joined(*parts: Any) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()[:LENGTH]
-
-
-def import_lazy_modules() -> None:
-    """A function's snapshot has the options of each imported module. NumPy imports some of its own
-    at their first use, which comes later in a run that has less to do."""
-    for module in (x for x in TABLE if package_of(x) == "numpy"):
-        with contextlib.suppress(ImportError):
-            import_module(module)
 
 
 def software(instruction_set: str | None) -> object:
@@ -81,21 +66,20 @@ def software(instruction_set: str | None) -> object:
 class _Pickler(pickle.Pickler):
     """What it writes is never loaded, so a rule may give any tuple that tells objects apart."""
 
-    has_users_code = has_file = False
+    has_file = False
 
     def reducer_override(self, x: Any) -> Any:
         kind: Any = type(x)
         home = x.__name__ if kind is ModuleType else callable(x) and getattr(x, "__module__", None)
         if package_of(home or kind.__module__) not in LISTED:
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
+        if kind is Application or (kind is Captured and x.kind != "ours"):
+            raise pickle.PicklingError("nobody can know all that a user's function depends on")
         if kind is Captured:
-            self.has_users_code |= x.kind != "ours"
-            return _as(kind, x.name, x.kind, *_of_snapshot(io.BytesIO(x.blob)))
+            return _as(kind, x.name, x.blob)
         if kind is FunctionType and "<" in x.__qualname__:
             cells = [cell.cell_contents for cell in x.__closure__ or ()]
             return _as(home, marshal.dumps(x.__code__, 2), cells, x.__defaults__, x.__kwdefaults__)
-        if kind is Application:  # Its number and its share of the audit change no bits.
-            return _as(kind, x.function)
         if kind is reading.Source:  # A version never changes, wherever its disks are.
             return _as(kind, x.saved.folder, x.saved.shape, x.saved.dtype)
         if kind is Watched:
@@ -121,35 +105,10 @@ def _cached_properties(kind: type) -> frozenset[str]:
     return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
 
 
-def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
-    """Which packages are imported by now is a matter of timing, and `software` has their versions.
-    So one that has none of its options changed is left out."""
-    imports, (surroundings, options) = pickle.load(blob), pickle.load(blob)
-    folders = [x._replace(from_elsewhere=()) for x in surroundings.open_folders]
-    return (
-        *(imports._replace(versions={}), surroundings._replace(open_folders=folders)),
-        *({module: own for module, own in options.items() if own}, _of_pickles(blob.read())),
-    )
-
-
-def _of_pickles(data: bytes) -> object:
-    """They may hold another snapshot, as xarray's wrapper holds that of the user's function."""
-    if _SNAPSHOT not in data:
-        return data
-    file, parts = io.BytesIO(data), list[object]()
-    while file.tell() < len(data):
-        for code, x, _ in pickletools.genops(file):
-            if type(x) is bytes and _SNAPSHOT in x[:64]:
-                parts.append(_of_snapshot(io.BytesIO(x)))
-            elif code.name != "FRAME":
-                parts.append((code.code, x))
-    return parts
-
-
 def _of_file(watched: Watched) -> bytes:
     """One that xarray reads may have its versions in another, within it."""
     found = _of_pickled_file(watched._pickled)
-    if not found or found.has_users_code or not (found.has_file or watched._stamps.any()):
+    if not found or not (found.has_file or watched._stamps.any()):
         raise pickle.PicklingError("nothing would tell if this file changed")
     return found.bits
 

@@ -1,7 +1,6 @@
 """The driver's part of a checkpoint. Others may write to the store, so it is no pickle."""
 
 import io
-import json
 from collections.abc import Mapping
 from typing import NamedTuple, Self
 
@@ -15,11 +14,9 @@ class Record(NamedTuple):
     calls: bytes  # the first bytes of each call's key. They only say what need not be started
     reads: Mapping[bytes, bytes]  # the elements of each read, and the version of each save
     small: Mapping[bytes, bytes]  # the shards of each small live value
-    salt: bytes  # see `functions`
-    files: dict[str, str]
 
     def encoded(self) -> np.ndarray:
-        parts = [self.root, self.calls, self.salt, json.dumps(self.files).encode()]
+        parts = [self.root, self.calls]
         for table in self.reads, self.small:
             sizes = np.array(list(map(len, table.values())), "<u8")
             parts += b"".join(table), sizes.tobytes(), b"".join(table.values())
@@ -40,5 +37,4 @@ class Record(NamedTuple):
 
         if part() != root:
             return None
-        calls, salt, files = part(), part(), json.loads(part())
-        return cls(root, calls, table(), table(), salt, files)
+        return cls(root, part(), table(), table())
