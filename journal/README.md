@@ -400,7 +400,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
-- [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
+- [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md).
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
 - [A NetCDF file that was copied over and opened again gave its old values](bugs/old-handle-answers-for-a-new-file.md)
 - [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md). **Open.**
@@ -618,7 +618,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mesh cancelled the job that had been given its number](bugs/slurm-number-given-again.md)
 - [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
-- [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md). **Open.**
+- [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md).
 - [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md). **Open.**
 - [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
@@ -682,31 +682,31 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md). **Open.**
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
-- [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
+- [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
-- [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
+- [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md).
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
-- [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
+- [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md).
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
 - [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md). **Open.**
 - [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
 - [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md). **Open.**
-- [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**
+- [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md).
 - [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
 - [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md). **Open.**
-- [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
-- [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
+- [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md).
+- [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md).
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md). **Open.**
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
-- [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md). **Open.**
-- [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md). **Open.**
+- [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md).
+- [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md).
 - [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md). **Open.**
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
@@ -723,13 +723,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md). **Open.**
 - [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
-- [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**
-- [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md). **Open.**
+- [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md).
+- [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md).
 - [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
-- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
+- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md).
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)
@@ -759,7 +759,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
-- [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
+- [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md).
 - [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)

@@ -1,6 +1,6 @@
 # Cancel as a slow machine is replaced loses a finished array
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -15,9 +15,13 @@ Expected: the array, which sound workers held. Got: all restart, and it raises `
 Cause: `Session.cancel` in cluster/session.py fails the session if any succession is pending, so
 `_settle` in driver/recovery/supervisor.py never comes to `_check_replaceable`.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+If nothing has failed, the driver stops sending at once, but tells the workers only when the successor has caught up. If that takes over 10 s, the usual rule says whether they may be replaced.
+
+## Cost
+
+Such a cancellation waits for the batches that were in flight.
 
 ## Tests
 

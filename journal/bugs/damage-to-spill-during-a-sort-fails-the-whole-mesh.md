@@ -1,6 +1,6 @@
 # Damage to spill during a sort fails the whole mesh
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -18,9 +18,13 @@ raises `ValueError` or the like before ops/conservation.py `checked` has looked.
 not fault, so worker/executor.py `_whole` ends the worker. Other tasks with spilled scratch that
 steers them may do the same.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+Nothing that is read back steers a sort unchecked. The members agree that their cuts are in order before any bucket is sent, and otherwise all raise together, which the executor turns into a fault of the result. A member that finds damage later notes it, and still sends as much as it had said. Places are kept within the line.
+
+## Cost
+
+One more small reduction for each line. Not timed.
 
 ## Tests
 

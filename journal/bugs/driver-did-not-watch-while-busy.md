@@ -57,4 +57,28 @@ tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker
 `trial_of_xarrays_map_blocks_hides_a_dead_worker`. So are
 `xarrays_own_open_of_a_hung_file_hides_a_dead_worker`, `xarrays_own_open_on_another_thread_hides_a_dead_worker` and `trial_on_another_thread_hides_a_dead_worker`.
 tests/driver/recovery/test_foreign_code.py. `trial_in_compiled_code_hides_a_dead_worker` is for `os.system`.
-Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker` and `xarrays_own_open_of_netcdf_on_another_thread_hides_a_dead_worker`.
+`xarrays_own_open_of_netcdf_on_another_thread_hides_a_dead_worker` is for a system call.
+Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worker`.
+
+## Openings, by their wrappers
+
+xarray's openers are now wrapped whenever a mesh is open, so all the reading of frames for openings that is described above has gone. The wrapper knows
+which mesh is meant, on any thread. On the main thread it is watched as a trial is. On another it runs on a thread that can be left behind, unless the caller holds a lock that it will need.
+
+The first form handed the opening's operations to the caller, as a trial's are. Its tests passed, but a lazy array asks whether xarray has called it, and would have had the wrong answer in `preprocess=`. So the thread does its own operations.
+
+An opening that was left behind stops before it opens or describes another file, even if the mesh has recovered, since xarray describes without HDF5's lock. One that hung
+in the middle of describing finishes that file at the thaw. Off the main thread, `preprocess=` now runs on the helper's thread.
+
+## A process for each trial
+
+Only that could leave a call that holds the interpreter's lock. A bare fork was tried in a script, beside a mesh of one worker, on a busy machine:
+
+| Function | In the fork |
+|---|---|
+| Nothing | 26 to 30 ms |
+| scikit-learn's `KMeans` | 66 ms |
+| The same, once the script has used it | Hung until it was ended at 10 s, as OpenMP's threads are not forked |
+| One that calls `sk.exp` | `MeshError` |
+
+That would trade a late error for a hang with no fault at all, so it was not built. A trial on a worker would wait behind all queued work, and a dry run has none. The audit must run in the script's process in any case.

@@ -16,6 +16,8 @@ Any error of a checkpoint passed for the value's own. The driver's copies, the l
 
 `release()` asks the workers whether the value has a fault, and checks the driver's copies. The last run's checkpoint is doubted until it is read. `persist()` copies a function's result. A save is skipped only if its checksums hold and no later stamp is reserved.
 
+At first a loop that persisted a function's result left every turn's copy in the store, and a mesh with no room for a checkpoint would not release even seeded random numbers. Existing tests showed both. Outlived copies now go before the next is made, and what our own steps made from nothing needs none.
+
 ## Cost
 
 `persist()` of a function's result writes a copy, and a skipped save reads its version. Not timed.

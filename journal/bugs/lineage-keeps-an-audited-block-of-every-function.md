@@ -1,6 +1,6 @@
 # Lineage keeps an audited block of every function
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -18,9 +18,15 @@ Cause: driver/verdicts.py `Application.keep` holds `first_block`, of up to 64 Mi
 as its node is in the lineage. driver/recovery/lineage.py `measure` counts an application by its
 pickle, which leaves that out, and its checksums too.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+The block counts towards the lineage's bytes as soon as it is kept, so the usual checkpoints free it.
+
+To drop old blocks was rejected, as a changed file could then go unnoticed.
+
+## Cost
+
+Such a sweep now checkpoints its small results.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Mistake in an edit replaces the checkpoint with an empty one
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,9 +19,15 @@ Cause: driver/recovery/resuming/job.py `may_checkpoint` protects the old checkpo
 the latest call is one that was passed. One new call ends that, and a checkpoint then has none
 of the earlier run's calls, reads or values that this run has yet to reach.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A run makes no checkpoint unasked until it has made a third as many calls as the last one, or has worked for five minutes. `release()` still makes one.
+
+To carry the old checkpoint's arrays into each new one was rejected: every edit would add to its size and time.
+
+## Cost
+
+An edited run that dies so early does that work again. One that raises later than that still replaces the old checkpoint.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Pause within a long deadline times local map out
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,9 +11,13 @@ nothing.
 
 `local_map`'s default timeout of 25 s counts the time for which the late rank was stopped.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+For each tick in which a rank is stopped or a machine is silent, the driver tells the agents, who add it to their workers' boards. A `local_map` leaves that time out of its timeout. The mesh's deadline still bounds it.
+
+## Cost
+
+One new message, `Paused`. A pause takes a tick or two to be noticed, so a timeout of a second or two can still come first.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Planning in panels hides a dead worker
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -12,9 +12,13 @@ in `driver/passes/panels/copying.py`.
 
 The source's chunks are all absent, so it takes no room. The control has a short plan.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+Only batches of 256 calls were planned on a thread that can be left behind. Now so is every attempt to fit a batch into memory, however short it is.
+
+## Cost
+
+A thread for each such attempt. Not timed.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Recovery on a local mesh changes the bits of an array that was read
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,10 +19,17 @@ Cause: cluster/local.py `AgentProcess` takes `os.environ` as it is at each start
 launcher never compares `numerics.sample()` or the versions with those of its first workers. By
 reading, a NumPy or SciPy that is upgraded under an open notebook goes unnoticed too.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A local mesh starts every later worker with the first ones' variables for NumPy, BLAS and the C library. That list is only a convenience: as on a cluster, each new agent must also give the first one's `numerics.sample()`, and NumPy and SciPy must have the same versions. Otherwise the recovery is refused, and can be tried again.
+
+To keep the whole environment was rejected, as renewed credentials must reach new workers.
+
+## Cost
+
+Each agent takes the sample as it starts, and the driver reads two packages' metadata meanwhile. A mesh whose SciPy has been upgraded no longer recovers.
 
 ## Tests
 
 `tests/driver/recovery/cases_recoveries.py`: `recovery_on_a_local_mesh_changes_the_bits_of_an_array_that_was_read`.
+Also `successor_on_a_local_mesh_keeps_the_loops_of_the_first_workers` and `recovery_on_a_local_mesh_waits_for_an_upgrade_to_be_undone`.

@@ -1,6 +1,6 @@
 # Recovery restarts the workers for each array of a removed save
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -18,9 +18,13 @@ Expected: at most five starts. Got: 21. The values are right.
 Cause: driver/recovery/supervisor.py `_revive` learns of one `SourceGone` from each attempt, and
 gives up that attempt's workers, though all these sources are of one version.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A replay that finds one source gone tries all its others in the store before it gives up its workers. Each is tried for itself: one damaged array must not cost a version's others.
+
+## Cost
+
+In that case the sound ones are read twice.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Step whose audit outlasts its job is tried in job after job
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -18,9 +18,13 @@ Expected: the result, or a refusal, by the second job. Got: a third is submitted
 Cause: driver/recovery/time_limit.py `look` sets `is_futile` by `session.worked`, and workers
 are idle during an audit. It takes three or four minutes, as Slurm has no shorter limit.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+An audit's time counts as work that new workers would repeat, in a replay too.
+
+## Cost
+
+Checkpoints come a little sooner in a job with long audits.
 
 ## Tests
 

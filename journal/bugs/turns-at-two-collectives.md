@@ -1,6 +1,6 @@
 # Ranks that take turns at a line with two collectives are refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the reader who wrote [this review](../readings/values-again.md).
 
@@ -16,8 +16,10 @@ which meets now the total and now the count, as it would in a swap.
 
 ## Fix
 
-None is in the code. Numbering like calls within a line would refuse `add(x) + add(x)` beside `add(zeros) + add(x)` instead. Going by the whole line
-would miss a real swap on a rank whose operands are all zero. The refusal is kept, as the wrong answer was worse.
+A change of places was compared with the first meeting of one of its lines. It is now compared with the meeting of the same two lines, if there was one, so the total and the count each take their own turns.
+
+Two other ways were rejected. Numbering like calls within a line would refuse `add(x) + add(x)` beside `add(zeros) + add(x)` instead. Going by the whole line
+would miss a real swap on a rank whose operands are all zero.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Two threads cannot copy between meshes in opposite directions
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -16,9 +16,15 @@ Expected: every copy is made. Got: `ValueError`, which advises the call that rai
 Cause: api/carrying.py `carried` holds the lock of its own mesh while it takes the other's, and
 driver/program/program.py `visit` ends the deadlock by raising.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A call that has `device=` takes the older mesh's lock first, whichever way it copies.
+
+To give way and begin the operation again was rejected, as it may by then have used up an iterator or advanced a generator.
+
+## Cost
+
+None.
 
 ## Tests
 

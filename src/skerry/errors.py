@@ -36,6 +36,7 @@ class StoreError(OSError):
     """A save or a load cannot be trusted. Nothing that was saved earlier has been harmed."""
 
     is_of_spill = False  # A machine's own disk is full or faulty, and no source is to blame.
+    is_agreed = False  # All the ranks that work together raise it, so none is left waiting.
 
 
 class DiskAwayError(StoreError):

@@ -22,7 +22,7 @@ import traceback
 from importlib.util import find_spec
 from pathlib import Path
 
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SLURM = """\
 ClusterName=lab
@@ -204,7 +204,6 @@ def rank_that_swaps_two_like_collectives_is_refused():
         assert (got == 100).all(), f"the mean of hundreds is {got.round(2).tolist()}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def ranks_may_take_turns_at_lines_with_two_collectives_each():
     """Cause: the two calls with zeros have the same words, and so pass for one."""

@@ -31,6 +31,7 @@ from skerry.cluster.messages import (
     Fenced,
     Heartbeat,
     Overdue,
+    Paused,
     Promote,
     Start,
     Stop,
@@ -112,9 +113,8 @@ class Agent:
             address = listener.getsockname()
             credentials = tls.issue(settings.secret, link_name(settings.machine))
             self._acceptor = acceptor([listener], credentials)
-        sample = numerics.sample() if settings.instruction_set else {}
         self.info = AgentInfo(
-            *(settings.machine, os.getpid(), address, endpoints, settings.name, sample),
+            *(settings.machine, os.getpid(), address, endpoints, settings.name, numerics.sample()),
             settings.generation,
         )
 
@@ -244,18 +244,25 @@ class Agent:
             if isinstance(message, Promote):
                 self._promote(message)
                 continue
-            if isinstance(message, Cancel):
-                self._cancel(message)
-            if isinstance(message, Overdue) and self._has_rank_at_work():
-                self._tell(message.failure)
+            self._heed(message)
             if isinstance(message, Work):
                 if message.number <= self._passed_on:  # It came through the former parent.
                     continue
                 self._passed_on = message.number
                 for monitor in self._monitors.values():
                     monitor.passed_on = message.number
-            self._relay.broadcast(message)
+            only = self._relay.agents if isinstance(message, Paused) else None
+            self._relay.broadcast(message, only)
         return None
+
+    def _heed(self, message: object) -> None:
+        if isinstance(message, Cancel):
+            self._cancel(message)
+        elif isinstance(message, Overdue) and self._has_rank_at_work():
+            self._tell(message.failure)
+        elif isinstance(message, Paused):
+            for monitor in self._monitors.values():
+                monitor.board[Slot.PAUSED] += message.milliseconds
 
     def _promote(self, order: Promote) -> None:
         self._relay.promote(order)

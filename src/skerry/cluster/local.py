@@ -5,14 +5,14 @@ import math
 import os
 import shutil
 import signal
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from skerry.cluster import helpers, numerics
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
-from skerry.errors import MeshError
+from skerry.errors import MeshError, misuse
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
 from skerry.system.signals import held_back
@@ -33,11 +33,16 @@ SHARERS = 1
 
 
 class AgentProcess(helpers.Helper):
-    def __init__(self, settings: AgentSettings, look: Callable[[], object] = bool) -> None:
+    def __init__(
+        self,
+        settings: AgentSettings,
+        look: Callable[[], object] = bool,
+        variables: Mapping[str, str] = os.environ,
+    ) -> None:
         """`look` is called every second while it starts, and may raise to end the wait."""
         self._look = look
         self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
-        environment = os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set)
+        environment = {**variables} | _ENVIRONMENT | numerics.environment(settings.instruction_set)
         environment["PYTHONHASHSEED"] = str(settings.hash_seed)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
@@ -65,11 +70,42 @@ class AgentProcess(helpers.Helper):
         return answer
 
 
+class _Arithmetic:
+    """That of a mesh's first workers. Later ones are held to it, or refused."""
+
+    def __init__(self) -> None:
+        self._tuning, self._first = numerics.tuning(), dict[str, str]()
+
+    def variables(self) -> dict[str, str]:
+        others = {k: x for k, x in os.environ.items() if not k.startswith(numerics.TUNING)}
+        return others | self._tuning
+
+    def admit(self, processes: Sequence[AgentProcess]) -> list[AgentInfo]:
+        installed = numerics.packages(("numpy", "scipy"))
+        agents = [process.info(helpers.PATIENCE) for process in processes]
+        self._first = first = self._first or installed | agents[0].sample
+        for agent in agents:
+            for name in numerics.difference(first, installed | agent.sample):
+                raise misuse(
+                    f"new workers give other bits for {name} than this mesh's first did. Undo the "
+                    f"change to this machine's libraries and call recover(), or open a new sk.Mesh"
+                    if name in agent.sample
+                    else f"this mesh began with {name} {first[name]}, and another could give other "
+                    f"bits. Install that again and call recover(), or open a new sk.Mesh"
+                )
+        return agents
+
+
 class _StandIns(Hosts):
-    def __init__(self, settings: Sequence[AgentSettings], processes: list[AgentProcess]) -> None:
+    def __init__(
+        self,
+        settings: Sequence[AgentSettings],
+        processes: list[AgentProcess],
+        arithmetic: _Arithmetic,
+    ) -> None:
         """It adds to `processes`, which the launcher ends."""
         super().__init__(settings)
-        self._processes = processes
+        self._processes, self._arithmetic = processes, arithmetic
         self._by_key = {own.key: process for own, process in zip(settings, processes, strict=True)}
 
     def dismiss(self, agent: AgentKey) -> None:
@@ -87,9 +123,10 @@ class _StandIns(Hosts):
         with self._lock:
             if self._is_closed:
                 raise MeshError("the mesh has ended")
-            self._by_key[settings.key] = process = AgentProcess(settings)
+            process = AgentProcess(settings, variables=self._arithmetic.variables())
+            self._by_key[settings.key] = process
             self._processes.append(process)
-        return process.info(helpers.PATIENCE)
+        return self._arithmetic.admit([process])[0]
 
 
 class LocalLauncher(Launcher):
@@ -99,6 +136,7 @@ class LocalLauncher(Launcher):
             for k in range(machines)
         ]
         self._processes: list[AgentProcess] = []
+        self._arithmetic = _Arithmetic()
         self.instruction_set, self._cores = instruction_set, cores_for(ranks)
         self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 
@@ -118,9 +156,9 @@ class LocalLauncher(Launcher):
         ]
         for own in settings:
             with held_back():  # so that `stop` knows of every process
-                self._processes.append(AgentProcess(own, self.look))
-        self.hosts = _StandIns(settings, self._processes)
-        return [process.info(helpers.PATIENCE) for process in self._processes]
+                self._processes.append(AgentProcess(own, self.look, self._arithmetic.variables()))
+        self.hosts = _StandIns(settings, self._processes, self._arithmetic)
+        return self._arithmetic.admit(self._processes)
 
     def stop(self) -> None:
         self.hosts.close()

@@ -203,11 +203,18 @@ class Overdue(NamedTuple):
     failure: Failed
 
 
+class Paused(NamedTuple):
+    """Some rank has been stopped or silent. That time counts towards the mesh's deadline, and not
+    towards the timeout of a `local_map`."""
+
+    milliseconds: int
+
+
 class Stop(NamedTuple):
     """From above it is an order. From below it is an agent's last word, on why it is ending."""
 
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue | Promote | Handover
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue | Paused | Promote | Handover
 FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced

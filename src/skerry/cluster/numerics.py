@@ -9,7 +9,7 @@ import hashlib
 import os
 import platform
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from importlib import import_module
 
 import numpy as np
@@ -24,6 +24,8 @@ _LEVELS = {
 }
 LEVELS = tuple(_LEVELS)
 _PACKAGES = "scipy", "pandas", "xarray", "flox", "cftime", "zarr", "numcodecs", "netCDF4", "h5py"
+# These choose the loops of NumPy, BLAS and the C library, and local workers inherit them.
+TUNING = "NPY_", "OPENBLAS_", "MKL_", "GLIBC_TUNABLES", "LD_PRELOAD"
 # Workers take the script's seed for hashing strings. One that Python drew cannot be passed on.
 _SEED = "" if sys.flags.ignore_environment else os.environ.get("PYTHONHASHSEED", "")
 HASH_SEED = int(_SEED) % 2**32 if _SEED.isdecimal() else 0
@@ -55,19 +57,23 @@ def environment(instruction_set: str | None) -> dict[str, str]:
     return pins
 
 
+def tuning() -> dict[str, str]:
+    return {name: value for name, value in os.environ.items() if name.startswith(TUNING)}
+
+
 def versions() -> dict[str, str]:
     """What must be the same in the driver and on every machine."""
     python = ".".join(map(str, sys.version_info[:2]))
     return {"Skerry": f"{skerry.__version__}+{SOURCE}", "NumPy": np.__version__, "Python": python}
 
 
-def packages() -> dict[str, str]:
+def packages(names: Sequence[str] = _PACKAGES) -> dict[str, str]:
     """The versions of those that our own steps import. They must agree wherever they are installed.
     A step that needs one which is missing raises by itself."""
-    from importlib import metadata  # It is slow to import, and a local mesh does not need it.
+    from importlib import metadata  # It is slow to import, and workers do not need it.
 
     found = {}
-    for name in _PACKAGES:
+    for name in names:
         with contextlib.suppress(metadata.PackageNotFoundError):
             found[name] = metadata.version(name)
     return found

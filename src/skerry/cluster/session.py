@@ -22,6 +22,7 @@ from skerry.cluster.messages import (
     Failed,
     Fenced,
     Overdue,
+    Paused,
     Reading,
     Start,
     Stop,
@@ -94,6 +95,9 @@ class Session:
         self.securings = 0  # how often that has been noted
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
+        self._is_cancel_due = False  # The workers have yet to be told.
+        self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
+        self.is_auditing: Callable[[], bool] = bool  # New workers would have that done again too.
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         launcher.end_last_session()
@@ -223,20 +227,30 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
-            if cause := self.successions.pending:  # Its successor could not tell where to stop.
-                self.fail(cause.reason)
             if self.failure is None and self._cancelled_at is None:
-                self.successions.forget()  # Ranks stop at different places, which no batch records.
-                self._cancelled_at, self._entered = watchdog.now(), []
-                self._relay.broadcast(Cancel(self._sent))
-                self._sent += 1
-                self._relay.broadcast(Work(self._sent, b"", []))
+                self._is_cancel_due = True
+                self._pass_cancel_on()
                 self._ring()
+
+    def _pass_cancel_on(self) -> None:
+        """A successor could not tell where to stop. If nothing has failed, it is waited for."""
+        cause = self.successions.pending
+        if cause and self.successions.has_loss:
+            return self.fail(cause.reason)
+        if self._cancelled_at is None:
+            self._cancelled_at = watchdog.now()
+        if not cause:
+            self.successions.forget()  # Ranks stop at different places, which no batch records.
+            self._entered = []
+            self._relay.broadcast(Cancel(self._sent))
+            self._sent += 1
+            self._relay.broadcast(Work(self._sent, b"", []))
+            self._is_cancel_due = False
 
     def inventories(self, grace: float) -> dict[int, Any] | None:
         """What the ranks have left. None if they have not stopped within `grace` of `cancel`."""
         assert self._cancelled_at is not None
-        while self.busy:
+        while self._is_cancel_due or self.busy:
             self.check()
             if watchdog.now() > self._cancelled_at + grace:
                 return None
@@ -313,6 +327,7 @@ class Session:
         if not self._reaches(number):
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
+                    self.on_wait()
                     readings = self.readings
                     hindmost = min((reading.position for reading in readings), default=first)
                     share = (max(hindmost, self._finished) - first) / (number - first)
@@ -375,6 +390,8 @@ class Session:
             self.agents = successions.agents
             self.cuts.seat(self.agents)
             self._progress.feed()
+        if self._is_cancel_due:
+            self._pass_cancel_on()
 
     def _hear(self, child: Child) -> None:
         try:
@@ -399,13 +416,15 @@ class Session:
             self._reports.append(child.lost(f"was lost: {error}"))
 
     def _tick(self, elapsed: float) -> None:
-        self.worked += elapsed * self.busy
+        self.worked += elapsed * (self.busy or self.is_auditing())
         if reason := self._launcher.trouble():
             self._reports.append(Failed(reason))
         news = self._relay.tick()
         if isinstance(news, Failed):
             self._reports.append(news)
             return
+        if self.busy and (news.quiet or any(x.stopped for x in news.readings)):
+            self._relay.broadcast(Paused(int(1000 * elapsed)))
         readings = self.successions.tick(news) if self.keeps_logs else news.readings
         if cut := self.cuts.watch(readings, elapsed):
             self._reports.append(cut)

@@ -64,6 +64,7 @@ class _Case:
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
     calls: list[Channel | OSError] | None = None  # to those, set by another thread
+    is_only_slow: bool = False  # that cause is no failure
     is_told: bool = False  # the user has been warned of the cause
     is_held: bool = False  # the next batch runs users' code again, so it awaits the promotion
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
@@ -117,6 +118,11 @@ class Successions:
     def pending(self) -> Failed | None:
         """A failure that is still being recovered from."""
         return next((case.cause for case in self._cases.values() if case.cause), None)
+
+    @property
+    def has_loss(self) -> bool:
+        """Whether any machine that is being replaced is more than slow."""
+        return any(case.cause and not case.is_only_slow for case in self._cases.values())
 
     def keep(self, work: Work) -> Work:
         """Gives the batch as it is to be sent."""
@@ -226,6 +232,7 @@ class Successions:
             case.trial.note(case.finished, case.fed)
             if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
+                case.is_only_slow = True
                 self.counts["slow machines"] += 1
         if case.cause and case.repeats is None and case.calls is not None:
             self._promote(case, case.cause)

@@ -50,11 +50,5 @@ def all_open() -> list["Mesh"]:
     return [mesh for mesh, pid in list(_open.items()) if pid == os.getpid()]
 
 
-def only() -> "Mesh | None":
-    """The one that every thread's new arrays must go to, if no other is open or entered."""
-    meshes = {*_entered, *all_open()}
-    return meshes.pop() if len(meshes) == 1 else None
-
-
 def newest() -> "Mesh | None":
     return next(reversed(all_open()), None)

@@ -2,11 +2,9 @@
 
 That is a user's function on trial, an argument as it is converted or pickled, or xarray as it opens
 a file for the mesh. On the main thread a signal breaks into it. No signal reaches another thread,
-so a trial there is made on a thread of its own, which can be left behind. An opening there can be
-ended only while it waits for zarr's loop.
+so a trial or an opening there is made on a thread of its own, which can be left behind.
 """
 
-import contextlib
 import contextvars
 import itertools
 import queue
@@ -17,18 +15,17 @@ import threading
 import traceback
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future, InvalidStateError
 from functools import partial, wraps
 from pathlib import Path
 from types import FrameType
 from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
-from skerry.driver import current, hooks
+from skerry.driver import hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
 from skerry.system.catching import insist, would_swallow
 from skerry.system.linux import end_awaited_program
 from skerry.system.signals import held_back_at_locks, is_at_a_lock
-from skerry.system.threads import in_background, stacks_of_others
+from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK, Ticker, Watchdog
 
 if TYPE_CHECKING:
@@ -49,7 +46,6 @@ class _BreakIn(NamedTuple):
     entry: FrameType  # the outermost frame that is to be left
     error: BaseException
     is_urgent: bool  # if not, it waits for the end of a `try` that would swallow the error
-    applies: Callable[[], bool] = lambda: True  # It is asked on the main thread.
 
 
 _requests: list[_BreakIn] = []
@@ -87,12 +83,11 @@ def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
 
 
 class Lookout:
-    """Once a mesh has failed, it looks in the threads' stacks for other calls to break into."""
+    """Once a mesh has failed, it breaks into any argument that the main thread is reading."""
 
     def __init__(self, program: "Program") -> None:
         self._program, self._entry = program, 0
         self._patience = Watchdog(_FORBEARANCE)
-        self._awaited: dict[Future[Any], Watchdog] = {}
 
     def watch(self) -> None:
         """To be called often, from another thread than the main one."""
@@ -101,39 +96,10 @@ class Lookout:
         except MeshError as error:
             frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
             entry = _argument_being_read(frames, self._program)
-            raised: BaseException = Unwinding(error.with_traceback(None))
-            named: object = self._program.owner
-            if not entry and (opening := _opening_for_us(frames)):
-                named = _mesh_named_in(opening)
-                entry, raised = opening if self._is_meant(named) else None, error
             is_new, self._entry = id(entry) != self._entry, id(entry)
             if self._patience.expired(alive=is_new) and entry:
                 self._patience.silence -= TICK
-                _break_in(_BreakIn(entry, raised, True, partial(self._is_meant, named)))
-            self._end_other_openings(error)
-
-    def _end_other_openings(self, error: MeshError) -> None:
-        stacks = stacks_of_others()
-        stacks.pop(threading.main_thread().ident or 0, None)
-        futures = filter(None, (self._future_of_opening(_stack(x)) for x in stacks.values()))
-        self._awaited = {x: self._awaited.get(x) or Watchdog(_FORBEARANCE) for x in futures}
-        for future in (x for x, patience in self._awaited.items() if patience.expired()):
-            # The loop would complain if the file answered later, unless it is told not to reply.
-            vars(future)["set_running_or_notify_cancel"] = lambda: False
-            with contextlib.suppress(InvalidStateError):  # It has just answered.
-                future.set_exception(MeshError(*error.args))
-
-    def _future_of_opening(self, frames: list[FrameType]) -> "Future[Any] | None":
-        """What zarr waits for, if it is opening a file that can be for no other mesh."""
-        waits = (x for x in frames if x.f_globals.get("__name__") == "zarr.core.sync")
-        if not ((wait := next(waits, None)) and (opening := _opening_for_us(frames))):
-            return None
-        is_meant = self._program.owner is (_mesh_named_in(opening) or current.only())
-        return wait.f_locals.get("future") if is_meant else None
-
-    def _is_meant(self, named: object) -> bool:
-        """The main thread asks again, as only it can tell which block or dry run it is in."""
-        return self._program.owner is (named or current.innermost() or current.newest())
+                _break_in(_BreakIn(entry, Unwinding(error.with_traceback(None)), True))
 
 
 def _argument_being_read(frames: list[FrameType], program: "Program") -> FrameType | None:
@@ -144,26 +110,6 @@ def _argument_being_read(frames: list[FrameType], program: "Program") -> FrameTy
         return None
     operations = (x for x in outer if x.f_code.co_qualname == "operation.<locals>.bracketed")
     return inner[-1] if any(x.f_locals.get("program") is program for x in operations) else None
-
-
-def _opening_for_us(frames: list[FrameType]) -> FrameType | None:
-    """The outermost of xarray's `open_...` functions that will give its arrays to a mesh."""
-    for own in frames[::-1]:
-        module = str(own.f_globals.get("__name__"))
-        if module.startswith("xarray.backends.") and own.f_code.co_name.startswith("open_"):
-            given = {**own.f_locals.get("kwargs", {}), **own.f_locals}
-            manager = given.get("chunked_array_type")
-            manager = manager or sys.modules["xarray"].get_options()["chunk_manager"]
-            is_chunked = given.get("chunks") is not None or own.f_code.co_name == "open_mfdataset"
-            if is_chunked and manager == "skerry":
-                return own
-    return None
-
-
-def _mesh_named_in(opening: FrameType) -> object:
-    given = {**opening.f_locals.get("kwargs", {}), **opening.f_locals}
-    options = given.get("from_array_kwargs") or {}
-    return options.get("mesh") or options.get("device")
 
 
 def _in_place(call: Callable[[], _T], look: Look) -> _T:
@@ -278,8 +224,8 @@ def _end_program_of(entry: FrameType) -> None:
 def _on_nudge(_: int, frame: FrameType | None) -> None:
     if not _requests:
         return
-    entry, error, is_urgent, applies = _requests.pop()
-    frames = _up_to(entry, frame) if applies() else []
+    entry, error, is_urgent = _requests.pop()
+    frames = _up_to(entry, frame)
     if frames and not _is_delicate(frames) and (is_urgent or not any(map(would_swallow, frames))):
         _endings.append(insist(error, frames))
         raise error

@@ -14,6 +14,7 @@ from typing import Any, Literal
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.net.transport import Message
@@ -265,7 +266,10 @@ class Buckets:
         starts = (np.cumsum(lengths) - lengths)[:, None]
         targets = starts + np.outer(lengths, np.arange(rounds)) // rounds
         self.cuts = np.append(select(group, run, targets.reshape(-1))[1], len(run))
-        self._incoming = group.transpose(np.diff(self.cuts).reshape(group.size, rounds))
+        sizes = np.diff(self.cuts)
+        if group.all_reduce(sizes.min(keepdims=True, initial=self.cuts[0]), np.minimum)[0] < 0:
+            raise _disorder()
+        self._incoming = group.transpose(sizes.reshape(group.size, rounds))
 
     def marks(self, run: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The value at each cut within the run, and how many equal ones come before the cut."""
@@ -336,7 +340,8 @@ def _send_positions(
 
 
 def _taken(line: np.ndarray, places: np.ndarray) -> np.ndarray:
-    out = np.empty(len(places), line.dtype)
+    """Places that are damaged may be anything. The sum of the result's bits will show that."""
+    out, places = np.empty(len(places), line.dtype), np.minimum(places, max(0, len(line) - 1))
     for part in spill.scattered(line, [places]):
         out[part] = line[places[part]]
     return out
@@ -360,6 +365,9 @@ def _grouped(
         ties = ties - taken
         ends = np.append(first + taken, np.full(len(cuts) - len(marks), len(tile)))
         sizes = np.diff(ends)
+        if ends[0] or (sizes < 0).any() or (filled + sizes > cuts[1:]).any():
+            spill.error = spill.error or spill.damaged("a line no longer matches its sorted run")
+            break  # The others still await this member's messages.
         places = np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))
         for part in spill.scattered(order, [places]):
             order[places[part]] = ranking[part] + side.start
@@ -385,6 +393,13 @@ def _give_back(stretch: np.ndarray) -> None:
         memory.give_back(stretch, start := memory.address(stretch), start + stretch.nbytes)
 
 
+def _disorder() -> StoreError:
+    """Every member must raise it at the same point."""
+    error = spill.damaged("a run that was sorted is no longer in order")
+    error.is_agreed = True
+    return error
+
+
 def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The element at each target place in the merged order, and how many of `run` come before it.
 
@@ -401,7 +416,7 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
         if not len(left):
             break
         if step > _MOST_STEPS:
-            raise spill.damaged("a run that was sorted is no longer in order")
+            raise _disorder()
         # Aiming is quickest if the runs are alike, and chance guards against the other cases.
         width, aim = (high - low)[left], (targets - below + 0.5)[left] / (above - below)[left]
         offers, some = np.zeros(len(left), offer), width > 0

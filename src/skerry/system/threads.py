@@ -5,11 +5,9 @@ All of them are daemons, so that such a call cannot keep a process from ending.
 
 import contextvars
 import queue
-import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable
-from types import FrameType
 from typing import Any, TypeVar
 
 from skerry.system.signals import held_back
@@ -79,11 +77,3 @@ def in_parallel(
     finally:
         todo.clear()
     return results
-
-
-def stacks_of_others() -> dict[int, FrameType]:
-    """The innermost frame of each other thread. A function that held its own frame would keep all
-    its callers' variables alive, until the garbage collector ran."""
-    stacks = sys._current_frames()
-    del stacks[threading.get_ident()]
-    return stacks

@@ -55,6 +55,7 @@ class Slot(IntEnum):
     DOUBTED = 24  # the same, if it is too soon to be sure
     SHARED = 25  # its share of the bytes that it holds with others; see `replicas`
     READING, WRITING = 26, 27  # since when, if it is now. That is not yet in READ or WROTE
+    PAUSED = 28  # milliseconds, which the agent writes; see `cluster.messages.Paused`
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))

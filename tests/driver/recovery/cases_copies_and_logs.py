@@ -15,7 +15,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.mishaps import (
     mounted,
     noise,
@@ -174,7 +174,6 @@ def recovery_never_ends_once_a_log_has_given_way_to_spill():
     run_a_job_whose_logs_give_way(machines=2, turns=7, last_line="mesh.wait()")
 
 
-@known_bug
 @case("promise", seconds=150)
 def cancel_as_a_slow_machine_is_replaced_loses_a_finished_array():
     """P86: "workers are never replaced at the cost of a live array", and P26. It is rare: the

@@ -14,7 +14,7 @@ import time
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("promise", seconds=240)
@@ -57,7 +57,6 @@ def successor_fails_when_its_save_was_replaced():
             assert calls["0"] == calls["2"] == 6, (calls, mesh.recovery_counts)
 
 
-@known_bug
 @case("promise", seconds=120)
 def pause_within_a_long_deadline_times_local_map_out():
     """P21. An ordinary fault: with `deadline=60`, a worker is paused for 33 s, which should fail
@@ -85,7 +84,6 @@ def pause_within_a_long_deadline_times_local_map_out():
             waking.cancel()
 
 
-@known_bug
 @case("promise", seconds=300)
 def planning_in_panels_hides_a_dead_worker():
     """P6. An ordinary fault: a worker is killed while the driver, which shares its core with two

@@ -536,7 +536,7 @@ def close_does_not_end_a_replay():
         return rows
 
     mesh = sk.Mesh((1,), on_failure="recover")
-    y = by_rows(model, sk.ones((1, 700_000))).persist()
+    y = by_rows(model, sk.ones((1, 700_000))).persist(copy=False)
     is_replay.touch()
     kill_a_worker(mesh)
 

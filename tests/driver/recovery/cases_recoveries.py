@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import pytest
 import zarr
 
 import skerry as sk
@@ -199,7 +200,6 @@ def release_relies_on_a_damaged_copy_on_the_drivers_disk():
         assert (x.to_numpy() == data).all()
 
 
-@known_bug
 @case("wrong")
 def recovery_on_a_local_mesh_changes_the_bits_of_an_array_that_was_read():
     """An array is read, a worker is lost, and the same array is read again with other bits.
@@ -234,8 +234,8 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
     that logs from a pool of threads.
 
     P15: "Ctrl-C stops the work ... and the mesh is ready for the next line". P26.
-    It takes plain use: about one Ctrl-C in ten, while such a function runs under `resume=`, or by
-    reading, for a result that is not stored. The `local_map` here only tells when to stop trying.
+    It takes plain use: about one Ctrl-C in ten, while such a function runs for a result that is not
+    stored. The `local_map` here only tells when to stop trying.
 
     Expected: the write returns. Got: `MeshError`, "has neither computed nor done I/O for 15 s".
 
@@ -259,13 +259,14 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
         return np.array([thread.is_alive()])
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    with sk.Mesh(2, store=store(), resume="job") as mesh:
-        x = sk.ones((20_000, 100)).rechunk((10, 100)).persist()
+    zarr.create_array("in.zarr", data=np.ones((20_000, 100)), chunks=(5000, 100))
+    with sk.Mesh(2) as mesh:
+        x = sk.open_zarr("in.zarr").rechunk((10, 100))
         for _ in range(100):
             y = sk.map_blocks(scaled if TRIGGER else busy_for(0.01), x, dtype=float)
             try:
                 threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
-                float(y.sum())
+                float(y[:, 0].sum())
                 time.sleep(5)
             except KeyboardInterrupt:
                 mesh.cancel()
@@ -276,7 +277,6 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
         sk.to_zarr(x, target, chunks=(5000, 100))
 
 
-@known_bug
 @case("promise")
 def to_device_does_not_notice_that_its_mesh_has_failed():
     """A worker of the mesh that is being copied to is killed. `to_device` goes on waiting for as
@@ -337,7 +337,6 @@ def changed_file_behind_a_function_costs_a_recovery_all_other_arrays():
         assert float(other.max()) == 2 * (10**6 - 1)
 
 
-@known_bug
 @case("promise")
 def two_threads_cannot_copy_between_meshes_in_opposite_directions():
     """Two threads call `to_device`, each towards the other's mesh. About half of the calls raise
@@ -370,7 +369,6 @@ def two_threads_cannot_copy_between_meshes_in_opposite_directions():
     assert not errors, f"{len(errors)} of 20 raised {errors[0]!r}"
 
 
-@known_bug
 @case("promise")
 def cancel_stops_only_one_of_the_threads_that_wait():
     """Three threads wait for reads. `mesh.cancel()` ends one. The next then starts its cancelled
@@ -402,7 +400,6 @@ def cancel_stops_only_one_of_the_threads_that_wait():
         assert not went_on, f"{went_on} reads went on, and cancel() took {took:.0f} s"
 
 
-@known_bug
 @case("promise", seconds=180)
 def lineage_keeps_an_audited_block_of_every_function():
     """A sweep applies a function with one parameter after another, and keeps one number from one
@@ -431,7 +428,6 @@ def lineage_keeps_an_audited_block_of_every_function():
         assert grown < 512, f"the script has grown by {grown:.0f} MiB"
 
 
-@known_bug
 @case("promise", seconds=240)
 def recovery_restarts_the_workers_for_each_array_of_a_removed_save():
     """A dict of 20 arrays is saved, and its name is then removed, or saved over by another job.
@@ -466,7 +462,6 @@ def recovery_restarts_the_workers_for_each_array_of_a_removed_save():
         assert sum(starts) <= 5, f"the workers were started {sum(starts)} times"
 
 
-@known_bug
 @case("crash", seconds=180)
 def damage_to_spill_during_a_sort_fails_the_whole_mesh():
     """K43. Pages of the spill files are overwritten while an array is being sorted. A worker dies,
@@ -535,6 +530,69 @@ def successor_fails_once_its_save_has_been_replaced():
         kill_a_worker(mesh)
         assert float((x * 1).sum()) == total
         assert not mesh.recovery_counts["restarts"], dict(mesh.recovery_counts)
+
+
+@case("wrong")
+def successor_on_a_local_mesh_keeps_the_loops_of_the_first_workers():
+    """P14. A variable that is removed counts as much as one that is set."""
+    os.environ["OPENBLAS_CORETYPE"] = "Nehalem"
+    with sk.Mesh(2, machines=2, on_failure="recover") as mesh:
+        x = sk.random.default_rng(0).random((1000, 1000))
+        before = (product := x @ x).to_numpy()
+        del os.environ["OPENBLAS_CORETYPE"]
+        kill_a_worker(mesh)
+        assert (product.to_numpy() == before).all()
+
+
+@case("wrong")
+def recovery_on_a_local_mesh_waits_for_an_upgrade_to_be_undone():
+    """P35."""
+    (listed := Path("site/scipy-99.dist-info")).mkdir(parents=True)
+    (listed / "METADATA").write_text("Name: scipy\nVersion: 99\n")
+    with sk.Mesh(2) as mesh:
+        x = sk.arange(10).persist()
+        sys.path.insert(0, "site")
+        kill_a_worker(mesh)
+        with pytest.raises(sk.MeshError, match="began with scipy"):
+            mesh.recover()
+        sys.path.remove("site")
+        mesh.recover()
+        assert int(x.sum()) == 45
+
+
+@case("promise")
+def to_device_recovers_only_the_mesh_that_failed_as_it_waited():
+    """P221. The array is large enough to go in several tiles."""
+    options = {"on_failure": "recover", "audit": 0}
+    with sk.Mesh(2, **options) as target, sk.Mesh(1, **options) as source:
+        x = sk.map_blocks(busy_for(5), sk.ones(4_000_000).rechunk(-1), dtype=float)
+        threading.Timer(1, kill_a_worker, [target]).start()
+        assert float(x.to_device(target).sum()) == x.size
+        assert (source.recoveries, target.recoveries) == (0, 1)
+
+
+@case("promise")
+def cancel_ends_a_copy_that_waits_for_another_mesh():
+    """P86. So it does a `wait()` that is queued behind that."""
+    from concurrent.futures import CancelledError, ThreadPoolExecutor
+
+    def until_told(block):
+        Path("begun").touch()
+        while not os.path.exists("enough"):
+            pass
+        return block
+
+    with sk.Mesh(1, audit=0) as source, sk.Mesh(1) as target, ThreadPoolExecutor() as pool:
+        x = sk.map_blocks(until_told, sk.ones(10, device=source), dtype=float)
+        calls = [pool.submit(x.to_device, target)]
+        while not os.path.exists("begun"):
+            time.sleep(0.1)
+        calls.append(pool.submit(target.wait))
+        time.sleep(3)
+        target.cancel()
+        assert [type(call.exception()) for call in calls] == [CancelledError] * 2
+        Path("enough").touch()
+        assert float(x.to_device(target).sum()) == 10
 
 
 if __name__ == "__main__":

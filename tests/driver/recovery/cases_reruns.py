@@ -15,7 +15,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.jobs import busy_for, by_the_table, store
 
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, RuntimeError
@@ -483,7 +483,6 @@ def handler_that_closes_the_mesh_during_wait_removes_its_checkpoint():
     assert "skerry-checkpoints/resume/job" in listed, "the checkpoint has been removed"
 
 
-@known_bug
 @case("promise")
 def mistake_in_an_edit_replaces_the_checkpoint_with_an_empty_one():
     """A long job dies near its end. A check is added at the top of its script, and raises. That run
@@ -640,7 +639,6 @@ with sk.Mesh(4, store=f"file://{os.getcwd()}/store", **options):
 """
 
 
-@known_bug
 @case("promise", seconds=400)
 def step_whose_audit_outlasts_its_job_is_tried_in_job_after_job():
     """S16. A function takes 25 s on each of four workers, in Slurm jobs of a minute. With

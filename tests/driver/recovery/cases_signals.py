@@ -196,13 +196,9 @@ def xarrays_own_open_on_another_thread_hides_a_dead_worker():
         assert has_ended, "no error 30 s after the worker was killed"
 
 
-@known_bug
 @case("hang", seconds=90, measured=True, long=True)
 def xarrays_own_open_of_netcdf_on_another_thread_hides_a_dead_worker():
-    """Cause: that thread is in a system call, and neither a signal nor zarr's loop can end it.
-
-    Fix: wrap xarray's `open_...` functions, and run them on a thread that can be left behind.
-    """
+    """A crash raises within 30 s, though that thread is in a system call that nothing can end."""
 
     def work():
         with contextlib.suppress(sk.MeshError, OSError, ValueError):
@@ -366,7 +362,6 @@ def ctrl_c_stops_a_function_that_does(wait):
         )
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_stops_a_function_that_waits_to_enter_a_with_block():
     """P15. Cause: nothing is raised in the frame of an `__enter__`, lest a lock be left held."""
@@ -413,7 +408,6 @@ def ctrl_c_stops_a_function_that_keeps_trying_an_import_statement():
     ctrl_c_stops_a_function_that_does(keeps_trying(lambda name: __import__(name)))
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_stops_a_function_that_keeps_trying_an_import():
     """P15. Cause: nothing is raised within an import, and no signal lands between two of them."""

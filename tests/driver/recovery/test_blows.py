@@ -16,6 +16,7 @@ import pytest
 import skerry as sk
 from skerry.cluster import session
 from skerry.driver.recovery import intervals
+from skerry.system.watchdog import comes_true
 from tests.support import network
 
 ROWS = (sk.Shard(0),)
@@ -237,7 +238,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
     with sk.Mesh(1, store=f"file://{store}", on_failure="recover", audit=0) as mesh:
         x, most = sk.zeros((800, 800)), 0
         for turn in range(30):
-            x = sk.map_blocks(slow, x, dtype=x.dtype).persist()
+            x = sk.map_blocks(slow, x, dtype=x.dtype).persist(copy=False)
             assert float(x.max()) == turn + 1
             most = max(most, len(list(store.glob(".skerry/versions/*"))))
         assert mesh.recoveries and (x == 30).all() and 1 <= most <= 3
@@ -285,3 +286,12 @@ def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
                 np.testing.assert_array_equal(x.to_numpy(), want)
         np.testing.assert_array_equal(x.to_numpy(), want)
         blows.result()
+
+
+def test_a_loop_that_persists_a_function_keeps_only_its_last_copies(tmp_path):
+    with sk.Mesh(1, store=f"file://{tmp_path}"):
+        x = sk.zeros((800, 800))
+        for _ in range(8):
+            x = sk.map_blocks(lambda block: block + 1, x, dtype=x.dtype).persist()
+        assert comes_true(lambda: 1 <= len(list(tmp_path.glob(".skerry/versions/*"))) <= 2, 30)
+        assert (x == 8).all()

@@ -314,6 +314,53 @@ def test_a_slow_opening_on_another_thread_gets_the_error_of_its_own_mesh_alone(
     assert "unexpected state" not in caplog.text
 
 
+@pytest.mark.parametrize("opener", ["open_dataset", "open_mfdataset", "open_datatree"])
+def test_a_hung_netcdf_opening_on_another_thread_is_left_and_goes_no_further(
+    tmp_path, monkeypatch, opener
+):
+    """A newer mesh is open too, so only that thread can tell which one is meant."""
+    xr = pytest.importorskip("xarray")
+
+    def hang(*arguments, **options):
+        threads.append(threading.current_thread())
+        os.kill(failed.workers[0].pid, signal.SIGKILL)
+        is_back.wait()
+        return real(*arguments, **options)
+
+    def work():
+        with failed.as_default():
+            getattr(xr, opener)(tmp_path / "in.nc", chunks={}, chunked_array_type="skerry")
+
+    xr.Dataset({"v": ("x", np.ones(3))}).to_netcdf(tmp_path / "in.nc")
+    real, is_back, threads = xr.backends.NetCDF4DataStore.open, threading.Event(), []
+    monkeypatch.setattr(xr.backends.NetCDF4DataStore, "open", hang)
+    monkeypatch.setattr(xr.backends.NetCDF4DataStore, "get_variables", described := mock.Mock())
+    with sk.Mesh(1) as failed, sk.Mesh(1), ThreadPoolExecutor() as pool:
+        try:
+            with pytest.raises(sk.MeshError, match="killed"):
+                pool.submit(work).result(60)
+            failed.recover()
+        finally:
+            is_back.set()
+        threads[0].join(60)
+    assert not (threads[0].is_alive() or described.called)
+
+
+def test_an_opening_on_another_thread_may_need_a_lock_that_it_holds(tmp_path, mesh):
+    xr = pytest.importorskip("xarray")
+
+    def work():
+        with (lock := threading.RLock()), mesh.as_default():
+            data = xr.open_dataset(path, chunks={}, chunked_array_type="skerry", lock=lock)
+        opened.append(data.x.values.tolist())
+        data.close()
+
+    xr.Dataset({"v": ("x", np.ones(2))}, {"x": [3, 4]}).to_netcdf(path := tmp_path / "in.nc")
+    opened = []
+    in_background(work).join(60)
+    assert opened == [[3, 4]]
+
+
 def test_looking_at_the_threads_keeps_no_array_alive():
     """Or whether a job fits its memory would depend on when the garbage collector runs."""
     program = mock.Mock(look_for_failure=mock.Mock(side_effect=sk.MeshError))

@@ -78,6 +78,7 @@ def upload_by_tiles(
             try:
                 tile = read(box)
             except MeshError as error:  # It must not be taken for a failure of this mesh.
+                program.look_for_failure()
                 failures.append(error)
                 raise _SourceFailed from None
             payloads: list[Payload] = [

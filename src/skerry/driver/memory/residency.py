@@ -80,7 +80,7 @@ def make_room(
 
 def _watched(look: Look, plan: Callable[..., _T], batch: Batch, *arguments: Any) -> _T:
     """The passes are pure, so they can be left behind. They then stop after the present one."""
-    if len(batch.calls) < _LONG:
+    if plan is schedule and len(batch.calls) < _LONG:  # To fit even a short one can take minutes.
         return plan(batch, *arguments)
     is_over = False
 

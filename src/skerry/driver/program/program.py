@@ -109,6 +109,7 @@ class Program:
         # and how to get the pending nodes that it has left with no operands.
         self.cancel: Callable[[], None] = lambda: None
         self.settle: Callable[[], None] | None = None
+        self.cancellations = 0  # by the user
         self.known_disks: Callable[[], object] = dict  # where the store has heard that they are
         self._disks_of_loads: object = {}
         self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
@@ -124,6 +125,8 @@ class Program:
         self.lock = threading.RLock()
         self.in_operation = False  # one of the user's is running
         self._visiting: Program | None = None  # whose lock that operation is waiting for
+        self._visitor: Program | None = None  # whose operation that one is a part of
+        self.serial = next_serial()  # Of two locks, the older program's is taken first.
         self.site = 0
         # The line that each caller was on as the mesh was opened; see `api.catching`.
         self.opened_at = {x.f_code: line for x, line in traceback.walk_stack(sys._getframe())}
@@ -138,16 +141,20 @@ class Program:
         self._uncut = 0  # how many calls were waiting when there was no room for a short batch
         self.step_keys: dict[Step, int] = {}
         self.verdicts = Verdicts(self._inquire, self._call_audited)
+        self.is_auditing = False  # or its replay is
         self.undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
         self._long_calls: set[object] = set()  # that are under way; see `not_idle`
         self._pid = os.getpid()
         _programs.add(self)
 
-    def begin(self, site: int) -> None:
+    def begin(self, site: int, cancellations: float = math.inf) -> None:
+        """A caller that has had to wait for `lock` says how many `cancellations` came before."""
         self.site, self._aside = site, False  # Ctrl-C may have kept `aside` from ending.
         if (settle := self.settle) and not self.closed:
             settle()
+        if self.cancellations > cancellations:
+            raise Cancelled
         if self.closed or (self.session is not None and self.session.failure is not None):
             self.check()
         if self.before_next:
@@ -171,16 +178,18 @@ class Program:
         """Do part of another mesh's operation, which has an argument on this one."""
         outer, is_locked = running.program, self.lock._is_owned  # type: ignore[attr-defined]
         assert outer
-        was_locked = is_locked()
+        was_locked, cancellations = is_locked(), self.cancellations
+        visitor = self._visitor if was_locked else None
         try:
             outer._visiting = self
             while not (was_locked or self.lock.acquire(timeout=TICK)):
                 outer.check()
+                outer.look_for_caller()
                 if outer in self._awaited():  # Two threads would wait for each other for ever.
                     raise ValueError(TWO_MESHES)
-            outer._visiting, running.program = None, self
+            outer._visiting, running.program, self._visitor = None, self, outer
             if not was_locked:
-                self.begin(outer.site)
+                self.begin(outer.site, cancellations)
                 self.in_operation = True
             return work()
         except BaseException as error:
@@ -188,9 +197,19 @@ class Program:
             raise
         finally:
             outer._visiting, running.program = None, outer
-            if not was_locked and is_locked():
-                self.in_operation = False
-                self.lock.release()
+            if is_locked():
+                self._visitor = visitor
+                if not was_locked:
+                    self.in_operation = False
+                    self.lock.release()
+
+    def look_at_visitor(self) -> None:
+        """During a wait for our workers. Another mesh's error must not be taken for ours."""
+        try:
+            if self._visitor:
+                self._visitor.look()
+        except MeshError as error:
+            raise Unwinding(error) from None
 
     def _awaited(self) -> "list[Program]":
         """The programs that this one's operation waits for, directly or through others."""
@@ -209,6 +228,7 @@ class Program:
         if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
             self.cancel()
             raise error.__context__ from None
+        self.cancellations += isinstance(error, KeyboardInterrupt)
         # Cancelling makes workers drop what a silent disk has spoilt, so that it is pending again.
         if isinstance(error, (KeyboardInterrupt, DiskAwayError)):
             self.cancel()
@@ -382,12 +402,12 @@ class Program:
             hooks.around.set(None)
             return function()
 
-        outer = running.program
+        outer, main = running.program, self.owner._program
         try:
-            running.program = None
+            running.program, main.is_auditing = None, True
             return foreign.watched(lambda: contextvars.copy_context().run(unhooked), self.look)
         finally:
-            running.program = outer
+            running.program, main.is_auditing = outer, False
 
     def flush(self) -> None:
         """Start on whatever is worth starting without being asked."""

@@ -5,10 +5,15 @@ import linecache
 import os
 import sys
 import sysconfig
+import traceback
+from collections.abc import Callable
 from contextvars import ContextVar
 from functools import lru_cache
 from pathlib import Path
 from types import FrameType
+from typing import TypeVar
+
+_T = TypeVar("_T")
 
 _LIBRARIES = (
     str(Path(__file__).parents[2]) + os.sep,
@@ -33,6 +38,18 @@ def site_of(frame: FrameType) -> int:
         number = _numbers.setdefault(place, id(place))
         _places.setdefault(number, place)
     return number
+
+
+def from_this_line(call: Callable[[], _T]) -> Callable[[], _T]:
+    """The same call for another thread to make, with the user's present line for its operations."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
+    users = next((x for x in frames if not is_library(x.f_code.co_filename)), None)
+
+    def work() -> _T:
+        frame_that_waits.set(users or frame_that_waits.get())
+        return call()
+
+    return work
 
 
 def place_of(site: int) -> tuple[str, int]:

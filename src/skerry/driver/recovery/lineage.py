@@ -8,6 +8,7 @@ from typing import Any
 
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
+from skerry.driver.verdicts import Application
 from skerry.units import MiB
 from skerry.worker.fault_votes import runs_users_code
 
@@ -50,6 +51,14 @@ def reads_files(node: Node, by_functions: bool = False) -> bool:
     )
 
 
+def needs_nothing(node: Node) -> bool:
+    """Whether our own steps made it from nothing: no file, save, copy or function of the user's."""
+    return not any(
+        x.is_cut or x.step.is_file or x.renew or runs_users_code(x.step)
+        for x in ancestors([node], lambda _: False)
+    )
+
+
 class Lineage:
     """It is the graph itself, which Python frees as it becomes unreachable. This only measures it,
     and remembers the checkpoints that must be removed from the store when they go."""
@@ -73,6 +82,11 @@ class Lineage:
         return self.nbytes > max(MOST_BYTES / 4, 1.25 * nbytes) or self.length > max(
             MOST_NODES, 1.25 * length
         )
+
+    @property
+    def has_checkpoints(self) -> bool:
+        """In the store."""
+        return bool(self._checkpoints)
 
     @property
     def growth(self) -> int:
@@ -124,6 +138,8 @@ class Lineage:
         pickler.dump([node.arguments for node in past if node.arguments])
         self.length = len(past)
         self.nbytes = tally.nbytes + sum(x.nbytes for x in {y for x in past for y in x.sources})
+        applied = {x for node in past for x in node.arguments[:1] if type(x) is Application}
+        self.nbytes += sum(x.nbytes for x in applied)
         self._measured = min(self.nbytes, MOST_BYTES), min(self.length, MOST_NODES)
 
 

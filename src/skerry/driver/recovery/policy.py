@@ -16,7 +16,7 @@ from skerry.driver.program.program import Program
 from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.intervals import for_a_rerun
-from skerry.driver.recovery.lineage import Lineage, Source, is_safe, reads_files
+from skerry.driver.recovery.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
 from skerry.driver.recovery.only_copies import OnlyCopies
 from skerry.driver.recovery.resuming.job import Job
 from skerry.driver.recovery.supervisor import Supervisor
@@ -54,6 +54,7 @@ class CheckpointPolicy:
         self.only_copies = OnlyCopies(program, self.lineage)
         self.restartable = supervisor.restartable
         self._on_full = partial(self.restartable, self._bound)
+        program.verdicts.on_keep = partial(self.note_batch, 0)
         supervisor.on_rest = self._harvest_if_due
         self._harvest_at = time.monotonic() + _HARVEST_EVERY
 
@@ -78,6 +79,7 @@ class CheckpointPolicy:
                 self.lineage.offer(value.node, copies.in_memory(data, put))
                 self.note_batch(0, 0)
             elif self._shelve:
+                self._discard_outlived()
                 self._checkpoint([value.node])
             if not value.node.sources and (source := copies.on_disk(data, put, self._program.look)):
                 self.lineage.offer(value.node, source)
@@ -129,6 +131,7 @@ class CheckpointPolicy:
         program = self._program
         if node.name is None:  # A recovery or a cancellation has come between.
             program.compute([Value(program, node)])
+        self._discard_outlived()
         # The job's own save should still fit beside it, so a fuller store is the last choice.
         self._checkpoint([node], self._fits_store(node, 2))
         if is_safe(node):
@@ -195,7 +198,7 @@ class CheckpointPolicy:
             errors = self._checkpoint(unsafe)
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
-            faulty = [node for node, error in errors.items() if self._is_faulty(node, error)]
+            faulty = [x for x, error in errors.items() if self._needs_no_copy(x, error)]
             lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
             return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
@@ -234,8 +237,10 @@ class CheckpointPolicy:
                 )
         self.only_copies.pin([x for x in self.lineage.stored() if x.is_cut and not is_safe(x)])
 
-    def _is_faulty(self, node: Node, error: Exception) -> bool:
-        """Whether a checkpoint failed only for an error that the value carries, and would again."""
+    def _needs_no_copy(self, node: Node, error: Exception) -> bool:
+        """Whether a value whose checkpoint has failed loses nothing by being worked out again."""
+        if isinstance(error, PlanError) and needs_nothing(node):
+            return True
         if node.is_cut or (isinstance(error, PlanError) and reads_files(node)):
             return False  # It has no lineage, or one whose files may have gone.
         with self._program.aside():
@@ -287,8 +292,9 @@ class CheckpointPolicy:
             session.worked,
             self._since_tried(session),
         )
-        job = runner.job if since else None
-        if job and job.may_checkpoint and since > for_a_rerun(self._cost_of(job), worked):
+        job = runner.job
+        is_allowed = since and job and job.may_checkpoint_unasked(worked)
+        if job and is_allowed and since > for_a_rerun(self._cost_of(job), worked):
             return True
         at_risk = min(since, worked - session.secured)
         return self._supervisor.automatic and at_risk > uptimes.interval(cost, worked)
@@ -296,9 +302,10 @@ class CheckpointPolicy:
     def before_error(self) -> None:
         """An exception is about to close the mesh, so whatever is at risk will be done again."""
         job, session = self._program.job, self._supervisor.current
-        if not (job and job.may_checkpoint) or session.failure or session.busy:
+        if not job or session.failure or session.busy:
             return
-        if self._since_tried(session) > self._cost_of(job):
+        is_allowed = job.may_checkpoint_unasked(session.worked)
+        if is_allowed and self._since_tried(session) > self._cost_of(job):
             _log.warning("skerry: checkpointing for the next run, before the error is raised")
             job.checkpoint()
 
@@ -452,6 +459,11 @@ class CheckpointPolicy:
     def _measure(self) -> None:
         self.lineage.measure()
         self._discard()
+
+    def _discard_outlived(self) -> None:
+        """A loop that copies its state in every turn would otherwise fill the store."""
+        if self.lineage.has_checkpoints:
+            self._measure()
 
     def _discard(self) -> None:
         unused = self.lineage.unused

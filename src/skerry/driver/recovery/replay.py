@@ -94,6 +94,9 @@ class Replay:
                 f"the machines that are left have too little memory for this job; add a machine, "
                 f"then call recover(). For {error}"
             ) from None
+        except SourceGone as error:
+            self._try_others(program, error.source)
+            raise
         except Unanswered as error:  # nothing has been lost, so it is worth another attempt
             raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
         except MeshError as refusal:
@@ -113,6 +116,16 @@ class Replay:
             main.graph.drops = [name for name in unsound if name is not None]
             main.next_name = program.next_name
             main.forget_workers()
+
+    def _try_others(self, program: Program, gone: Source) -> None:
+        """Sources seldom go alone, and each that the next replay met would cost new workers too."""
+        with contextlib.suppress(MeshError, PlanError, Unanswered), program.aside():
+            for source in filter(None, map(self._source, self.given)):
+                try:
+                    if source is not gone and (source.name or source.pin):
+                        fetched(source, program)
+                except SourceGone as error:
+                    self._gone[source] = error.reason
 
     def _keep_digests(self) -> None:
         """The program will see what this replay has made, so the next must make the same."""

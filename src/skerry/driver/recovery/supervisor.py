@@ -103,6 +103,7 @@ class Supervisor:
         try:
             replies = self.current.wait()
         except KeyboardInterrupt:  # so that a save's writers stop before its draft is cleared away
+            self._program.cancellations += 1
             self.cancel()
             raise
         self.last_used = time.monotonic()

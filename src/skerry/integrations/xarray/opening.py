@@ -6,7 +6,8 @@ but only those for a mesh are checked, or changed in any way.
 
 import contextlib
 import os
-from collections.abc import Iterator, Mapping
+import sys
+from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
 from typing import Any
@@ -17,7 +18,9 @@ from xarray.backends.common import _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
-from skerry.driver import hooks
+from skerry.driver import current, foreign, hooks
+from skerry.driver.program import sites
+from skerry.errors import MeshError
 from skerry.integrations.wrapping import Function, wraps
 from skerry.integrations.xarray import alike, layers, records
 from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
@@ -26,11 +29,14 @@ from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import web
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.system import nfs
+from skerry.system.threads import attended
 
 _BACKENDS = "xarray.backends"
 _vouched: ContextVar[bool] = ContextVar("vouched", default=False)
 # The call that first loads Skerry begins before its wrapper is on. This gathers what it uses.
 _unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
+# During an opening, this raises if the mesh that the file is for has failed.
+_look: ContextVar[foreign.Look | None] = ContextVar("look", default=None)
 
 
 def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
@@ -41,6 +47,42 @@ def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
 
 def is_unchanging(options: Mapping[str, Any]) -> bool:
     return bool((options.get("from_array_kwargs") or {}).get("unchanging"))
+
+
+def _watched(opener: Callable[[], Any], options: Mapping[str, Any]) -> Any:
+    """Open files for a mesh, whose failure is raised even if they never answer."""
+    given, is_left_behind = options.get("from_array_kwargs") or {}, False
+    mesh: Any = given.get("mesh") or given.get("device") or current.innermost() or current.newest()
+    if _look.get() or not any(mesh is x for x in current.all_open()):
+        return opener()
+
+    def look() -> None:
+        """An opening that was left behind must stop, even if the mesh has recovered since."""
+        if is_left_behind:
+            raise MeshError("this opening has been given up")
+        mesh._program.look_for_failure()
+
+    with hooks.setting(_look, look):
+        if foreign.listen():
+            return foreign.watched(opener, look)
+        if _holds_a_lock([mesh._program.lock, options.get("lock")]):
+            return opener()
+        try:
+            return attended(sites.from_this_line(opener), look)
+        except BaseException:
+            is_left_behind = True
+            raise
+
+
+def _holds_a_lock(locks: list[Any]) -> bool:
+    """Whether this thread is known to hold one of these, or h5py's, as while it visits a file."""
+    h5pys: Any = getattr(sys.modules.get("h5py._objects"), "phil", None)
+    return any(lock._is_owned() for lock in (*locks, h5pys) if hasattr(lock, "_is_owned"))
+
+
+def _check_mesh() -> None:
+    if look := _look.get():
+        look()
 
 
 @wraps(f"{_BACKENDS}.zarr:open_zarr", applies=lambda _, kwargs: "unchanging" in kwargs)
@@ -57,7 +99,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
     def for_a_mesh() -> Any:
         note = partial(_noted, filename_or_obj, tries_coordinates=True)
-        scope = records.Scope(unchanging, True, unless_silent("the file", note, lambda: None))
+        scope = records.Scope(unchanging, True, unless_silent("the file", note, _check_mesh))
+        _check_mesh()
         with contextlib.ExitStack() as on_error:
             with scope.checked(), web.heard(filename_or_obj):
                 for group in _groups_of(opened := call()):
@@ -68,7 +111,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
     if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
         steadily, many = partial(versions.until_steady, for_a_mesh), alike.current.get()
-        return many.open(filename_or_obj, kwargs, steadily) if many else steadily()
+        opener = partial(many.open, filename_or_obj, kwargs, steadily) if many else steadily
+        return _watched(opener, kwargs)
     scope = records.Scope(unchanging, True, _noted(filename_or_obj))
     with hooks.setting(records.current, scope):
         opened = call()
@@ -83,12 +127,15 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
 @wraps(f"{_BACKENDS}.api:open_mfdataset", applies=lambda _, kwargs: is_for_a_mesh(kwargs))
 def _open_many(original: Function, paths: Any, *args: Any, **kwargs: Any) -> Any:
-    if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
-        return original(paths, *args, **kwargs)
-    paths = _find_absolute_paths(paths, **kwargs)
-    is_worthwhile = len(names := _names_in(paths)) >= alike.FEWEST and not kwargs.get("parallel")
-    with hooks.setting(alike.current, alike.Opening(names) if is_worthwhile else None):
-        return original(paths, *args, **kwargs)
+    def opener() -> Any:
+        if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
+            return original(paths, *args, **kwargs)
+        names = _names_in(found := _find_absolute_paths(paths, **kwargs))
+        is_worthwhile = len(names) >= alike.FEWEST and not kwargs.get("parallel")
+        with hooks.setting(alike.current, alike.Opening(names) if is_worthwhile else None):
+            return original(found, *args, **kwargs)
+
+    return _watched(opener, kwargs)
 
 
 def _names_in(paths: Any) -> list[str]:
@@ -121,6 +168,7 @@ def _groups_of(opened: Any) -> list[Any]:
 
 @wraps(f"{_BACKENDS}.common:AbstractDataStore.load", always=True)
 def _describe(original: Function, self: Any) -> Any:
+    _check_mesh()  # xarray takes no lock for this, so a thread that was left behind must not do it.
     variables, attributes = original(self)
     if scope := records.current.get():
         scope.describe(self, variables, attributes)

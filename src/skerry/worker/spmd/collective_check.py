@@ -20,7 +20,7 @@ from skerry.errors import MeshError, misuse
 from skerry.layout.folding import relatives
 from skerry.net.transport import Message, Transfer, receive_messages, send_messages
 from skerry.system.watchdog import Watchdog
-from skerry.worker.context import Worker
+from skerry.worker.context import Slot, Worker
 
 TIMED_OUT = "local_map timed out"
 _FAN_IN = 32
@@ -64,9 +64,11 @@ class CollectiveCheck:
         longer, so that the driver can tell a cut link from a late rank."""
         worker, watchdog, greeted = self._worker, Watchdog(timeout), False
         late: MeshError | None = None
+        paused = worker.board[Slot.PAUSED]
 
         def on_wait(peer: int) -> None:
             nonlocal late
+            watchdog.limit = timeout + (worker.board[Slot.PAUSED] - paused) / 1000
             if watchdog.expired() and not late:
                 who = "some rank" if greeted else f"rank {peer}"
                 late = misuse(
@@ -119,7 +121,8 @@ class OrderCheck:
 
     def __init__(self) -> None:
         # By the line that others were at, and the ranks that were with this one meanwhile.
-        self._apart: dict[tuple[int, frozenset[int]], tuple[int, Calls]] = {}
+        # Each has the first meeting with every line that these were at.
+        self._apart: dict[tuple[int, frozenset[int]], dict[int, tuple[int, Calls]]] = {}
 
     @staticmethod
     def stack_of(frame: FrameType | None) -> tuple[int, ...]:
@@ -137,7 +140,8 @@ class OrderCheck:
         for stack in {call.stack for call in calls} - {own.stack}:
             pairs = itertools.zip_longest(own.stack, stack, fillvalue=0)
             ours, theirs = next(pair for pair in pairs if pair[0] != pair[1])
-            earlier, before = self._apart.get((ours, company), (number, calls))
+            meetings = self._apart.get((ours, company), {})
+            earlier, before = meetings.get(theirs) or next(iter(meetings.values()), (number, calls))
             if earlier < number and not _take_turns(before, calls):
                 raise misuse(
                     f"local_map: ranks disagree on the order of their collectives. In number "
@@ -145,7 +149,7 @@ class OrderCheck:
                     f"{who_did_what(calls.items())}\nIf they are meant to change places, choose "
                     f"the operand first, and then call the collective from one line"
                 )
-            self._apart.setdefault((theirs, company), (number, calls))
+            self._apart.setdefault((theirs, company), {}).setdefault(ours, (number, calls))
 
 
 def is_blank(data: np.ndarray) -> bool:

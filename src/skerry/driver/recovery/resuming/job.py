@@ -37,6 +37,7 @@ _RECORD = "record"  # its label in a checkpoint. The others are keys
 _PREFIX = 8  # bytes of a key, in `Record.calls`
 _TINY, _MOST_READ = 1 * KiB, 128 * MiB  # Larger reads are kept until they come to so much in all.
 _BLOCK = 2**20  # elements that are hashed at a time
+_YOUNG, _YOUTH = 1 / 3, 300.0  # a share of the last run's calls, and seconds of work
 _log = logging.getLogger("skerry")
 
 
@@ -180,6 +181,12 @@ class Job:
         """A run that is on its way to the last one's checkpoint must not replace that."""
         is_behind = self._is_catching_up and len(self._calls) < len(self._earlier.calls)
         return self.has_name and not is_behind
+
+    def may_checkpoint_unasked(self, worked: float) -> bool:
+        """An edit may be a mistake that soon raises. So until this run has got some way, the last
+        one's checkpoint is worth more than its own."""
+        is_young = len(self._calls) < _YOUNG * len(self._earlier.calls) and worked < _YOUTH
+        return self.may_checkpoint and not is_young
 
     def worth_keeping(self) -> list[Node]:
         given = (x for x in self._program.graph.gaps if x.holds and x.name is None and x.sources)

@@ -24,8 +24,6 @@ from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
 LENGTH = 24  # bytes
-# These choose the loops of NumPy, BLAS and the C library, and local workers inherit them.
-_TUNING = "NPY_", "OPENBLAS_", "MKL_", "GLIBC_TUNABLES", "LD_PRELOAD"
 
 
 class Digest(NamedTuple):
@@ -59,7 +57,7 @@ def software(instruction_set: str | None) -> object:
     return (
         *(numerics.versions(), sys.version, platform.libc_ver(), packages, numerics.HASH_SEED),
         *(instruction_set or numerics.instruction_sets()[0], numerics.sample()),
-        sorted(item for item in os.environ.items() if item[0].startswith(_TUNING)),
+        sorted(numerics.tuning().items()),
     )
 
 
