@@ -25,10 +25,14 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     logging.getLogger("skerry.tracebacks").setLevel(logging.DEBUG)  # a failure shows every frame
     schedule.observers.append(verifier.verify)
-    count = 10_000 if config.getoption("--thorough") else 100
+    is_thorough = config.getoption("--thorough")
     checks = list(hypothesis.HealthCheck)  # they judge by the clock, and the machine may be busy
     hypothesis.settings.register_profile(
-        "skerry", max_examples=count, deadline=None, suppress_health_check=checks
+        "skerry",
+        max_examples=10_000 if is_thorough else 100,
+        derandomize=not is_thorough,  # or an old, rare bug could fail an unrelated change
+        deadline=None,
+        suppress_health_check=checks,
     )
     hypothesis.settings.load_profile("skerry")
 

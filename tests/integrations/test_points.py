@@ -67,7 +67,7 @@ def test_a_level_that_is_out_of_bounds_raises(mesh, archive):
         np.take_along_axis(archive().data, LEVELS.values[None, None] + 1, 1).to_numpy()
 
 
-@pytest.mark.parametrize("name", ["a track", "the sea floor"])
+@pytest.mark.parametrize("name", ["a track", "stations", "profiles", "the sea floor"])
 def test_nothing_is_spilled_at_real_size(tmp_path, name):
     sizes = {"time": 730, "z": 50, "y": 2700, "x": 3600}
     grid = {"time": xr.date_range("2000", periods=730), "z": np.arange(50.0)}

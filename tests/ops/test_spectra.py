@@ -52,29 +52,33 @@ HARD = {
 }
 
 
-def assert_factors(a, left, values, right, expected):
-    """LAPACK's own errors on these matrices are of the same size: a few dozen roundings."""
-    assert (left.dtype, values.dtype, right.dtype) == (a.dtype, expected.dtype, a.dtype)
-    left, values, right = (x.to_numpy().astype("c16") for x in (left, values, right))
-    k, bound, norm = len(values), 64 * np.finfo(a.dtype).eps, abs(expected).max()
-    assert abs(values - expected).max() <= bound * norm
-    assert abs(left[:, :k] * values @ right[:k] - a).max() <= bound * norm
-    for x in left, right.T:
-        assert abs(x.conj().T @ x - np.eye(x.shape[1])).max() <= bound
+def error_of(a, left, values, right):
+    """The worst of the product's, relative to the norm, and each factor's orthogonality's."""
+    left, values, right = (np.asarray(x).astype("c16") for x in (left, values, right))
+    k, norm = len(values), abs(values).max() or 1
+    skews = (abs(x.conj().T @ x - np.eye(x.shape[1])).max() for x in (left, right.T))
+    return max(abs(left[:, :k] * values @ right[:k] - a).max() / norm, *skews)
+
+
+def assert_factors(a, ours, lapacks):
+    """Within 40 roundings, or else twice LAPACK's own error on the same matrix, up to 64."""
+    assert [(x.dtype, x.shape) for x in ours] == [(x.dtype, x.shape) for x in lapacks]
+    bound = 40 * np.finfo(a.dtype).eps
+    assert abs(ours[1].to_numpy() - lapacks[1]).max() <= bound * abs(lapacks[1]).max()
+    assert error_of(a, *ours) <= np.clip(2 * error_of(a, *lapacks), bound, 1.6 * bound)
 
 
 def check_eigh(a, placements=None):
     a = a / 2 + a.conj().T / 2
     values, vectors = np.linalg.eigh(x := sk.asarray(a, placements=placements))
-    assert_factors(a, vectors, values, vectors.conj().T, np.linalg.eigh(a)[0])
+    w, v = np.linalg.eigh(a)
+    assert_factors(a, (vectors, values, vectors.conj().T), (v, w, v.conj().T))
     return x, values
 
 
 def check_svd(a, placements=None, full=False):
     u, s, vh = np.linalg.svd(x := sk.asarray(a, placements=placements), full)
-    theirs = np.linalg.svd(a, full)
-    assert (u.shape, vh.shape) == (theirs.U.shape, theirs.Vh.shape)
-    assert_factors(a, u, s, vh, theirs.S)
+    assert_factors(a, (u, s, vh), np.linalg.svd(a, full))
     return x, s
 
 

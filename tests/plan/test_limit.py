@@ -58,22 +58,20 @@ def keep(*values):
 @pytest.fixture(scope="module")
 def ample():
     with sk.Mesh(2, memory_limit=4 * GiB) as mesh:
-        # Or whichever workload came first would also pay for what any first steps load.
-        xr.DataArray(noise(2**20) * 2 + 1, dims="t").ffill("t").data.sum().item()
-        sk.scipy.ndimage.label(sk.scipy.signal.detrend(noise(2**10, 2**10)) > 0)
         yield mesh
 
 
 @pytest.mark.measured
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_no_step_takes_memory_that_it_has_not_declared(ample, workload):
+    imported = sum(ample._program.graph.libraries.values())  # These are already in the base.
     with ample.as_default():
         base, scope = restart_peak(ample), prepared(workload)
         restart_peak(ample)
-        ample._program.ledger.peak = 0
+        ample._program.ledger.peak = imported
         keep(eval(workload, scope))
         ample.wait()
-    assert grown(ample, base) <= ample._program.ledger.peak + UNDECLARED
+    assert grown(ample, base) <= ample._program.ledger.peak - imported + UNDECLARED
 
 
 def test_the_workloads_reach_every_rule():

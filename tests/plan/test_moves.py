@@ -284,7 +284,9 @@ def test_a_transpose_round_its_middle_is_right(meshes, shape):
         assert np.array_equal(x.persist().to_numpy(), data - data.swapaxes(0, -1))
 
 
-@pytest.mark.parametrize("shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41)], ids=str)
+@pytest.mark.parametrize(
+    "shape", [(101, 101), (61, 5, 61), (41, 2, 2, 41), (2, 60, 60, 2)], ids=str
+)
 @pytest.mark.parametrize("ways", [(2, 3), (2,)], ids=str)
 def test_a_transpose_of_short_rows_is_combined_in_place(meshes, monkeypatch, shape, ways):
     mesh = meshes(ways)

@@ -77,6 +77,8 @@ def test_a_grid_at_scattered_points(mesh, method, dtype):
     given = "interpolate.interpn", (KNOTS, np.arange(5)[::-1]), On(field(9, 5, 3, dtype=dtype))
     places = field(4, 6, 2) * [40, 3.5] + [1, 0]
     compare(*given, places, method)
+    if (method, dtype) != ("nearest", "i4"):  # SciPy raises, as this grid descends
+        compare(*given, (POINTS[:, None], [0, 2.5, 9]), method, bounds_error=False)
     compare(*given, (POINTS[:, None], [0, 2.5, 9]), method, bounds_error=False, fill_value=-1)
     compare(*given, [0.5, 4.5], method, bounds_error=False, fill_value=None)
     with pytest.raises(ValueError, match="out of bounds"):

@@ -45,7 +45,9 @@ def test_every_statistic_with_and_without_gaps(mesh, name):
 
 
 @pytest.mark.parametrize("dtype", ["f4", "i4"])
-@pytest.mark.parametrize("name", ["skew", "linregress", "mode", "rankdata", "ttest_ind"])
+@pytest.mark.parametrize(
+    "name", ["describe", "skew", "linregress", "mode", "rankdata", "ttest_ind"]
+)
 def test_other_dtypes(mesh, name, dtype):
     samples = field(3, 5, 14, dtype=dtype)
     compare(f"stats.{name}", *arguments(name, *map(On, samples)), axis=1)

@@ -96,7 +96,9 @@ def test_a_failure_under_status_200_is_not_taken_for_done(mesh, gateway, monkeyp
         monkeypatch.setattr(object_tree, "_LARGEST_COPY", 0)
     if times == 1 and "copy" in what:
         ours(-OLD[:4]).to_zarr(store, mode="w")
-        xr.testing.assert_identical(stored(store, consolidated=False), dataset(-OLD[:4]))
+        for consolidated in True, False:
+            found = stored(store, consolidated=consolidated)
+            xr.testing.assert_identical(found, dataset(-OLD[:4]))
     else:
         with pytest.raises(sk.StoreError, match="The new one is whole at"):
             ours(-OLD[:4]).to_zarr(store, mode="w")
