@@ -283,7 +283,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
-- [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md). **Open.**
+- [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md)
 - [An append took a NetCDF 4 file from a writer that had no lock](bugs/writer-without-a-lock.md)
 - [A write deleted a folder that a killed writer had swapped away](bugs/stranger-in-a-lobby.md)
 - [Servers wrote under the mount points of missing drives](bugs/server-wrote-under-a-mount-point.md)

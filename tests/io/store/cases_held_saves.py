@@ -8,7 +8,7 @@ import sys
 import time
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 PORT = int(os.environ.get("FIRST_PORT", 23000))
 
@@ -27,14 +27,13 @@ def up(python, data, machines):
         process.wait()
 
 
-@known_bug
 @case("lost", seconds=60)
 def held_save_replaces_a_returned_one_that_began_under_a_second_later():
     """P45, saving.md: the later save wins, and if the store cannot tell, the last to arrive raises.
 
     Trigger: in a folder, A waits for a dead writer's lock and is suspended. B begins 0.6 s after A,
-    and returns. A wakes, and replaces B in silence. (Control: 1.5 s.) Cause: a folder has no shared
-    `heard`, and order.stays_below raises only if later_by > _TOGETHER.
+    and returns. A wakes, and replaces B in silence. (Control: 1.5 s.) Cause: folders kept no times,
+    and saves that began within a second of each other could be ordered either way.
     """
     code = """import skerry as sk
 with sk.Mesh(1, store="s"):

@@ -63,7 +63,7 @@ class Scenario(NamedTuple):
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
     unseated: str = ""  # the disks that have lost their roster at the start
-    timed: bool = False  # the disks say how long ago they heard of each save
+    timed: str = ""  # the event whose age shows that a save is new: "heard" or "took"
 
 
 class History(NamedTuple):
@@ -104,13 +104,17 @@ def saver(roster: Roster | str, nonce: str) -> Actor:
     return act
 
 
-def latecomer(roster: Roster, clock: int, nonce: str) -> Actor:
+def latecomer(roster: Roster, clock: int, nonce: str, reads: bool = False) -> Actor:
     """It began a second ago, and so may stay below a save that has reached the disks since."""
 
     def act() -> Generator[Any, Any, None]:
-        version = yield from records.reserve_from(
-            roster, KEY, Start(stamp(clock, nonce), lambda: 1)
-        )
+        start = Start(stamp(clock, nonce), lambda: 1)
+        if reads:
+            found = yield from records.look_up(roster, KEY)
+            # Its requests must show what it has found; see `_canonical`.
+            version = found.record["version"]
+            start = Start(stamp(clock, f"{nonce}{counter_of(version)}"), lambda: 1, version)
+        version = yield from records.reserve_from(roster, KEY, start)
         yield "written", version
         found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
         yield "returned", found
@@ -317,7 +321,7 @@ def _messages(
         if not index and request.method in scenario.refused:
             after, answer = state.disks[0], None
         if scenario.timed and request.method == "reserve" and answer:
-            answer = _with_ages(answer, process.earlier)
+            answer = _with_ages(answer, process.earlier, scenario.timed)
         outcomes = [("", after, answer, None)]
         if answer is not None and not process.lost and state.forgot in (None, disk):
             outcomes += [
@@ -344,11 +348,13 @@ def _messages(
 
 
 @cache
-def _with_ages(answer: str, earlier: frozenset[str]) -> str:
+def _with_ages(answer: str, earlier: frozenset[str], event: str) -> str:
     """The worst that a disk can truly say: every save is new, unless it had already ended."""
     entry, old = json.loads(answer), set(map(counter_of, earlier))
     counters = {counter_of(entry["reserved"]), counter_of(entry["stamp"])}
-    return _text(entry | {"heard": [(x, 2 * (x in old)) for x in sorted(counters)]})
+    heard = [(x, 2 if x in old else int(event != "heard")) for x in sorted(counters)]
+    took = [(x := counter_of(entry["stamp"]), 2 * (x in old))] * (event == "took")
+    return _text(entry | {"heard": heard, "took": took})
 
 
 def _noted(state: State, who: int, event: str, subject: Any) -> State:

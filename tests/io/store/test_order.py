@@ -29,7 +29,7 @@ SECOND = 10**9
         (3600, True, [], False),
         (0.5, False, [], True),
         (3600, False, [], False),
-        (0.5, True, [], False),
+        (0.5, True, [], None),
     ],
 )
 def test_a_save_that_began_eight_seconds_ago(rivals_clock, is_committed, ages, stays):
@@ -42,9 +42,27 @@ def test_a_save_that_began_eight_seconds_ago(rivals_clock, is_committed, ages, s
         assert Start(stamp(0, "1"), lambda: 8).stays_below(entries, 2, asked=8) == stays
 
 
-def test_a_late_save_raises_if_no_disk_can_say_when_the_other_began(tmp_path):
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+def test_a_late_save_stays_below_one_that_began_just_after_it(tmp_path, disks):
+    save(store := store_at(tmp_path, disks), 0)
+    start = Start.now()
+    save(store_at(tmp_path, disks), 2)
+    save(store, 1, place=lambda: start)
+    assert load(store) == 2
+
+
+def test_a_save_passes_a_returned_one_whose_clock_was_a_little_ahead(tmp_path):
+    ahead = Start.now()._replace(stamp=stamp((now := time.time_ns()) + 1000, "0" * 8))
+    save(store := store_at(tmp_path, "A"), 1, place=lambda: ahead)
+    start = Start.now()._replace(stamp=stamp(now, "0" * 8))
+    save(store, 2, place=lambda: start)
+    assert load(store) == 2
+
+
+def test_a_late_save_raises_if_no_disk_can_say_when_the_other_began(tmp_path, monkeypatch):
     start = Start(stamp(time.time_ns() - 5 * SECOND, "0" * 8), lambda: 3600)
     save(store := store_at(tmp_path, "A"), 2)
+    monkeypatch.setattr("skerry.io.store.disks.arrivals._clock", lambda: "another machine's")
     with pytest.raises(sk.StoreError, match="must not replace"):
         save(store, 1, place=lambda: start)
     assert load(store) == 2

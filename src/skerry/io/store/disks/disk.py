@@ -18,13 +18,13 @@ import hashlib
 import itertools
 import math
 import os
-import threading
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from skerry.io.store.disks import arrivals
 from skerry.io.store.disks.documents import RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
@@ -42,13 +42,10 @@ from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
-from skerry.io.store.protocol.order import steady_clock
-from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document, Roster, counter_of
+from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
-_MOST_HEARD = 10_000  # saves whose arrival is remembered
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -68,9 +65,8 @@ class Disk:
     def __init__(self, where: str, is_private: bool = False) -> None:
         self._volume = _volume_at(where, is_private)
         self._documents = StoredDocuments(self._volume, has_copies=is_private)
-        self._voter = Voter(self._documents)
+        self._voter = Voter(self._documents, arrivals.noted)
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
-        self._heard, self._hearing = OrderedDict[tuple[str, int], float](), threading.Lock()
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -98,21 +94,7 @@ class Disk:
         if method == "accept":
             return self._accept(*arguments)
         reply = atomically(self._volume, partial(self._voter.answer, method, *arguments))
-        if method == "reserve" and reply != MOVED:
-            return reply | {"heard": self._hear(reply, *arguments[1:])}
-        return reply
-
-    def _hear(self, entry: Document, key: str, stamp: str) -> list[tuple[int, float]]:
-        """Note a save's arrival. Returns the counters of the entry's latest saves, each with the
-        seconds since it first came here, if that is known; see order.py."""
-        with self._hearing:
-            if stamp > entry["stamp"]:
-                self._heard.setdefault((key, counter_of(stamp)), steady_clock())
-            if len(self._heard) > _MOST_HEARD:
-                self._heard.popitem(last=False)
-            counters = map(counter_of, (entry["reserved"], (entry["record"] or NOTHING)["version"]))
-            known = [x for x in set(counters) if (key, x) in self._heard]
-            return [(x, steady_clock() - self._heard[key, x]) for x in known]
+        return reply | arrivals.ages(reply) if method == "reserve" and reply != MOVED else reply
 
     def _get(
         self,

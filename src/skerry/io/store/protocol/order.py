@@ -2,8 +2,8 @@
 
 It must outrank every save that had returned when it began, whatever the clocks say. But it may have
 been slow to arrive, and then must not outrank one that began meanwhile. Each disk says how long ago
-it first heard of a save, and the saver knows how long it has taken. Both are spans of one steady
-clock, so no two machines need agree on the time.
+it first heard of a save and took its record, and the saver knows how long it has taken. Both are
+spans of one steady clock, so no two machines need agree on the time.
 """
 
 import secrets
@@ -14,7 +14,7 @@ from typing import NamedTuple
 from skerry.io.store.protocol.terms import Document, counter_of, stamp
 from skerry.io.store.protocol.voter import merged
 
-_TOGETHER = 1.0  # seconds. Saves that begin so near to each other may be ordered either way
+HEARD, TOOK = "heard", "took"  # in a disk's answer: saves' counters, each with the seconds since
 
 
 class Unordered(Exception):
@@ -31,6 +31,7 @@ class Start(NamedTuple):
 
     stamp: str  # by its driver's clock
     waited: Callable[[], float]  # the seconds since
+    found: str | None = None  # the version that a read has given since, if one was made
 
     @classmethod
     def now(cls) -> "Start":
@@ -48,13 +49,18 @@ class Start(NamedTuple):
         if not is_committed and max(known["promised"], known["stamp"]) > self.stamp:
             return False  # No record so low can be taken any more.
         rival = counter_of(version if is_committed else known["reserved"])
-        ages = [age for x in entries for counter, age in x.get("heard", ()) if counter == rival]
-        if any(age > waited for age in ages):
+        heard, took = (
+            [age for x in entries for counter, age in x.get(event, ()) if counter == rival]
+            for event in (HEARD, TOOK)
+        )
+        if any(age > waited for age in heard):
             return False
-        if sum(age < asked for age in ages) >= majority:  # So it cannot have returned before.
+        if sum(age < asked for age in heard) >= majority:  # So it cannot have returned before.
             return True
-        later_by = (rival - counter_of(self.stamp)) / 1e9  # if the two clocks agree
-        if is_committed and _TOGETHER < later_by < waited:
+        if not 0 <= (rival - counter_of(self.stamp)) / 1e9 < waited:  # The two clocks disagree.
+            return False
+        # A read of several disks may have missed the record of a save that had died.
+        is_new = majority == 1 and self.found is not None and self.found < version
+        if is_committed and not is_new and sum(age < asked for age in took) < majority:
             raise Unordered
-        # If it has not returned, to be wrong loses no confirmed save.
-        return not is_committed and 0 <= later_by < waited
+        return True  # It had not returned, so to be wrong loses no confirmed save.

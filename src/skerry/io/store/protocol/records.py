@@ -25,6 +25,7 @@ from skerry.io.store.protocol.terms import (
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
 _LIFT = 1000  # counts, which are nanoseconds to a clock
+_TIMINGS = 3  # rounds, before a save gives up learning its place
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
 
@@ -59,14 +60,24 @@ def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
 
 def reserve_from(roster: Roster, key: str, start: Start) -> Procedure[str]:
     """The same for a save that began a while ago, and stays below any that has begun since."""
-    taken, asked = start.stamp, start.waited()
-    known = merged(entries := (yield from _take(roster, key, taken)))
-    highest = max(known["reserved"], known["promised"], known["stamp"])
-    if highest > taken and not start.stays_below(entries, roster.to_write, asked):
+    taken = start.stamp
+    if highest := (yield from _to_outrank(roster, key, start)):
         taken = stamp(counter_of(highest) + 1, taken.partition("-")[2])
         replies = yield from ask(roster.members, "reserve", roster, key, taken)
         _need(len(replies), roster.to_write, roster)
     return taken
+
+
+def _to_outrank(roster: Roster, key: str, start: Start) -> Procedure[str]:
+    """The stamp that a save must pass, if any. The slower a round, the less its ages tell."""
+    for _ in range(_TIMINGS):
+        asked = start.waited()
+        known = merged(entries := (yield from _take(roster, key, start.stamp)))
+        highest = max(known["reserved"], known["promised"], known["stamp"])
+        with contextlib.suppress(Unordered):
+            stays = highest <= start.stamp or start.stays_below(entries, roster.to_write, asked)
+            return "" if stays else highest
+    raise Unordered
 
 
 def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str) -> Procedure[str]:

@@ -1,6 +1,6 @@
 """One disk's side of the protocol. Each method runs under the disk's lock, and syncs its writes."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
@@ -19,6 +19,7 @@ BLANK_ENTRY: Document = {
     "stamp": "",
     "record": None,
 }
+TIMES = "times"  # An entry may have these too. They are one disk's own, and are never copied.
 
 
 class Refused(OSError):
@@ -47,8 +48,11 @@ class Voter:
     READS = frozenset({"seat", "read", "entries", "contents"})
     WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "resign"})
 
-    def __init__(self, documents: Documents) -> None:
-        self._documents = documents
+    def __init__(
+        self, documents: Documents, times: Callable[[Document, Document], Document] = lambda *_: {}
+    ) -> None:
+        """`times` is given an entry and the changes to it."""
+        self._documents, self._times = documents, times
 
     def answer(self, method: str, *arguments: Any) -> Any:
         try:
@@ -116,7 +120,8 @@ class Voter:
             for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
                 known = [x for x in (old, entries.get(key)) if x]
-                if known and (both := merged(known) | {"store": new.label}) != old:
+                own = {"store": new.label} | self._times(old or BLANK_ENTRY, {})
+                if known and (both := merged(known) | own) != old:
                     self._put(key, both)
             self._put(SEAT, BLANK_SEAT | {"roster": new, "caught_up": True})
         return True
@@ -151,7 +156,8 @@ class Voter:
         if self.seat()["next"]:
             raise _Moved
         # Written even if unchanged: whoever wrote it may have died before it was synced.
-        entry = merged([self._intact(key) or BLANK_ENTRY, BLANK_ENTRY | changes])
+        old = self._intact(key) or BLANK_ENTRY
+        entry = merged([old, BLANK_ENTRY | changes]) | self._times(old, changes)
         return self._put(key, entry | {"store": Roster.of(roster).label})
 
     def _entry(self, key: str) -> Document:
@@ -209,7 +215,7 @@ def merged(entries: Iterable[Document]) -> Document:
     entries = list(entries)
     newest = max(entries, key=lambda entry: entry["stamp"])
     marks = {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
-    return newest | marks
+    return {field: x for field, x in newest.items() if field != TIMES} | marks
 
 
 def merged_by_key(tables: Iterable[Mapping[str, Document]]) -> dict[str, Document]:
