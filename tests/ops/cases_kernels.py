@@ -139,7 +139,6 @@ def a_dry_run_with_a_histogram_predicts_half_the_peak():
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 
-@known_bug
 @case("promise")
 def reduceat_of_singles_adds_four_shards():
     """P59: an operation that is not a listed exception adds under one shard to its results.
@@ -193,7 +192,6 @@ def a_join_of_two_views_holds_more_than_its_plan():
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 
-@known_bug
 @case("promise")
 def a_program_that_fits_in_21_mb_is_refused_in_27():
     """K48. P61: more memory never makes a program fail.
@@ -231,7 +229,6 @@ def a_program_that_fits_in_21_mb_is_refused_in_27():
     run_under(27_371_521 if TRIGGER else 42_000_000)
 
 
-@known_bug
 @case("promise")
 def power_raises_for_exponents_that_where_leaves_out():
     """K84. P12 and P151: every ufunc works with `where=`.
@@ -255,7 +252,6 @@ def power_raises_for_exponents_that_where_leaves_out():
     assert (found == powers(bases, exponents)).all()
 
 
-@known_bug
 @case("promise")
 def arithmetic_raises_with_over_32_dimensions():
     """K84. P12: shapes are NumPy's, and NumPy allows 64 dimensions.
@@ -274,7 +270,6 @@ def arithmetic_raises_with_over_32_dimensions():
         assert ((x + x).to_numpy() == data + data).all()
 
 
-@known_bug
 @case("promise")
 def case_when_raises_for_a_scalar_of_another_dtype():
     """K84. P41 and P185: an array of no dimensions enters a pandas table as a scalar.
@@ -297,7 +292,6 @@ def case_when_raises_for_a_scalar_of_another_dtype():
         assert column.case_when([(column > 2, sk.asarray(data).max())]).equals(wanted)
 
 
-@known_bug
 @case("promise", seconds=60)
 def the_distinct_rows_of_a_small_wide_table_take_minutes():
     """S18. P7 and P152: `unique` gives NumPy's answer, and nothing seems to hang.

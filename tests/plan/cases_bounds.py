@@ -427,7 +427,6 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
-@known_bug
 @case("promise", seconds=60)
 def values_can_be_assigned_at_two_points_of_a_spilled_array():
     """Cause: the table of which write is the latest has an entry for every element."""
@@ -437,7 +436,32 @@ def values_can_be_assigned_at_two_points_of_a_spilled_array():
         mesh.wait()
 
 
-@known_bug
+@case("promise", seconds=120, measured=True)
+def values_can_be_assigned_at_many_points_of_a_spilled_array():
+    """Then there is such a table, and it is spilled too."""
+    places = np.random.default_rng(0).integers(0, 300_000, 400_000) * 1000
+    values, expected = (np.arange(len(places)) % 127).astype("i1"), np.zeros(300_000, "i1")
+    expected[places // 1000] = values
+    with sk.Mesh(2, memory_limit=32 * MiB) as mesh:
+        base, x = idle(mesh), sk.zeros(300_000_000, dtype="i1").persist()
+        x[places] = values
+        assert np.array_equal(x[::1000].to_numpy(), expected)
+        growth = grown(mesh, base)
+    assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
+
+
+@case("promise", seconds=180, measured=True)
+def the_q_of_a_wide_block_stays_within_a_tiny_limit():
+    """It has the bits that it has with no limit."""
+    with sk.Mesh(1):
+        expected = np.linalg.qr(noise((8000, 1000))).Q.to_numpy()
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        base, q = idle(mesh), np.linalg.qr(noise((8000, 1000))).Q.persist()
+        growth = grown(mesh, base)
+        assert np.array_equal(q.to_numpy(), expected)
+    assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
+
+
 @case("promise", seconds=180, measured=True)
 def qr_of_a_wide_block_stays_within_a_tiny_limit():
     """Cause: a plan takes the block to be on disk, but the worker holds about all of it."""
@@ -665,7 +689,6 @@ def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
     check_product_of_flattened_maps((37, 6, 20000))
 
 
-@known_bug
 @case("promise", seconds=180, measured=True)
 def interpolation_by_scipy_keeps_to_the_limit():
     """Cause: each worker imports xarray, pandas and SciPy, which no plan counts."""

@@ -469,7 +469,6 @@ def eigsh_with_a_shift_takes_minutes_and_then_fails():
             assert "sigma" in str(error), f"the refusal does not say what is amiss: {error}"
 
 
-@known_bug
 @case("promise")
 def a_spectrum_with_overlapping_segments_passes_the_memory_limit():
     """P17. Plain use: `welch` of ten years at 300 places (8 MiB), with a year's segments five days
@@ -683,7 +682,6 @@ def tf2zpk_gives_its_roots_in_another_order_by_the_array_api():
         assert_close(got, scipy.signal.tf2zpk(above, below)[0])
 
 
-@known_bug
 @case("promise")
 def pandas_array_widens_singles():
     """K21. P12, P41. Rare: `pd.array(x)`. Expected `Float32`, and got `Float64`."""

@@ -47,7 +47,7 @@ SPREAD = [
     lambda x: interpolate.CubicSpline(T, x[[*range(11), 0]], bc_type="periodic")([3.5, 40]),
     lambda x: lenient(interpolate.interp1d(T, x, axis=0)),
     lambda x: signal.convolve2d(x, X[:4, :3], "same", "circular"),
-    lambda x: stats.kstest(x, "norm", args=(x.mean(), x.std())).pvalue,
+    lambda x: stats.kstest(x, "logistic", args=(x.mean(), x.std())).pvalue,
     lambda x: stats.tmean(x + 10, (10.2, 11), axis=0),
     lambda x: stats.tstd(x * np.arange(5), (2, None), axis=0),
     lambda x: stats.tmax((x * np.arange(5) * -9).astype(int), -20, axis=0),

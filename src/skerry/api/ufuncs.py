@@ -14,7 +14,7 @@ from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
 from skerry.api.functions.manipulation import expand_dims
-from skerry.api.functions.reducing import axes_of, for_long_runs, prepared, reduce
+from skerry.api.functions.reducing import axes_of, for_long_runs, prepared, reduce, reduce_by_group
 from skerry.api.functions.sorting import searchsorted
 from skerry.api.functions.subscripts import write_result
 from skerry.api.memory_order import set_order
@@ -33,6 +33,7 @@ _PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
 }
 # NumPy's vector loops for these reduce wrongly along the last axis, where `_lines` puts every axis.
 _MISREDUCED = np.power, np.arctan2
+_FEW_STRETCHES = 8  # elements of a shard, for each that `reduceat` gives
 _SKIPPING_NAN: dict[np.ufunc, Any] = {np.fmax: statistics.nanmax, np.fmin: statistics.nanmin}
 
 
@@ -62,6 +63,8 @@ def array_ufunc(
         options["dtype"] = dtype_for(targets[0], inputs[:1])
         if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
             options["dtype"] = dtype_for(targets[0], inputs[:1], integers=True)
+    if ufunc is np.power and method == "__call__" and mask is not True:
+        inputs = inputs[0], _exponents_within(mask, inputs[1])
     computed = _METHODS[method](ufunc, *inputs, **options)
     results = []
     for result, out in zip(computed if ufunc.nout > 1 else [computed], targets, strict=True):
@@ -80,6 +83,13 @@ def array_ufunc(
             set_order(result, order)
         results.append(result if out is None else write_result(out, result))
     return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _exponents_within(mask: Any, exponents: Any) -> Any:
+    """Every element is computed, so a negative integer that is left out must not raise."""
+    if is_weak(exponents) or (given := as_array(exponents)).dtype.kind != "i":
+        return exponents
+    return elementwise.where(mask, given, 0)
 
 
 @functools.cache
@@ -182,10 +192,15 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     firsts = x[(*before, starts)].astype(final, copy=False)
     if not starts.size:
         return firsts
-    totals = full_like(firsts, MONOIDS[monoid].identity(work), work)
     stretches = searchsorted(as_array(starts), arange(starts[0], x.shape[axis]), side="right") - 1
-    rest = Array(terms)[(*before, slice(starts[0], None))].astype(work, copy=False)
-    subscripts.ufunc_at(MONOIDS[monoid].combine, totals, (*before, stretches), rest)
+    rest = Array(terms)[(*before, slice(starts[0], None))]
+    if work != final and _FEW_STRETCHES * len(starts) * x.mesh.size <= x.shape[axis]:
+        # This widens a tile at a time, but each worker has room for every stretch.
+        totals = reduce_by_group(monoid, rest, stretches, len(starts), axis, work)
+    else:
+        totals = full_like(firsts, MONOIDS[monoid].identity(work), work)
+        wide = rest.astype(work, copy=False)
+        subscripts.ufunc_at(MONOIDS[monoid].combine, totals, (*before, stretches), wide)
     empty = np.append(np.diff(starts) == 0, False).reshape(-1, *[1] * (x.ndim - axis - 1))
     return elementwise.where(empty, firsts, totals.astype(final, copy=False))
 

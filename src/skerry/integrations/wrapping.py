@@ -25,6 +25,8 @@ _CONTENTS = ("_variables", "_variable", "_data", "_original_obj", "array", "_key
 # With SciPy and Numba, flox takes a worker about 170 MiB, and with xarray, pandas takes about 80,
 # as does `scipy.stats`. The rest of each fits in the margin by which it may pass its limit.
 _IMPORTS = {"flox": 128 * MiB, "pandas": 32 * MiB, "scipy.stats": 32 * MiB}
+# These take about 180 MiB (with the libraries of arrays that xarray looks for), 130 and 115.
+_IMPORTS |= {"xarray": 128 * MiB, "numbagg": 80 * MiB, "scipy.interpolate": 64 * MiB}
 
 
 def array_in(things: Iterable[Any]) -> Array | None:

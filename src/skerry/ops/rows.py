@@ -185,6 +185,14 @@ def one_split(layout: Layout, dims: Sequence[int]) -> Layout:
     )
 
 
+def one_sender(side: Side) -> Side:
+    """All of its rows on one of the workers that share them, who then sends them in order."""
+    layout, (first, *_) = side.layout, side.dims
+    cuts = 0, *[layout.shape[first]] * layout.ways(side.axes)
+    rest = (Dim.whole(layout.shape[d]) for d in side.dims[1:])
+    return side.renumbered(first, [Dim.cut(sorted(side.axes), cuts), *rest])
+
+
 @dataclass(frozen=True)
 class Pull:
     """`here[...] = there[...]`: integer indexing, and assignment through a mask."""
@@ -331,7 +339,7 @@ class Turns:
         self._parts, self._part = layout.dims[split].parts, layout.part(split, rank)
         self._length = math.prod(layout.local_shape(rank)[d] for d in side.dims if d >= split)
         count = self._parts * math.prod(layout.shape[d] for d in side.dims if d < split)
-        self._latest = memory.usage.count(np.zeros(rows, np.min_scalar_type(count)))
+        self._latest = Rows(memory.zeros((rows,), np.min_scalar_type(count)), (0,))
 
     def of(self, rows: np.ndarray | slice) -> np.ndarray:
         turns = numbers(rows) // max(1, self._length) * self._parts + self._part
@@ -339,8 +347,8 @@ class Turns:
 
     def claim(self, rows: np.ndarray, turns: np.ndarray) -> np.ndarray:
         """Which of one worker's writes are the latest so far."""
-        wins = turns >= self._latest.take(rows)
-        self._latest[rows[wins]] = turns[wins]
+        wins = turns >= self._latest.get(rows, ())
+        self._latest.set(rows[wins], (), turns[wins])
         return wins
 
 

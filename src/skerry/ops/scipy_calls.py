@@ -10,6 +10,8 @@ from typing import Any, Literal, Self
 
 import numpy as np
 
+from skerry.layout.tiles import Box, tiles
+
 Slot = int | str  # where an argument was given: its position, or its keyword
 Path = tuple[int | str, ...]  # the way to an array in a result, by items and attributes
 Axes = tuple[int, ...]
@@ -101,6 +103,30 @@ class OnBlocks:
             found = dict(leaves(self.call.having(given)()))
         results = [(_unmasked(found[path]), own) for path, own in self.results]
         return [np.moveaxis(x, own, last(len(own))) if x.ndim else x for x, own in results]
+
+
+@dataclass(frozen=True)
+class OnFewLines(OnBlocks):
+    """For a function that takes far more memory than its lines do."""
+
+    most: int = 1  # lines at a time
+
+    def results_for(self, blocks: Sequence[np.ndarray]) -> list[np.ndarray]:
+        batch, outs = np.broadcast_shapes(*(x.shape[:-1] for x in blocks)), list[np.ndarray]()
+        if math.prod(batch) <= self.most:
+            return super().results_for(blocks)
+        for box in tiles(batch, self.most):
+            found = super().results_for([_lines_in(x, box) for x in blocks])
+            outs = outs or [np.empty(batch + x.shape[len(batch) :], x.dtype) for x in found]
+            for out, x in zip(outs, found, strict=True):
+                out[box] = x
+        return outs
+
+
+def _lines_in(x: np.ndarray, box: Box) -> np.ndarray:
+    """Those of an operand that broadcasts to the batch."""
+    sides = zip(box[len(box) + 1 - x.ndim :], x.shape)
+    return x[tuple(side if size > 1 else slice(None) for side, size in sides)]
 
 
 def _unmasked(x: Any) -> np.ndarray:

@@ -5,8 +5,10 @@ double precision, since single precision would hide a lack of rank. Only the fir
 reflections, which are as large as the matrix, are rounded to its dtype.
 """
 
+import functools
 import itertools
 import math
+import operator
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -15,6 +17,7 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
+from skerry.ops.dense_blocks import subtract_product
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
@@ -22,8 +25,7 @@ from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
 from skerry.worker.spill import spill
 
 _NARROW = 32  # columns that LAPACK is given at once
-
-
+_PANEL, _WIDE = 128, 256  # columns that are taken at a time, of a block that has more than `_WIDE`
 _FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fairly tall
 
 
@@ -34,7 +36,7 @@ def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
     for layout, above in _levels(operands[0].layout):
         results = (Spec(above, _double(dtype)), Spec(layout, dtype))[: 1 + with_q]
         in_place, dtype = with_q and dtype == _double(dtype), _double(dtype)
-        kernel = Triangulate(0 if in_place else _block_bytes(layout, dtype))
+        kernel = Triangulate(_workspace(layout, dtype, with_block=not in_place))
         x = plan.compute(kernel, [plan.align(x, layout)], *results)
         vectors += [x + 1] * with_q
     return plan.returning(_everywhere(plan, x), *vectors)
@@ -46,7 +48,8 @@ def q_times(operands: Operands, policy: Policy) -> Plan:
     plan, x = Draft("q times", operands, policy), 0
     for slot in range(len(operands) - 1, 0, -1):
         x = plan.align(x, _triangles(operands[slot].layout))
-        x = plan.compute(Reflect(), [x, slot], operands[slot])
+        square = operands[slot].shape[1] ** 2 * operands[slot].dtype.itemsize
+        x = plan.compute(Reflect(square), [x, slot], operands[slot])
     return plan.returning(x)
 
 
@@ -58,7 +61,8 @@ def projection(operands: Operands, policy: Policy) -> Plan:
     for layout, above in _levels(operands[0].layout):
         slots = [plan.align(x, layout), plan.align(b, layout.with_dim(1, whole))]
         results = Spec(above, operands[0].dtype), Spec(above.with_dim(1, whole), dtype)
-        x = plan.compute(Project(_block_bytes(layout, operands[0].dtype)), slots, *results)
+        steps = layout.shape[1] * whole.size * _double(dtype).itemsize
+        x = plan.compute(Project(_workspace(layout, operands[0].dtype) + steps), slots, *results)
         b = x + 1
     return plan.returning(_everywhere(plan, x), _everywhere(plan, b))
 
@@ -141,11 +145,11 @@ def triangle_rows(rows: int, columns: int) -> int:
     return min(rows, _count(rows, columns) * columns)
 
 
-def _block_bytes(layout: Layout, dtype: np.dtype) -> int:
-    """The most that `_room_for` takes on any worker."""
+def _workspace(layout: Layout, dtype: np.dtype, with_block: bool = True) -> int:
+    """The most bytes that a block of rows and a panel of it take on any worker."""
     rows, columns = layout.dims[0].lengths, layout.shape[1]
     longest = max(-(-n // _count(n, columns)) for n in set(rows))
-    return longest * columns * _double(dtype).itemsize
+    return longest * (columns * with_block + _PANEL * (columns > _WIDE)) * _double(dtype).itemsize
 
 
 def _count(rows: int, columns: int) -> int:
@@ -166,9 +170,10 @@ class Triangulate(Kernel):
             in_place = len(outs) > 1 and outs[1].dtype == outs[0].dtype
             block = outs[1][rows] if in_place else _room_for(x, rows)
             scales = _factorise(x, rows, block, outs[0][place])
-            np.fill_diagonal(block[: len(scales)], scales)
+            for part in _panels(len(scales)):
+                np.fill_diagonal(block[part, part], scales[part])
             if len(outs) > 1 and not in_place:
-                outs[1][rows] = block
+                _copy(outs[1][rows], block)
             del block  # which the next one would otherwise join
         return outs
 
@@ -187,13 +192,17 @@ class Project(Kernel):
             block = _room_for(x, rows)
             scales = _factorise(x, rows, block, triangles[place])
             vectors, count = block[:, : len(scales)], len(scales)
-            inner = sum(
-                vectors[part].conj().T @ read_contiguous(b, (_among(part, rows), columns))
-                for (part,) in tiles(block.shape[:1], max(512, 2 * TILE // b.shape[1]))
-            )
-            steps = joined(_inner(vectors, vectors), scales).conj().T @ inner
-            out[place] = read(b, (_among(slice(0, count), rows), columns)) - vectors[:count] @ steps
-            del block, vectors  # which the next one would otherwise join
+            steps = memory.empty((count, b.shape[1]), _double(out.dtype))
+            _copy(steps, 0)
+            for strip in _strips(len(block), b.shape[1], 2 * TILE, x.shape[1]):
+                given = read_contiguous(b, (_among(strip, rows), columns))
+                for part in _panels(count):
+                    steps[part] += vectors[strip, part].conj().T @ given
+            _times_joined(vectors, scales, steps, adjoint=True)
+            for part in _panels(count):
+                given = read(b, (_among(part, rows), columns))
+                out[place][part] = given - _product(vectors[part], steps)
+            del block, vectors, steps  # which the next ones would otherwise join
         return [triangles, out]
 
 
@@ -201,20 +210,26 @@ class Project(Kernel):
 class Reflect(Kernel):
     """Multiplies each block's Q by its rows of the first operand, over its Householder vectors."""
 
-    accumulates = True
+    scratch: int = 0
+    accumulates = spills_buffers = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])
         for rows, place in blocks(*out.shape):
-            spill.trim()
-            block, given = out[rows], np.ascontiguousarray(above[place], out.dtype)
-            count = len(given)
-            vectors, scales = block[:, :count], block.diagonal().copy()
-            np.fill_diagonal(vectors, 1)
-            steps = -(joined(_inner(vectors, vectors), scales) @ (vectors[:count].conj().T @ given))
-            for part in _strips(block):
-                block[part] = vectors[part] @ steps
-            block[:count] += given
+            block, given = out[rows], above[place]
+            count, steps = len(given), memory.empty(given.shape, out.dtype)
+            vectors, scales = block[:, :count], np.empty(count, out.dtype)
+            _copy(steps, given)
+            for part in _panels(count):
+                scales[part] = block[part, part].diagonal()
+                np.fill_diagonal(block[part, part], 1)
+                steps[part] = -_inner(vectors[part.start : count, part], steps[part.start :])
+            _times_joined(vectors, scales, steps, adjoint=False)
+            for strip in _strips(*block.shape):
+                block[strip] = _product(vectors[strip], steps)
+            for part in _panels(count):
+                block[part] += spill.gathered(given[part]).astype(out.dtype, copy=False)
+            del steps
         return [out]
 
 
@@ -239,12 +254,28 @@ def _among(part: slice, rows: slice) -> slice:
 
 def _factorise(x: Local, rows: slice, block: np.ndarray, triangle: np.ndarray) -> np.ndarray:
     """Fill `block` with the Householder vectors of these rows of `x`, and give their scales."""
-    for part in _strips(block):
+    for part in _strips(*block.shape):
         block[part] = read(x, (_among(part, rows), slice(0, x.shape[1])))
-    triangle[...] = 0
+    _copy(triangle, 0)
     scales = np.empty(len(triangle), block.dtype)
-    _householder(block, triangle, scales)
+    (_in_panels if len(scales) > _WIDE else _householder)(block, triangle, scales)
     return scales
+
+
+def _in_panels(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) -> None:
+    """As `_householder`, but with nothing as large as the triangle in memory, and with one pass
+    over the block for each panel, since both may be on disk."""
+    room = memory.empty((len(block), _PANEL), block.dtype)
+    for part in _panels(len(scales)):
+        own, rest = block[part.start :, part], block[part.start :, part.stop :]
+        width = own.shape[1]
+        _copy(panel := room[part.start :, :width], own)
+        _householder(panel, triangle[part, part], scales[part])
+        steps = joined(_inner(panel, panel), scales[part]).conj().T @ _inner(panel, rest)
+        for strip in _strips(len(panel), block.shape[1]):
+            own[strip] = panel[strip]
+            subtract_product(rest[strip], panel[strip], steps)
+        triangle[part, part.stop :], rest[:width] = rest[:width], 0
 
 
 def _householder(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) -> None:
@@ -262,22 +293,62 @@ def _householder(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) ->
     left, right = block[:, :half], block[:, half:]
     _householder(left, triangle[:half, :half], scales[:half])
     steps = joined(_inner(left, left), scales[:half]).conj().T @ _inner(left, right)
-    for part in _strips(block):
+    for part in _strips(rows, columns):
         right[part] -= left[part] @ steps
     triangle[:half, half:] = right[:half]
     right[:half] = 0
     _householder(right[half:], triangle[half:, half:], scales[half:])
 
 
-def _strips(block: np.ndarray) -> Iterator[slice]:
-    """A few rows at a time, so that temporaries stay small."""
-    return (box[0] for box in tiles(block.shape[:1], max(512, 4 * TILE // block.shape[1])))
+def _times_joined(vectors: np.ndarray, scales: np.ndarray, x: np.ndarray, adjoint: bool) -> None:
+    """Turn `x` into T @ x or T* @ x, by substitution. Only a panel's own T is ever formed."""
+    count = len(scales)
+    for part in _panels(count, backwards=not adjoint):
+        done = slice(0, part.start) if adjoint else slice(part.stop, count)
+        own, others = vectors[part.start :, part], vectors[part.start :, done]
+        if others.size:
+            x[part] -= _product(_inner(own, others), x[done])
+        t = joined(_inner(own, own), scales[part])
+        x[part] = (t.conj().T if adjoint else t) @ x[part]
+
+
+def _panels(count: int, backwards: bool = False) -> Iterator[slice]:
+    width = _PANEL if count > _WIDE else _WIDE
+    for start in range(0, count, width)[:: -1 if backwards else 1]:
+        spill.trim()
+        yield slice(start, min(start + width, count))
+
+
+def _strips(rows: int, columns: int, usual: int = 4 * TILE, beside: int = 0) -> Iterator[slice]:
+    """A few rows at a time, so that temporaries stay small, as do the spilled pages that are
+    touched, there or in as many rows of `beside` columns."""
+    least = min(512, max(32, 8 * TILE // max(columns, beside)))
+    for (part,) in tiles((rows,), least if beside > _WIDE else max(least, usual // columns)):
+        spill.trim()
+        yield part
+
+
+def _copy(into: np.ndarray, source: Any) -> None:
+    for part in _strips(len(into), into.strides[0] // into.itemsize):
+        into[part] = spill.gathered(source[part]) if np.ndim(source) else source
 
 
 def _inner(a: np.ndarray, b: np.ndarray) -> Any:
-    if a.dtype.kind == "c":
-        return sum(a[part].conj().T @ b[part] for part in _strips(a))
-    return a.T @ b
+    """a* @ b, where `a` is no wider than a panel."""
+    row = b.strides[0] // b.itemsize
+    if a.dtype.kind != "c" and row <= _WIDE:
+        return a.T @ b
+    products = (a[part].conj().T @ b[part] for part in _strips(len(a), row))
+    return functools.reduce(operator.iadd, products)
+
+
+def _product(a: np.ndarray, b: np.ndarray) -> Any:
+    """a @ b, where `a` has few rows."""
+    first = next(parts := _panels(len(b)))
+    total = a[:, first] @ b[first]
+    for part in parts:
+        subtract_product(total, -a[:, part], b[part])
+    return total
 
 
 def joined(products: np.ndarray, scales: np.ndarray) -> np.ndarray:

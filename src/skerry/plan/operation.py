@@ -69,9 +69,18 @@ def rule(function: _R) -> _R:
     return function
 
 
-def common_shape(name: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+def broadcast_shapes(*shapes: Any) -> tuple[int, ...]:
+    """NumPy's function takes up to 32 dimensions, though its arrays may have 64."""
     try:
         return np.broadcast_shapes(*shapes)
+    except RuntimeError:
+        front, back = zip(*((x[:-32], x[-32:]) for x in shapes))
+        return np.broadcast_shapes(*front) + np.broadcast_shapes(*back)
+
+
+def common_shape(name: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+    try:
+        return broadcast_shapes(*shapes)
     except ValueError:
         raise ValueError(
             f"{name}: shapes {' and '.join(map(str, shapes))} could not be broadcast together; "

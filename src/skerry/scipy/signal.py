@@ -1,15 +1,22 @@
 """`scipy.signal`: filters and spectra along an axis, and small filters over a neighbourhood."""
 
+from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.ops.scipy_calls import Axes, Call, Path
+from skerry.ops.scipy_calls import Axes, Call, OnBlocks, OnFewLines, Path
+from skerry.plan.kernel import ShapeDtype
 from skerry.scipy._extremes import Ordered
 from skerry.scipy._halos import Halo
-from skerry.scipy._lines import Lines, axes_of, leading, trailing
+from skerry.scipy._lines import Lines, arrays_among, axes_of, leading, trailing
 from skerry.scipy._tables import Handler, argument, by_scipy, changed, each, publish, slot_of, takes
+from skerry.units import MiB
+
+_COPIES = 48  # bytes for each element of a padded segment
+_SEGMENTS = 32 * MiB  # that a worker takes at once, unless one line has more
 
 
 def _sosfilt(call: Call) -> Any:
@@ -33,7 +40,25 @@ class _Spectral(Lines):
         """A function is given every line's segments at once, and might mix them."""
         if callable(argument(call, "detrend")):
             return by_scipy(call, 'needs detrend="constant", "linear" or False, and not a function')
-        return super().__call__(call)
+        length, nbytes = _segment_bytes(call)
+        row = replace(self, workspace=max(self.workspace, nbytes // length))
+        return Lines.__call__(row, call)
+
+    def on_workers(self, function: OnBlocks, wanted: Sequence[ShapeDtype], call: Call) -> OnBlocks:
+        most = max(1, _SEGMENTS // _segment_bytes(call)[1])
+        return OnFewLines(function.call, function.operands, function.results, most)
+
+
+def _segment_bytes(call: Call) -> tuple[int, int]:
+    """The length of a line, and the memory that its segments take, with overlaps and padding."""
+    lines = (call.given[slot] for slot in arrays_among(call, ("x", "y")))
+    length = max([1, *(np.shape(x)[argument(call, "axis")] for x in lines)])
+    window, overlap = argument(call, "window"), argument(call, "noverlap", 0)
+    is_named = isinstance(window, (str, tuple)) or not np.ndim(window)
+    size = min(length, int(argument(call, "nperseg", length) or (256 if is_named else len(window))))
+    step = max(1, size - int(size // 2 if overlap is None else overlap))
+    padded = max(1, size, int(argument(call, "nfft") or 0))
+    return length, _COPIES * padded * -(-length // step)
 
 
 def _same_size(call: Call) -> Any:

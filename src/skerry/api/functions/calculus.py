@@ -174,8 +174,11 @@ def _steps(spacing: Any, length: int) -> Any:
         raise ValueError("distances must be scalars, or 1d and as long as their dimension")
     points = spacing if isinstance(spacing, Array) else np.asarray(unmasked(spacing))
     steps = np.diff(points.astype(float) if points.dtype.kind in "iu" else points)
-    known = not isinstance(steps, Array) or not steps.mesh.dry_run
-    return steps[0] if known and (steps == steps[0]).all() else as_array(steps)
+    is_even = (steps == steps[0]).all()
+    if isinstance(is_even, Array) and is_even.mesh.dry_run:
+        is_even.persist()  # the batch ends here in a real run, which reads it
+        return as_array(steps)
+    return steps[0] if is_even else as_array(steps)
 
 
 def _weighted(weights: Sequence[Any], terms: Sequence[Array]) -> Array:

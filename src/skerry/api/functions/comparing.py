@@ -11,6 +11,7 @@ from skerry.api.calls import operation, publish, variant
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.elementwise import isnan, round, trunc, where
 from skerry.ops.elementwise import Bound
+from skerry.plan.operation import broadcast_shapes
 
 around = round
 
@@ -44,7 +45,7 @@ def array_equal(a1: Any, a2: Any, /, equal_nan: bool = False) -> bool:
 @operation
 def array_equiv(a1: Any, a2: Any, /) -> bool:
     try:
-        np.broadcast_shapes(np.shape(a1), np.shape(a2))
+        broadcast_shapes(np.shape(a1), np.shape(a2))
     except ValueError:
         return False
     return bool((as_array(a1) == as_array(a2)).all())

@@ -20,6 +20,7 @@ from skerry.driver import operations
 from skerry.driver.data import sources
 from skerry.driver.program.graph import Value
 from skerry.ops import views
+from skerry.plan.operation import broadcast_shapes
 
 Axes = int | Sequence[int]
 
@@ -149,7 +150,7 @@ def flip(x: Array, /, axis: Axes | None = None) -> Array:
 
 @operation_with(chunks=chunks.broadcast)
 def broadcast_to(x: Array, /, shape: Axes) -> Array:
-    new = np.broadcast_shapes(shape)
+    new = broadcast_shapes(shape)
 
     def take(whole: Value) -> Value:
         return whole if whole.shape == new else operations.apply(views.broadcast, [whole], new)[0]
@@ -163,7 +164,7 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
 @operation
 def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
     operands = [as_array(x) for x in arrays]
-    shape = np.broadcast_shapes(*(x.shape for x in operands))
+    shape = broadcast_shapes(*(x.shape for x in operands))
     return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in operands)
 
 

@@ -76,6 +76,8 @@ def polyfit(
     residuals = squared(weighted(curve - columns)).sum(0)
     if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
         rank = (singular > cut_off(rcond) * singular[0]).sum(dtype=np.int32)
+        if len(x) > deg + 1 and x.mesh.dry_run:
+            rank.persist()  # the batch ends here in a real run, which reads it
         exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
         return coefficients, residuals[:0] if exact else residuals, rank, singular, rcond
     if cov != "unscaled" and len(x) <= deg + 1:

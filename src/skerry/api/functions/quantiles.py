@@ -94,8 +94,11 @@ def _reduce(
     else:
         skip_nan = numpys.func in _SKIPPING_NAN
         holds_places = q.dtype.kind == "f" and length <= float(np.finfo(q.dtype).max)
-        precision = q.dtype if holds_places else np.dtype(float)
-        wanted = Quantiles(tuple(q.ravel().tolist()), precision, method, skip_nan, axes, dtype)
+        # From NumPy 2.6, a half has its place worked out in doubles, and only its weight rounded.
+        in_halves = q.dtype == np.float16 and np.lib.NumpyVersion(np.__version__) >= "2.6.0"
+        precision = q.dtype if holds_places and not in_halves else np.dtype(float)
+        shares = tuple(q.ravel().tolist())
+        wanted = Quantiles(shares, precision, method, skip_nan, axes, dtype, in_halves)
         (result,) = operations.apply(quantiles, [value], wanted)
         result = operations.reshape(result, shape) if q.ndim > 1 else result
         result = result if q.ndim else rearranged(result, tuple(range(1, len(result.shape))))

@@ -24,6 +24,7 @@ from skerry.ops.grouping import GroupReduce, group_reduction, runs_long, sparse_
 from skerry.ops.origins import cuts_of
 from skerry.ops.segments import Totalling, reduction_at_origin, segment_totals
 from skerry.ops.windows import Rolled, Rolling, window_reduction
+from skerry.plan.operation import broadcast_shapes
 
 Term = Callable[[Array], Array]
 _Each = Callable[[Value], Value]
@@ -270,7 +271,7 @@ def masked(x: Value, mask: Any, fill: Any) -> Value:
     """`x`, with `fill` for what a reduction's `where` leaves out."""
     if (mask.dtype if isinstance(mask, Array) else np.asarray(mask).dtype).kind != "b":
         raise TypeError("`where` must be an array of booleans")
-    if np.broadcast_shapes(np.shape(mask), x.shape) != x.shape:
+    if broadcast_shapes(np.shape(mask), x.shape) != x.shape:
         raise ValueError(f"`where` of shape {np.shape(mask)} does not broadcast to {x.shape}")
     return elementwise.where(mask, Array(x), np.array(fill, x.dtype))._get()
 

@@ -32,6 +32,7 @@ from skerry.ops.lookups import Interpolated, Lookup, Member, Position, Side, dig
 from skerry.plan.kernel import ShapeDtype
 
 _INTP = np.dtype(np.intp)
+_MOST_KEYS = 64  # for `lexsort`, which takes a sort for each
 
 
 def _sorted(
@@ -293,11 +294,25 @@ def setxor1d(ar1: Any, ar2: Any, /) -> Array:
     return sort(concat([setdiff1d(ar1, ar2), setdiff1d(ar2, ar1)]))
 
 
+def _few_keys(rows: Array) -> Array:
+    """Shorter rows that sort in the same order. Each turn makes one key of two columns' ranks."""
+    while rows.shape[1] > _MOST_KEYS and len(rows) < 2**31:
+        ordered = take_along_axis(rows, order := argsort(rows, 0), 0)
+        rises = zeros((1, rows.shape[1]), bool)
+        differs: Any = False
+        for part in (ordered.real, ordered.imag) if rows.dtype.kind == "c" else (ordered,):
+            a, b = part[:-1], part[1:]
+            differs = differs | ((a != b) & ((a == a) | (b == b)))
+        ranks = take_along_axis(cumsum(concat([rises, differs]), 0), argsort(order, 0), 0)
+        ranks = concat([ranks, ranks[:, -1:]], axis=1) if ranks.shape[1] % 2 else ranks
+        rows = ranks[:, ::2] * len(rows) + ranks[:, 1::2]
+    return rows
+
+
 def _distinct_slices(x: Array, axis: int) -> _All:
-    """It takes a sort for each element of a slice, so they should be short."""
     length = x.shape[axis]
     rows = moveaxis(x, axis, 0).reshape(length, x.size // max(length, 1))
-    ranking = lexsort(list(rows.T)[::-1]) if rows.size else arange(length)
+    ranking = lexsort(list(_few_keys(rows).T)[::-1]) if rows.size else arange(length)
     rows = rows[ranking]
     new = concat([ones(min(length, 1), bool), (rows[1:] != rows[:-1]).any(1)])
     (starts,), inverse = new.nonzero(), zeros(length, _INTP)

@@ -19,6 +19,7 @@ from skerry.ops import indexing, masks, placing
 from skerry.ops.indexing import ascending_cuts, check_bounds
 from skerry.plan import Plan
 from skerry.plan.engine import plan_for
+from skerry.plan.operation import broadcast_shapes
 
 Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
 
@@ -78,7 +79,7 @@ def write_result(out: Any, result: Array) -> Any:
         )
     if result.shape == out.shape:
         out._write(fitted(result, out, out.shape))
-    elif np.broadcast_shapes(result.shape, out.shape) == out.shape:
+    elif broadcast_shapes(result.shape, out.shape) == out.shape:
         out._write(fitted(result, out, out.shape), select(..., out.shape).view())
     else:
         raise ValueError(f"a result of shape {result.shape} does not fit into shape {out.shape}")
@@ -192,7 +193,7 @@ class Key:
                 [(index, None) for index in _indices_of(x)] if x.dtype == bool else [(x, axis)]
             )
         try:
-            shape = np.broadcast_shapes(*(index.shape for index, _ in indices))
+            shape = broadcast_shapes(*(index.shape for index, _ in indices))
         except ValueError:
             raise IndexError(
                 "shape mismatch: indexing arrays could not be broadcast together with shapes "
@@ -324,7 +325,7 @@ def _in_turns(
     indices: list[Index], values: Value, place: int
 ) -> Iterator[tuple[list[Index], Value]]:
     """A large assignment, in order, in pieces if its indices or values must first be moved."""
-    shape = np.broadcast_shapes(*(index.shape for index in indices))
+    shape = broadcast_shapes(*(index.shape for index in indices))
     specs, policy = transfers.specs_of(indices), values.program.policy
     if indexing.scatters_at_once(specs, values.spec, policy, place):
         yield indices, values

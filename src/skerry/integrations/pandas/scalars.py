@@ -122,6 +122,13 @@ def _reading_arguments(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     return original(*map(_with_scalars_read, args), **named)
 
 
+@wraps("pandas:array", "pandas:Series.case_when")
+def _reading_arrays(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """They too choose a dtype, and would take our arrays for lists."""
+    named = {name: _read(x) for name, x in kwargs.items()}
+    return _reading_arguments(original, *map(_read, args), **named)
+
+
 @wraps(
     "pandas.core.construction:sanitize_array",
     "pandas.core.internals.blocks:maybe_coerce_values",

@@ -22,7 +22,7 @@ from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
 from skerry.errors import MeshError, PlanError
 from skerry.integrations import points
-from skerry.integrations.wrapping import Function, sk
+from skerry.integrations.wrapping import Function, array_in, count_import, sk
 from skerry.ops.arguments import OnCopies, OnPythonNumbers
 from skerry.shipping.capture import Guarded, Restored, WithConstants
 from skerry.units import MiB, format_bytes
@@ -39,8 +39,11 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
         options["output_dtypes"] = [_interpolated_dtype(func, *args)]
     if not options.get("vectorize") and _is_at_points(func, *args):
         return _at_points(func, *args, dtype=options["output_dtypes"][0])
-    if _is_linear_interpolation(func, *args):
-        return _interpolated(*args, *options["output_dtypes"])
+    if method := _plain_method(func, *args):
+        along: Function = _linear if method == "linear" else functools.partial(_nearest, func)
+        return along(*args, *options["output_dtypes"])
+    if (library := _library_of(func)) and (x := array_in(args)) is not None:
+        count_import(x, library)
     if options.get("vectorize") and not re.search(r"\w", signature):  # no core dimensions
         stated = options.get("output_dtypes")
         is_real = stated is not None and all(np.dtype(x).kind != "c" for x in np.ravel(stated))
@@ -220,26 +223,57 @@ def _at_points(func: Any, x: Array, *coordinates: Any, dtype: Any) -> Array:
     return points.interpolated(x, x.ndim - count, grid, places, method, fill, np.dtype(dtype))
 
 
-def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
-    """Whether this is the call that xarray's `interp` makes for one plain dimension."""
-    # SciPy has another formula for a single series, which keeps a value that is beside a gap.
-    if not _is_interpolation(func) or x.ndim == 1:
-        return False
+def _library_of(func: Any) -> str | None:
+    """The largest that a worker must import, if xarray has chosen this function for its work."""
+    bare = getattr(unwrap(func), "func", func)
+    if bare is getattr(xarray.core.missing, "func_interpolate_na", ...):
+        is_numpys = xarray.core.missing.NumpyInterpolator in unwrap(func).args
+        return "pandas" if is_numpys else "scipy.interpolate"
+    if _is_interpolation(func):
+        # For these it indexes the block, and so imports every library of arrays that it knows.
+        is_indexed = unwrap(func).keywords["interp_kwargs"].get("method") in points.METHODS
+        return "xarray" if is_indexed else "scipy.interpolate"
+    return "numbagg" if type(bare).__module__.partition(".")[0] == "numbagg" else None
+
+
+def _plain_method(func: Any, x: Any, *coordinates: Any) -> str | None:
+    """If this is the call that xarray's `interp` makes for one plain dimension, by a method that
+    needs no SciPy. To import that and xarray would cost each worker 200 MiB."""
+    if not _is_interpolation(func) or not isinstance(x, Array):
+        return None
     options = {"bounds_error": False, **unwrap(func).keywords["interp_kwargs"]}
-    is_usual = options == {"bounds_error": False, "method": "linear"}
+    method = options.pop("method", None)
+    # SciPy has another formula for a single series, which keeps a value that is beside a gap.
+    is_known = method == "nearest" or (method == "linear" and x.ndim > 1)
+    is_usual = is_known and options == {"bounds_error": False}
     are_plain = all(type(c) is np.ndarray and c.ndim == 1 for c in coordinates)
     if not (is_usual and are_plain and len(coordinates) == 2 and x.dtype.kind == "f"):
-        return False
+        return None
     known, kinds = coordinates[0], {c.dtype.kind for c in coordinates}
     is_own_dimension = bool(unwrap(func).keywords["result_coord_core_dims"][0])
     if not (is_own_dimension and (kinds <= {"i", "f"} or kinds == {"M"})):
-        return False
-    return len(known) > 1 and bool((known[1:] > known[:-1]).all())
+        return None
+    return str(method) if len(known) > 1 and (known[1:] > known[:-1]).all() else None
 
 
-def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) -> Any:
-    """Along the last dimension, by SciPy's formula. Importing SciPy and xarray would cost each
-    worker 200 MiB, which no plan counts."""
+def _nearest(func: Any, x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) -> Any:
+    """xarray's own function chooses the places, here in the script, so ties fall as they would."""
+    places = func(np.arange(float(len(known))), known, wanted)
+    is_outside, order = np.isnan(places), _memory_order(x)
+    before = (slice(None),) * order.index(x.ndim - 1)
+    maps = sk.permute_dims(x, order)[*before, np.where(is_outside, 0, places).astype(np.intp)]
+    taken = sk.permute_dims(maps.astype(dtype), np.argsort(order).tolist())
+    return sk.where(is_outside, dtype.type(np.nan), taken) if is_outside.any() else taken
+
+
+def _memory_order(x: Array) -> list[int]:
+    """xarray has transposed the dimension to the end, and rows are best taken as they lie."""
+    strides = x._mimic().strides
+    return sorted(range(x.ndim), key=lambda d: -abs(strides[d]))
+
+
+def _linear(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) -> Any:
+    """Along the last dimension, by SciPy's formula."""
     if known.dtype.kind == "M":
         known, wanted = ((dates - known[0]) / np.timedelta64(1, "s") for dates in (known, wanted))
     known, wanted = known.astype(float), wanted.astype(float)
@@ -247,9 +281,7 @@ def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dty
     width, offset = known[above] - known[above - 1], wanted - known[above - 1]
     offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
 
-    # xarray has transposed the dimension to the end, and rows are best taken as they lie.
-    strides = x._mimic().strides
-    order = sorted(range(x.ndim), key=lambda d: -abs(strides[d]))
+    order = _memory_order(x)
     maps, axis, places = sk.permute_dims(x, order), order.index(x.ndim - 1), above
     before, column = (slice(None),) * axis, (-1, *[1] * (x.ndim - 1 - axis))
     if is_split(x, -1):  # only the maps on either side of each new one are read, and few move
