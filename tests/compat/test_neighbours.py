@@ -102,7 +102,8 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
             assert packages(changed()) == {"pandas", "xarray", "flox"}
             own = {x for place, x in changed().items() if packages([place]) == {"pandas"}}
             assert sorted(x.__name__ for x in own) == [
-                "apply", "comparison_op", "construct_1d_arraylike_from_scalar", "format_array",
+                "apply", "array", "case_when", "comparison_op",
+                "construct_1d_arraylike_from_scalar", "format_array",
                 "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin",
                 "isnaobj", "map_infer", "map_infer_mask", "maybe_coerce_values",
                 "maybe_convert_objects", "maybe_promote",

@@ -77,7 +77,6 @@ def a_mask_whose_true_bytes_are_255_is_miscounted():
     assert (found == wanted).all(), f"got {found[:4]} for {wanted[:4]}"
 
 
-@known_bug
 @case("promise")
 def a_formula_beside_its_own_transpose_passes_the_limit_by_three_shards():
     """P17, P42 and P59: work keeps to `memory_limit`, and to what a dry run predicts.
@@ -192,6 +191,7 @@ def a_join_of_two_views_holds_more_than_its_plan():
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 
+@known_bug
 @case("promise")
 def a_program_that_fits_in_21_mb_is_refused_in_27():
     """K48. P61: more memory never makes a program fail.

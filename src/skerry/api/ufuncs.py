@@ -63,9 +63,7 @@ def array_ufunc(
         options["dtype"] = dtype_for(targets[0], inputs[:1])
         if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
             options["dtype"] = dtype_for(targets[0], inputs[:1], integers=True)
-    if ufunc is np.power and method == "__call__" and mask is not True:
-        inputs = inputs[0], _exponents_within(mask, inputs[1])
-    computed = _METHODS[method](ufunc, *inputs, **options)
+    computed = _METHODS[method](ufunc, *_harmless(ufunc, method, inputs, mask), **options)
     results = []
     for result, out in zip(computed if ufunc.nout > 1 else [computed], targets, strict=True):
         if isinstance(out, (Array, np.ndarray)):
@@ -85,11 +83,12 @@ def array_ufunc(
     return results[0] if ufunc.nout == 1 else tuple(results)
 
 
-def _exponents_within(mask: Any, exponents: Any) -> Any:
-    """Every element is computed, so a negative integer that is left out must not raise."""
-    if is_weak(exponents) or (given := as_array(exponents)).dtype.kind != "i":
-        return exponents
-    return elementwise.where(mask, given, 0)
+def _harmless(ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], mask: Any) -> tuple[Any, ...]:
+    """Every element is computed, so a negative exponent that `mask` leaves out must not raise."""
+    if ufunc is not np.power or method != "__call__" or mask is True or is_weak(inputs[1]):
+        return inputs
+    is_signed = (exponents := as_array(inputs[1])).dtype.kind == "i"
+    return (inputs[0], elementwise.where(mask, exponents, 0)) if is_signed else inputs
 
 
 @functools.cache

@@ -4,17 +4,16 @@ The passes know only the batch. A stored value that it does not read can be evic
 read again, or else moved to disk.
 """
 
+import logging
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from skerry.driver.ledger import Ledger
-from skerry.driver.memory import unasked
-from skerry.driver.passes.batch import UNLIMITED, Batch
+from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fitting import (
     FEW_PASSES,
-    Planned,
     fit,
     fit_keeping_nothing,
     fit_without_spill,
@@ -28,25 +27,19 @@ from skerry.driver.passes.terms import NARROW
 from skerry.driver.program import interrupts, sites
 from skerry.driver.program.graph import Graph, Node
 from skerry.errors import PlanError
+from skerry.io.formats.reading import blocks
 from skerry.system.threads import attended
 from skerry.units import MiB, format_bytes
+from skerry.worker.chunked import Read
 
 _T = TypeVar("_T")
 Look = Callable[[], object]
-_Fitted = tuple[Batch, Schedule, list[Node]]
-_Resort = Callable[[Batch, int, set[int]], Planned]
 
 _LONG = 256  # calls. A shorter batch is planned too quickly to be worth a thread
 _FEW_STEPS = 16  # So many may be repeated, or their results spilled, to keep what was waited for.
 _LARGE_SHARE = 32  # of the limit
 _MOST_ANCESTORS = 512  # of any size, in a recipe
-
-
-class _Miss(NamedTuple):
-    """The schedule that came closest to fitting, and the bytes that would be held before it."""
-
-    planned: Schedule
-    held: int
+_log = logging.getLogger("skerry")
 
 
 def usable_limit(graph: Graph, ledger: Ledger) -> int:
@@ -71,7 +64,7 @@ def with_resources(
 
 def make_room(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
-) -> _Fitted | None:
+) -> tuple[Batch, Schedule, list[Node]] | None:
     """The batch as it will run, its schedule, and the other stored nodes that must go to disk.
     None if a value has been given up, so that the batch must be made anew. Raises `PlanError` if
     nothing fits. During a long plan, `look` is called every second, and may raise to end it."""
@@ -112,50 +105,38 @@ def _wishes(batch: Batch) -> list[Batch]:
 
 def _fitted(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
-) -> _Fitted | None:
-    def fits(resort: _Resort, trial: Graph, anew: Batch, twins: list[Node]) -> bool:
-        anew = with_resources(trial, ledger, anew, twins, has_files=batch.spare < UNLIMITED)
-        return not isinstance(_attempt(trial, ledger, anew, twins, resort, look), _Miss)
-
-    misses = list[_Miss]()
-    for resort in (fit_without_spill, fit_keeping_nothing):
-        if not isinstance(outcome := _attempt(graph, ledger, batch, nodes, resort, look), _Miss):
-            return outcome
-        misses.append(outcome)
-        if _evict_behind_passed(graph, set(nodes), batch.policy.small):
-            return None
-        able = unasked.in_the_way(graph, outcome.planned.peak, ledger.peak)
-        if unasked.make_way(graph, batch, nodes, able, partial(fits, resort), look):
-            return None
-    best, held = misses[0].planned, misses[0].held + sum(graph.libraries.values())
-    node = nodes[best.fullest]
-    error = ledger.refusal(node.step, held + best.peak, held, _has_others(graph, batch, nodes))
-    raise PlanError(f"{error}{_advice_on_pins(graph)}\n  caused by {sites.describe(node.site)}")
-
-
-def _attempt(
-    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], resort: _Resort, look: Look
-) -> _Fitted | _Miss:
-    """With spill if that will do, and otherwise by the `resort`. A miss changes nothing."""
+) -> tuple[Batch, Schedule, list[Node]] | None:
     inside, idle = set(nodes), list[Node]()
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
     rereadable = _giving_way(graph, nodes, batch.limit)
     room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
-    closest: _Miss | None = None  # that spills
+    closest: tuple[Schedule, int] | None = None  # that spills, and what it leaves held beforehand
     for wished in _wishes(batch) if batch.may_spill else ():
         fitted, planned = _watched(look, fit, wished, room, rereadable)
         idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
         moved = sum(node.nbytes for node in idle)
-        has_disk = graph.disk_bytes + planned.disk + moved <= (ledger.disk or 0)
-        if planned.peak - room - moved <= SLACK and has_disk:
+        on_disk = graph.disk_bytes + planned.disk + moved
+        if planned.peak - room - moved <= SLACK and on_disk <= (ledger.disk or 0):
             break
-        closest = _Miss(planned, batch.limit - room - moved) if has_disk else None
+        closest = (planned, batch.limit - room - moved) if on_disk <= (ledger.disk or 0) else None
     else:
-        (fitted, planned), idle = _watched(look, resort, batch, room, rereadable), []
+        (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
+            if _evict_behind_passed(graph, inside, batch.policy.small):
+                return None
             # Where spill comes closer, the step that is to blame is the one that it cannot help.
-            ways = [_Miss(planned, graph.nbytes), *filter(None, [closest])]
-            return min(ways, key=lambda way: way.planned.peak + way.held)
+            ways = [(planned, graph.nbytes), *filter(None, [closest])]
+            best, held = min(ways, key=lambda way: way[0].peak + way[1])
+            lacking = best.peak + held - graph.nbytes - room - SLACK * batch.may_spill
+            if _evict_unasked(graph, inside, planned.peak, lacking, look):
+                return None
+            fitted, planned = _watched(look, fit_keeping_nothing, batch, room, rereadable)
+            if planned.peak > room:
+                node, held = nodes[best.fullest], held + sum(graph.libraries.values())
+                has_others = _has_others(graph, batch, nodes)
+                error = ledger.refusal(node.step, held + best.peak, held, has_others)
+                cause = f"\n  caused by {sites.describe(node.site)}"
+                raise PlanError(f"{error}{_advice_on_pins(graph)}{cause}")
     _evict_spare(graph, spare, batch.limit + sum(node.nbytes for node in idle) - planned.peak)
     return fitted, planned, [node for node in idle if node.name is not None]
 
@@ -163,7 +144,7 @@ def _attempt(
 def _giving_way(graph: Graph, nodes: list[Node], limit: int) -> set[int]:
     """The calls of a batch that are the first to be left pending, or made so again."""
     large = (x for x in nodes if x.name is not None and x.nbytes * _LARGE_SHARE >= limit)
-    outgrown = {x for x in large if unasked.is_unasked(graph, x) and _is_outgrown(x, nodes)}
+    outgrown = {x for x in large if _is_unasked(graph, x) and _is_outgrown(x, nodes)}
     return {k for k, node in enumerate(nodes) if node.rereadable or node in outgrown}
 
 
@@ -236,6 +217,70 @@ def _evict_behind_passed(graph: Graph, inside: set[Node], small: int) -> bool:
 
 def gaps_in(graph: Graph) -> list[Node]:
     return [x for x in graph.pending if x.is_cut or x.sources or x.lacks_source]
+
+
+def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, look: Look) -> bool:
+    """Make pending again what was stored only because there was room, and say if anything was.
+
+    Under a smaller limit it might have stayed pending, and more room must never be why a batch is
+    refused. But what the program has waited for stays, unless it is larger than the bytes that are
+    `needed`: no limit that left it pending would have had room for more.
+
+    What comes from files goes last, and only if they can still be read as they were. Nor does it go
+    in vain: all that could go must make up what is `lacking`, unless it is `inside` the batch.
+    """
+    unasked = (x for x in graph.stored if _is_unasked(graph, x))
+    unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
+    large = (x for x in unwanted if x.nbytes * NEGLIGIBLE > needed)
+    able = {x: own for x in large if (own := [] if x.rereadable else _files_behind(x)) is not None}
+    if sum(x.nbytes for x in able) < lacking:
+        able = {x: files for x, files in able.items() if not files or x in inside}
+    for node in sorted(able, key=lambda x: (not able[x], x.nbytes, x.serial), reverse=True):
+        if all(attended(partial(_can_be_read_again, graph, x), look) for x in able[node]):
+            if able[node]:
+                _log.warning(
+                    "skerry: to make room, this array will be computed again from its files, so "
+                    "keep them, or persist() it:\n  %s",
+                    sites.describe(node.site),
+                )
+            with interrupts.held_back():
+                graph.evict(node)
+            return True
+    return False
+
+
+def _can_be_read_again(graph: Graph, file: Node) -> bool:
+    assert isinstance(file.step, Read)
+    written = tuple(x for serial, own in list(graph.targets) if serial > file.serial for x in own)
+    if written and not file.step.locations:
+        return False
+    is_target = any(x.startswith(written) for x in file.step.locations)
+    return not is_target and blocks.is_unchanged(*file.arguments[1:3])
+
+
+def _is_unasked(graph: Graph, node: Node) -> bool:
+    return bool(node.nbytes) and not (node.is_asked or node.on_disk or node in graph.pinned)
+
+
+def may_give_way(graph: Graph, node: Node) -> bool:
+    """Whether a stored node would be made pending again before any batch was refused."""
+    is_unwanted = _is_unasked(graph, node) and node.serial >= graph.waited_at
+    return is_unwanted and (node.rereadable or _files_behind(node) is not None)
+
+
+def _files_behind(node: Node) -> list[Node] | None:
+    """The reads from which a few steps would make it again, or None if they would not. Once
+    any of those steps has been persisted, the user is free to remove the files."""
+    reached, left, files = {node}, [node], list[Node]()
+    while left and len(reached) <= LONGEST_RECIPE:
+        step = (next_node := left.pop()).step
+        if type(step) is Read:
+            files.append(next_node)
+        elif step.foreign or not (step.shareable or step.may_raise):
+            return None
+        left += (new := {x for x in next_node.operands if x.name is None or x.is_loaded} - reached)
+        reached |= new
+    return None if left or (files and any(x.is_asked for x in reached)) else files
 
 
 def _to_disk(

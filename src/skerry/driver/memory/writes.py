@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable
 from functools import lru_cache, partial
 
-from skerry.driver.memory import residency, unasked
+from skerry.driver.memory import residency
 from skerry.driver.passes.batch import Batch, Call, Pick, Placeholder
 from skerry.driver.passes.schedule import forget_stages, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
@@ -187,19 +187,14 @@ def _plan(program: Program, result: Node) -> int:
 
     As for a real batch, what was stored only because there was room is given up before a refusal.
     """
-    spare = set[Node]()
-
-    def is_given(node: Node) -> bool:
-        return _is_given(node) and node not in spare
-
-    while True:
-        try:
-            return _plan_from(program, result, is_given)
-        except PlanError:
-            inputs = {x for x in ancestors([result], is_given) if x.name is not None}
-            if not (more := unasked.recipes(program.graph, inputs - spare)):
-                raise
-            spare.update(more)
+    graph = program.graph
+    try:
+        return _plan_from(program, result, _is_given)
+    except PlanError:
+        inputs = (x for x in ancestors([result], _is_given) if x.name is not None)
+        if not (spare := {x for x in inputs if residency.may_give_way(graph, x)}):
+            raise
+    return _plan_from(program, result, lambda x: _is_given(x) and x not in spare)
 
 
 def _plan_from(program: Program, result: Node, is_given: Callable[[Node], bool]) -> int:

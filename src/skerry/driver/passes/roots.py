@@ -123,8 +123,15 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS
     if tiles.scratch > batch.limit + SLACK:  # together they would be refused
         room = min(room, tiles.scratch // _MOST_BUFFERS)
-    bulky = [x for x in members if tiles.buffers.get(x, 0) > room]
+    bulky = [x for x in members if tiles.buffers.get(x, 0) > room] or _in_one_tile(members, tiles)
     return ([x for x in bulky if x.kind is Kind.KERNEL] or bulky)[-1:]
+
+
+def _in_one_tile(members: list[Term], tiles: tiling.Tiling) -> list[Term]:
+    """Large formulas that are needed in two orders, and so all at once. To store one takes no more
+    memory, and lets its reader work in small tiles, as no plan counts a kernel's temporaries."""
+    formulas = (x for x in members if x.kind is Kind.KERNEL and x.is_pointwise)
+    return [x for x in formulas if tiles.buffers.get(x, 0) >= x.nbytes > _SMALL_BUFFERS]
 
 
 def _suits_readers(term: Term, group: Group, batch: Batch) -> bool:
