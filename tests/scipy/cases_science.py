@@ -535,7 +535,6 @@ def xclims_percentiles_of_an_ensemble_of_counts_raise():
         assert_close(got, ensemble_percentiles(days, split=False))
 
 
-@known_bug
 @case("promise")
 def xclims_find_events_fails_on_made_up_data():
     """P41. Plain use: the start and length of each heatwave, by `run_length.find_events`.
