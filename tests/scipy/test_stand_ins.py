@@ -1,4 +1,4 @@
-"""Our distributions and operators in the place of SciPy's, and calls that take a way of their own."""
+"""Our distributions in the place of SciPy's, and calls that take a way of their own."""
 
 import copy
 import pickle
