@@ -676,14 +676,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md). **Open.**
+- [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
-- [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md). **Open.**
+- [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
-- [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
+- [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md). **Open.**
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
@@ -692,16 +692,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
-- [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md). **Open.**
+- [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
 - [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
-- [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md). **Open.**
+- [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
 - [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**
 - [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
-- [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md). **Open.**
+- [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md).
 - [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
 - [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
-- [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md). **Open.**
+- [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
@@ -712,7 +712,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md). **Open.**
-- [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md). **Open.**
+- [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
@@ -738,7 +738,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
 - [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
-- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md). **Open.**
+- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md).
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md). **Partly fixed.**
 - [An explanation makes a lost roster again](bugs/look-remakes-a-roster.md)
@@ -751,7 +751,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Two waiting saves lose their order if a later one is saved and removed](bugs/outranked-saves-lose-their-order.md)
 - [pandas's warnings can name our wrapper in place of the script](bugs/pandas-warnings-name-our-wrapper.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bugs/persist-runs-a-chunked-function-again.md)
-- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md). **Open.**
+- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md).
 - [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bugs/quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md)
@@ -760,7 +760,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
-- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
+- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md).
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)
 - [Both kinds of store could win the race to found one](bugs/both-kinds-won-a-race.md)

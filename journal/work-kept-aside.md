@@ -7,12 +7,6 @@ They were not ready in time for a full CI, and no tester has tried them.
 - `bac32d7e` Test that a function runs again in every run
 - `7864a048` Describe the mended recoveries, and record their bugs
 - `578850a7` Keep recovery within the lint's limits
-- `f4f8f3ff` Keep more of the promises on memory, dry runs and NumPy's calls
-- `9ef4cccf` Store a formula that would be one tile, and test the siblings
-- `1df649ab` Try a function on one element if it refuses a made-up line
-- `648f6633` Record the bugs of SciPy, xarray and the kernels in the journal
-- `bf073e67` Shorten a line
-- `d39b567d` Count the new patches, and expect a spline's breakpoints to be read-only
 - `ed1e4c2b` Keep a mesh's waits, limits and leavings in bounds
 - `b4b63b61` Let the reader process meet a huge chunk's index before a worker does
 - `8850fe29` Give up a write that hangs at one file while its folder answers

@@ -1,6 +1,6 @@
 # A formula beside its own transpose passed the limit
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ None in memory, since its buffer was as large.
 ## Tests
 
 `a_formula_beside_its_own_transpose_passes_the_limit_by_three_shards`.
-
-## Still failing
-
-`a_formula_beside_its_own_transpose_passes_the_limit_by_three_shards`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -1,6 +1,6 @@
 # Arithmetic raised with over 32 dimensions
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ None.
 ## Tests
 
 `arithmetic_raises_with_over_32_dimensions`, `tests/api/functions/test_installed_numpy.py`.
-
-## Still failing
-
-`arithmetic_raises_with_over_32_dimensions`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -1,6 +1,6 @@
 # `power` raised for exponents that `where` left out
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ None.
 ## Tests
 
 `power_raises_for_exponents_that_where_leaves_out`, `tests/api/functions/test_installed_numpy.py`.
-
-## Still failing
-
-`power_raises_for_exponents_that_where_leaves_out`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -1,6 +1,6 @@
 # `reduceat` of singles added four shards
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ None.
 ## Tests
 
 `reduceat_of_singles_adds_four_shards`, `tests/api/functions/test_installed_numpy.py`.
-
-## Still failing
-
-`reduceat_of_singles_adds_four_shards`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

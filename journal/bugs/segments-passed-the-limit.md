@@ -1,6 +1,6 @@
 # A spectrum's segments passed the memory limit
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ More calls of SciPy's. That was not timed.
 ## Tests
 
 `a_spectrum_with_overlapping_segments_passes_the_memory_limit`, `tests/scipy/test_stand_ins.py`.
-
-## Still failing
-
-`a_spectrum_with_overlapping_segments_passes_the_memory_limit`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

@@ -1,6 +1,6 @@
 # The distinct rows of a wide table took minutes
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ Rows of over 64 elements take several temporary integers for each element.
 ## Tests
 
 `the_distinct_rows_of_a_small_wide_table_take_minutes`, `tests/api/functions/test_installed_numpy.py`.
-
-## Still failing
-
-`the_distinct_rows_of_a_small_wide_table_take_minutes`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).

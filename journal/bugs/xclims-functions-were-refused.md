@@ -1,6 +1,6 @@
 # Two of xclim's functions were refused
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -23,7 +23,3 @@ An error that only a longer line causes may come at the read, and not at the cal
 ## Tests
 
 `xclims_percentiles_of_an_ensemble_of_counts_raise`, `xclims_find_events_fails_on_made_up_data`.
-
-## Still failing
-
-`xclims_find_events_fails_on_made_up_data`. What is said above of a fix for these is not in the library; see [the work that is kept aside](../work-kept-aside.md).
