@@ -20,7 +20,10 @@ is a `StoreError` of that array.
 So does whatever goes through xarray's own layers, as large arrays of dates and the `h5netcdf` engine do.
 Names and dates that stay on the driver are first read once in its sandbox.
 
-Still open: chunks of over about 120 MiB are read in the worker, as the sandbox has 2 GiB. And xarray reads a file's
+Chunks of over about 120 MiB are read in the worker, as the answer would not fit one message. The sandbox first reads one element of each, which
+takes the same path through the index. So such a chunk is decoded twice, which was not timed.
+
+Still open: xarray reads a file's
 coordinates in the driver, as it would without us, before it has called any of our code. A wrapper could not be in
 place for a script's first file unless `import skerry` loaded and patched xarray. `sk.open_netcdf` is safe.
 
@@ -42,6 +45,7 @@ hold 99 MiB where it held 69. With `h5netcdf`, or for dates, that process import
 `a_damaged_netcdf_index_does_not_end_the_mesh` in `tests/io/formats/cases_files.py`;
 `test_a_file_that_was_read_in_chunks_is_not_left_locked` in `tests/io/formats/test_stale.py`.
 Also `a_damaged_index_does_not_end_the_mesh_with_another_engine` and `test_a_damaged_index_costs_only_its_variable_whatever_that_holds`.
+`test_a_damaged_index_crashes_no_reader_of_chunks_too_large_for_the_sandbox` in `tests/io/formats/test_damaged.py`.
 Expected to fail: `a_damaged_coordinate_does_not_end_the_script_that_opens_it`, in the first file.
 
 ## With a mesh open

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import fsspec
 import h5py
-import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -19,6 +18,7 @@ from zarr.storage import ZipStore
 
 import skerry as sk
 from skerry.io.formats.netcdf import hdf5_sources
+from skerry.io.formats.netcdf.reader import open_netcdf
 from skerry.io.formats.reading import reader_process
 from tests.support.scenes.remote_files import web_server
 
@@ -36,21 +36,16 @@ def field(value, size=1000, dtype="f8"):
     return xr.Dataset({"sst": ("x", np.full(size, value, dtype))})
 
 
-@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
-@pytest.mark.parametrize("encoding", [{}, {"chunksizes": (500,), "shuffle": True, "zlib": True}])
-def test_a_file_that_is_copied_over_is_read_anew_while_its_old_array_lives(mesh, engine, encoding):
-    def opened():
-        with xr.open_dataset("a.nc", engine=engine, **SKERRY) as ds:
-            return ds.sst.data
-
+@pytest.mark.parametrize("encoding", [{}, {"chunksizes": (1000,), "zlib": True}])
+def test_a_file_that_is_copied_over_is_read_anew_while_an_old_handle_is_open(encoding):
     for path, value in ("a.nc", 1), ("b.nc", 2):
-        with netCDF4.Dataset(path, "w") as file:
-            file.createDimension("x", 1000)
-            file.createVariable("sst", "f8", "x", fill_value=np.nan, **encoding)[:500] = value
-    old = opened()
-    assert np.nanmean(old) == 1
-    shutil.copyfile("b.nc", "a.nc")
-    assert np.nanmean(opened()) == 2
+        field(value).to_netcdf(path, encoding={"sst": encoding})
+    key = (slice(0, 1000, 2),)  # With a step, it is left to the library.
+    with contextlib.closing(open_netcdf("a.nc", "sst", False)) as old:
+        assert_array_equal(old.read(key), 1)
+        shutil.copyfile("b.nc", "a.nc")
+        with contextlib.closing(open_netcdf("a.nc", "sst", False)) as new:
+            assert_array_equal(new.read(key), 2)
 
 
 @pytest.mark.parametrize("libver", ["earliest", "latest"])

@@ -1,6 +1,8 @@
 """Damaged files that fuzzing once found to give wrong values, or to end the mesh."""
 
 import json
+import subprocess
+import sys
 
 import netCDF4
 import numcodecs
@@ -69,3 +71,23 @@ def test_a_classic_netcdf_file_that_was_cut_short(mesh, tmp_path):
         sk.open_netcdf(path)
     with pytest.raises(sk.StoreError, match="cut short"):
         xr.open_dataset(path, chunks={}, chunked_array_type="skerry")
+
+
+def test_a_damaged_index_crashes_no_reader_of_chunks_too_large_for_the_sandbox(tmp_path):
+    encoding = {"v": {"chunksizes": (100,), "fletcher32": True}}
+    xr.Dataset({"v": ("t", DATA.ravel())}).to_netcdf(path := tmp_path / "a.nc", encoding=encoding)
+    content = bytearray(path.read_bytes())
+    second_size = content.index(b"TREE\1") + 56
+    content[second_size : second_size + 4] = bytes(4)
+    path.write_bytes(content)
+    script = """if True:
+        import pytest
+        from skerry.io.formats.netcdf import reader
+        reader._MOST_IN_SANDBOX = reader._LARGEST_DECODED = 0
+        file = reader.open_netcdf("a.nc", "v", decode=False)
+        assert file.read((slice(50, 600, 200),)).tolist() == [50, 250, 450]
+        for side in slice(0, 600, 1), slice(90, 111, 20), slice(20, 600, 150):
+            with pytest.raises(RuntimeError, match="crashed"):
+                file.read((side,))
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)

@@ -146,6 +146,9 @@ class NetcdfFile(File):
             self._number = self._number or next(_numbers)
             where = self._number, self.paths, self.variable, self._chunk_bytes
             return np.require(reader_process.call(_read, *where, key), requirements="W")
+        if self.has_index and nbytes:  # That is too much for it, so it only meets each chunk first.
+            for point in itertools.product(*map(_one_in_each_chunk, key, self.grain)):
+                reader_process.call(_rehearse, self.path, self.variable, self._chunk_bytes, point)
         # Every chunk is asked for once. But with no cache at all, the library does not notice that
         # its index gives a chunk the wrong size, and reads other bytes.
         self._dataset = _kept_open(self._dataset, self.paths, self._chunk_bytes)
@@ -155,7 +158,7 @@ class NetcdfFile(File):
         """Raise if reading it could crash this process, by letting the sandbox go first."""
         if self.has_index and math.prod(self.shape) <= _MOST_REHEARSED:
             with opening(self.name):
-                reader_process.call(_read_all, self.path, self.variable, self._chunk_bytes)
+                reader_process.call(_rehearse, self.path, self.variable, self._chunk_bytes)
 
     def read_ahead(self, key: Key) -> None:
         """Only the library knows where a chunk lies, so it helps only if all is wanted at once."""
@@ -238,10 +241,16 @@ def _step_of(key: Key, axis: int, number: int) -> Key:
     return (*key[:axis], slice(position, position + 1, 1), *key[axis + 1 :])
 
 
-def _read_all(path: str, variable: str, cache: int) -> None:
+def _one_in_each_chunk(side: slice, length: int) -> range:
+    if (side.step or 1) >= length:
+        return range(side.start, side.stop, side.step or 1)
+    return range(side.start - side.start % length, _positions(side)[-1] + 1, length)
+
+
+def _rehearse(path: str, variable: str, cache: int, key: Any = ...) -> None:
     """Any error but a crash is left for its real reader to meet."""
     with contextlib.suppress(Exception), open_raw(path, cache) as dataset:
-        dataset[variable][...]
+        dataset[variable][key]
 
 
 def rehearse_coordinates(path: str) -> None:
