@@ -1,6 +1,6 @@
 # A write to a store or a file system that had stopped answering was late to raise, or never did
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 Found by the outside check of 212931b.
 
@@ -29,8 +29,7 @@ putting thread that is watched (`errands.aside`). Ctrl-C in `to_netcdf(compute=F
 now comes back. Dask's part of a write went on after Ctrl-C. And a write from within h5py's `visit` waited for ever for h5py's lock, so
 it stays on the caller's thread, as one under the mesh's lock does. So does a write from under the `lock=` with which one of its variables was opened.
 
-It does not cover a library that keeps Python's lock while it hangs, as h5py may. Nor does it cover one file that hangs while its folder
-answers, though Ctrl-C then works unless publishing has begun. Nothing tells that from the long sync of a large file.
+It does not cover a library that keeps Python's lock while it hangs, as h5py may.
 
 xarray writes NumPy's variables one after another and calls nothing of ours. So its `ArrayWriter.add` is wrapped, to raise once the errand has been given up.
 That took `MOST_PATCHES` from 50 to 51.
@@ -50,4 +49,17 @@ that is never published. While a template takes an old file's place, it waits un
 `tests/io/formats/test_crossed_writes.py`: `test_ctrl_c_as_a_template_is_made_brings_the_old_file_back`,
 `test_ctrl_c_stops_dasks_part_of_a_netcdf_write`, `test_netcdf_is_written_while_h5py_visits_a_file`.
 `tests/io/formats/test_leftovers.py`: `test_a_netcdf_write_may_need_a_lock_that_its_caller_holds`. `tests/io/formats/cases_writes.py`:
-`ctrl_c_stops_a_netcdf_write_between_numpy_variables`, and `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`, which is expected to fail.
+`ctrl_c_stops_a_netcdf_write_between_numpy_variables`, and `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises`. `tests/io/formats/test_hung_files.py`.
+
+## One file that hangs while its folder answers
+
+At first that was waited for, since nothing told it from the long sync of a large file. Each call that opens, fills, copies, syncs or closes one of the write's files now says
+how many bytes it may move (`publish_steps.moving`). The errand is given up if no thread in such a call has run for 20 s, and 1 s more for each MiB. A sync within another such block counts twice.
+
+Considered, and not built:
+
+- *A flat 20 s.* A bucket that is mounted by FUSE uploads a whole file within one `close` or `fsync`, so a large write there could never succeed. The price of the allowance is that a hang in the sync of a large file is told much later than 30 s.
+- *Any idleness of the errand's thread.* It also waits for Dask, for the mesh's lock and for its sources, each for any time.
+- *A probe that syncs the file.* It could take a failed write's error away from the real sync.
+
+A hang that begins while the library is writing a header, between two of those calls, is still waited for until the folder falls silent too. All this was tested with stand-ins for the calls, and on no real Lustre or FUSE.

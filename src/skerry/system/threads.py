@@ -3,10 +3,12 @@
 All of them are daemons, so that such a call cannot keep a process from ending.
 """
 
+import contextlib
 import contextvars
 import queue
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from types import FrameType
@@ -79,6 +81,13 @@ def in_parallel(
     finally:
         todo.clear()
     return results
+
+
+def thread_time(clock: int) -> float:
+    """What a thread's clock of processor time shows."""
+    with contextlib.suppress(OSError):  # It has just ended.
+        return time.clock_gettime(clock)
+    return 0.0
 
 
 def stacks_of_others() -> dict[int, FrameType]:

@@ -353,13 +353,9 @@ def a_delayed_write_under_a_client_frees_its_arrays_without_the_garbage_collecto
             assert comes_true(are_freed, within=10, pause=0.2), f"{write.__name__} keeps an array"
 
 
-@known_bug
 @case("hang", seconds=60)
 def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
-    """As when one of Lustre's servers of data is down, and that of its metadata is not.
-
-    Cause: nothing tells that from the sync of a large file, which may rightly take minutes.
-    """
+    """As when one of Lustre's servers of data is down, and that of its metadata is not."""
     thaw = threading.Event()
     with (
         sk.Mesh(1),

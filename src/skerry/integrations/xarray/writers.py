@@ -280,7 +280,8 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         target, "variable_name"
     ):  # An old one keeps its type.
         source = checked(source, target.dtype, repr(target.variable_name))
-    return original(self, source, target, *args, **kwargs)
+    with publish_steps.moving(getattr(source, "nbytes", 0)):
+        return original(self, source, target, *args, **kwargs)
 
 
 @wraps("xarray.coding.variables:CFMaskCoder.encode", always=True)
@@ -299,6 +300,8 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
         is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
         if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
             args[0].draft.closers.append(manager.close)
+        if is_original and isinstance(args[1], str) and (draft := file_drafts.drafts.get(args[1])):
+            draft.watch(manager)
         if is_original and kwargs.get("share"):  # xarray would share by the name alone.
             kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
     return original(manager, *args, **kwargs)

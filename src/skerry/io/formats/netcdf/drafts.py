@@ -18,6 +18,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from skerry.errors import StoreError
@@ -42,6 +43,17 @@ class Draft:
     has_strays: bool = False  # workers that were given up may still have it open
     closers: list[Callable[[], None]] = field(default_factory=list)  # of libraries' handles of it
     template: "Template | None" = None  # if that is what it is being made into
+
+    def watch(self, manager: Any) -> None:
+        """Have the errand watch the calls in which this manager of xarray's opens and closes it."""
+        nbytes = os.path.getsize(self.own_path) if os.path.exists(self.own_path) else 0
+        watchers = {
+            "_acquire_with_cache_info": publish_steps.moving(nbytes),  # It is called very often.
+            "close": publish_steps.moving_all_of(self.own_path),
+        }
+        for name in filter(partial(hasattr, manager), watchers):
+            self.closers.append(partial(delattr, manager, name))
+            setattr(manager, name, watchers[name](getattr(manager, name)))
 
     def close(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -113,7 +125,8 @@ def draft_of_file(
             old = stack.enter_context(_kept_from_writers(parent, name, path))
             if not is_fill:
                 _refuse_if_writers_are_hidden(old, path, final)
-            shutil.copyfile(f"/proc/self/fd/{old}", given)
+            with publish_steps.moving_all_of(old):
+                shutil.copyfile(f"/proc/self/fd/{old}", given)
             copied = os.fstat(old)
             heirs = [x for x in list(_lineages) if x.is_of(copied)]
         draft = Draft(given, os.path.join(above, hidden, own), final)
@@ -123,9 +136,10 @@ def draft_of_file(
         try:
             yield draft.shared_path if is_shared else given
         except BaseException:
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(Exception), publish_steps.moving_all_of(given):
                 draft.close()
             raise
+        stack.enter_context(publish_steps.moving_all_of(given))  # To rename it may copy it, too.
         draft.close()
         if draft.has_strays:
             os.replace(shutil.copyfile(given, folders.path_of(folder, hidden)), given)

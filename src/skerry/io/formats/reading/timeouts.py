@@ -1,7 +1,6 @@
 """Opening a file without waiting for ever, as a stuck file server or object store would have it."""
 
 import asyncio
-import contextlib
 import sys
 import threading
 import time
@@ -10,7 +9,7 @@ from typing import Any, TypeVar
 
 from skerry.errors import StoreError
 from skerry.io.formats.reading import reader_process
-from skerry.system.threads import attended
+from skerry.system.threads import attended, thread_time
 from skerry.system.watchdog import Watchdog
 
 _T = TypeVar("_T")
@@ -36,8 +35,8 @@ def unless_silent(name: object, call: Callable[[], _T], look: Callable[[], objec
 
     def watch() -> None:
         look()
-        before, own = list(spent), sum(map(_read, clocks))
-        spent[:] = own, reader_process.work_done(), *map(_read, _clocks_of_loops())
+        before, own = list(spent), sum(map(thread_time, clocks))
+        spent[:] = own, reader_process.work_done(), *map(thread_time, _clocks_of_loops())
         has_worked = own - before[0] > (_POLLING if _requests() - earlier else 0)
         is_helped = spent[1:] != before[1:] or reader_process.is_running()
         if watchdog.expired(alive=has_worked or is_helped):
@@ -63,9 +62,3 @@ def _requests() -> set[str]:
 def _clocks_of_loops() -> list[int]:
     threads = _of_loops("iothread")
     return [time.pthread_getcpuclockid(x.ident) for x in threads if x.is_alive()]
-
-
-def _read(clock: int) -> float:
-    with contextlib.suppress(OSError):  # Its thread has just ended.
-        return time.clock_gettime(clock)
-    return 0.0

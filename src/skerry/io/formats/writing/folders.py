@@ -133,7 +133,8 @@ def _share_as_above(name: str, parent: int) -> None:
 def sync(descriptor: int) -> None:
     """Some file systems cannot sync a folder, and have no need to."""
     try:
-        os.fsync(descriptor)
+        with publish_steps.moving_all_of(descriptor):
+            os.fsync(descriptor)
     except OSError as error:
         if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP, _ENOTSUPP):
             raise

@@ -10,7 +10,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
@@ -18,12 +18,15 @@ from typing import TypeVar
 from skerry.errors import StoreError
 from skerry.system import nfs
 from skerry.system.signals import held_back
-from skerry.system.threads import attended, in_background
+from skerry.system.threads import attended, in_background, thread_time
 from skerry.system.watchdog import TICK, Watchdog
+from skerry.units import MiB
 
 _T = TypeVar("_T")
 
 PATIENCE = 20.0  # seconds for which a file system may be silent
+# A mounted bucket uploads a whole file within one call, and shows no progress meanwhile.
+_SLOWEST = MiB  # bytes a second
 _TO_STOP = 15.0  # seconds to wait for an errand that was given up, while it is still busy
 _current = ContextVar["Errand | None"]("errand", default=None)
 # Each raises if a mesh that the write is from has failed.
@@ -39,6 +42,9 @@ class Errand:
         self._probe: threading.Thread | None = None
         self._clock: int | None = None  # of its thread's time on a processor
         self._spent, self._idle_ticks = 0.0, 0
+        self._moves: dict[object, tuple[int, int]] = {}  # each `moving`'s bytes, and thread's clock
+        self._moved: dict[object, float] = {}  # what those clocks showed at the last look
+        self._files_watchdog = Watchdog(PATIENCE)
         self._busy, self._deciding = threading.Lock(), threading.Lock()
         self._is_given_up = self._is_publishing = self.is_silent = False
 
@@ -99,14 +105,46 @@ class Errand:
         if has_answered:
             self._probe = in_background(probe, self._path)
         if self._watchdog.expired(alive=has_answered) and self._idle_ticks > 1:
-            self._give_up()
-            self.is_silent = True
-            outcome = "The write was given up"
-            if self._is_publishing:
-                outcome = "The write was being published, and will be finished when it does"
-            raise StoreError(
-                f"the file system of {self._path} has not answered for {PATIENCE:g} s. {outcome}"
-            )
+            self._fail(f"the file system of {self._path}", PATIENCE)
+        if self._is_stuck_at_a_file():
+            self._fail(f"a file that is being written for {self._path}", self._files_watchdog.limit)
+
+    def _is_stuck_at_a_file(self) -> bool:
+        """One may hang while its folder answers, as when one of Lustre's servers is down."""
+        moves, before = self._moves.copy(), self._moved
+        self._moved = {key: thread_time(clock) for key, (_, clock) in moves.items()}
+        self._files_watchdog.limit = PATIENCE + sum(n for n, _ in moves.values()) // _SLOWEST
+        return self._files_watchdog.expired(alive=not moves or self._moved != before)
+
+    def _fail(self, what: str, seconds: float) -> None:
+        self._give_up()
+        self.is_silent = True
+        outcome = "The write was given up"
+        if self._is_publishing:
+            outcome = "The write was being published, and will be finished when it does"
+        raise StoreError(f"{what} has not answered for {seconds:g} s. {outcome}")
+
+
+@contextlib.contextmanager
+def moving(nbytes: int = 0) -> Iterator[None]:
+    """For a block that waits only for the errand's own files, and moves at most so many bytes.
+    The errand is given up if no thread in such a block runs for as long as that may take."""
+    moves, key = errand._moves if (errand := _current.get()) else {}, object()
+    try:
+        moves[key] = nbytes, time.pthread_getcpuclockid(threading.get_ident())
+        yield
+    finally:
+        moves.pop(key, None)
+
+
+@contextlib.contextmanager
+def moving_all_of(file: int | str) -> Iterator[None]:
+    """The same, for a block that may copy, sync or upload this file."""
+    nbytes = 0
+    with moving(), contextlib.suppress(OSError):  # The block will meet that for itself.
+        nbytes = os.stat(file).st_size
+    with moving(nbytes):
+        yield
 
 
 def probe(path: str) -> None:

@@ -17,7 +17,7 @@ from collections.abc import (
 from pathlib import PurePosixPath
 from typing import Any
 
-from skerry.io.formats.writing import folders
+from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import (
     DRAFT,
     NEW,
@@ -81,7 +81,7 @@ class Disk(Tree):
         return stores.sync(coroutine)
 
     def write(self, key: str, content: bytes) -> None:
-        with self.entry(key) as (store, name, folder):
+        with publish_steps.moving(len(content)), self.entry(key) as (store, name, folder):
             self.wait(store.set(name, buffer_of(content)))
             if content:
                 folders.sync_path(posixpath.basename(key), folder)

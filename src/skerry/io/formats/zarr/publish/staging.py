@@ -21,7 +21,7 @@ from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
-from skerry.io.formats.writing import folders
+from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk
@@ -62,7 +62,7 @@ class SyncedStore(RevalidatingStore):
             if self._root is None:
                 await self._store.set(key, value)
                 return
-            with contextlib.ExitStack() as stack:
+            with publish_steps.moving(len(value)), contextlib.ExitStack() as stack:
                 entry = Disk(self._store, self._root).entry(key)
                 store, name, folder = await asyncio.to_thread(stack.enter_context, entry)
                 await store.set(name, value)
