@@ -689,6 +689,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
+- [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**

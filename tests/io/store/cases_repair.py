@@ -246,7 +246,6 @@ def verify_passes_a_removal_that_only_one_disk_has():
         assert not gives("withdrawn", noise(10)), "`verify` passed, and a removed save is back"
 
 
-@known_bug
 @case("promise", seconds=150)
 def repair_copies_what_a_restarting_machine_has():
     """S7. A machine restarts, well within `--repair-after`, and some of its files are copied anew.

@@ -1,22 +1,26 @@
 """What an operation asks of the disks does not grow with their number, or with the names'."""
 
 import contextlib
+import json
 import shutil
 import signal
+import threading
 from collections import Counter
 
+import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import places, repair, standalone
+from skerry.io.store import chunks, places, repair, standalone
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.hurry import Hurry
 from skerry.io.store.protocol import membership
+from skerry.layout import Spec
 from skerry.net import rpc
 from skerry.tools.cli import store as commands
 from tests.io.store import model
 from tests.io.store.support import chunk_files, eventually, version_folders
-from tests.io.store.test_crashes import load, save, store_at
+from tests.io.store.test_crashes import LAYOUT, load, save, store_at, worker
 from tests.io.store.test_identity import mend, save_as
 from tests.io.store.test_standalone import servers  # noqa: F401
 
@@ -199,3 +203,31 @@ def test_repair_goes_on_while_a_disk_restarts_and_leaves_its_copies_be(tmp_path)
     finally:
         scrubber.stop()
     assert others() == whole
+
+
+@pytest.mark.parametrize("was_mended", [True, False])
+def test_a_restarting_disk_is_awaited_only_for_what_repair_may_have_given_it(tmp_path, was_mended):
+    def one_pass(*away):
+        store = store_at(tmp_path, [x for x in "ABCDEFG" if x not in away])
+        begun = threading.Event()
+        scrubber = repair.Scrubber(store.catalog, 3600, lambda: not begun.set(), tmp_path)
+        begun.wait()
+        scrubber.stop()
+        scrubber._thread.join()
+
+    def write(_, order):
+        chunks.write(rank := worker(), [np.ones(5)], *order)
+        return [rank.reply]
+
+    store_at(tmp_path, "ABCDEFG").save("x", {None: Spec(LAYOUT, np.dtype(float))}, {}, write)
+    first = set(chunk_files(tmp_path))
+    shutil.rmtree(tmp_path / (gone := min(first).parts[-5]))
+    (tmp_path / ".skerry-absences").write_text(lost := json.dumps({gone: 3600}))
+    one_pass(gone)
+    given = min(set(chunk_files(tmp_path)) - first).parts[-5]
+    if not was_mended:
+        for file in set(chunk_files(tmp_path)) - first:
+            file.unlink()
+        (tmp_path / ".skerry-absences").write_text(lost)
+    one_pass(gone, given)
+    assert len(chunk_files(tmp_path)) == len(first)

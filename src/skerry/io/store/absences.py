@@ -11,6 +11,7 @@ from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
 
 _FILE = ".skerry-absences"
+MENDED = 1e9  # seconds, which stand for those of a lost disk whose files have been copied again
 
 
 class Absences:
@@ -30,7 +31,14 @@ class Absences:
         self._last_seen = dict.fromkeys(disks, now) | self._last_seen | dict.fromkeys(present, now)
         return {disk: now - seen for disk, seen in self._last_seen.items() if disk not in present}
 
-    def keep(self, spans: dict[str, float]) -> None:
+    def note_mended(self, disks: Collection[str]) -> None:
+        self._last_seen |= dict.fromkeys(disks, -MENDED)
+        self._write(self._kept | dict.fromkeys(disks, MENDED))
+
+    def keep(self, spans: dict[str, float], grace: float) -> None:
+        self._write({disk: MENDED if x >= MENDED else min(x, grace) for disk, x in spans.items()})
+
+    def _write(self, spans: dict[str, float]) -> None:
         if (folder := self._folder) and spans != self._kept:
             with contextlib.suppress(OSError):  # A failing disk must not stop the repair of others.
                 unless_hung(lambda: folder.replace(_FILE, msgspec.json.encode(spans)))
@@ -38,4 +46,4 @@ class Absences:
 
     def forget(self) -> None:
         self._last_seen = {}
-        self.keep({})
+        self._write({})

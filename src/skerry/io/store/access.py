@@ -76,6 +76,8 @@ class Access:
         self.is_dry_run = False  # so no lost roster is made again
         self.salvages = False  # a person has asked for a repair, so lost rosters may be made again
         self.excused = frozenset[str]()  # If these disks are away, their copies are not made again.
+        # These are away, and may have any file for which they are the first choice.
+        self.awaited = frozenset[str]()
         self.census = records.Census({}, set(), set(), set())  # that of the latest listing
         self._site: tuple[View, Site] | None = None
         # While it has this, only the voters are surveyed, and the view has no other disks.

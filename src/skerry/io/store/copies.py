@@ -94,7 +94,8 @@ class _Copier:
         size, barred = saved.file(index).size, refused | self._catalog.fleet.silent
         for disks in self._site.choices(taken, near, self._room, wanted):
             if fit := {x for x in disks if self._room.get(x, -1) >= size and x not in barred}:
-                return next(saved.preference(index, fit))
+                best = next(saved.preference(index, fit | (self._catalog.awaited - set(taken))))
+                return best if best in fit else None
         return None
 
     def _begin(self, array: Held, disk: str) -> None:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store import copies, stock
-from skerry.io.store.absences import Absences
+from skerry.io.store.absences import MENDED, Absences
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
@@ -542,12 +542,19 @@ class Scrubber:
             catalog.fleet.ask(members, "note_scrub")
         return now - self._scrubbed
 
+    def _count_absences(self, catalog: Catalog, view: View) -> tuple[frozenset[str], list[str]]:
+        """The disks that are restarting, and the lost ones whose files are yet to be copied."""
+        away = self._absences.count({*view.absent, *catalog.fleet.addresses}, view.seats)
+        self._absences.keep(away, self._grace)
+        restarting = frozenset(disk for disk in away if away[disk] < self._grace)
+        unmended = [disk for disk in away if self._grace <= away[disk] < MENDED]
+        catalog.excused = restarting.union(view.seats if self._grace else ())
+        catalog.awaited = frozenset() if unmended else restarting
+        return restarting, unmended
+
     def _look(self, catalog: Catalog) -> None:
         now, view = time.monotonic(), catalog.view()
-        away = self._absences.count({*view.absent, *catalog.fleet.addresses}, view.seats)
-        self._absences.keep({disk: min(span, self._grace) for disk, span in away.items()})
-        restarting = frozenset(disk for disk in away if away[disk] < self._grace)
-        catalog.excused = restarting.union(view.seats if self._grace else ())
+        restarting, unmended = self._count_absences(catalog, view)
         held = catalog.fleet.ask(list(view.seats), "versions")
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
         disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}
@@ -560,6 +567,8 @@ class Scrubber:
             self._was_safe, lost = False, [x for x in view.absent if x not in restarting]
             healths = repair(catalog, deep=False, without=lost).values()
             self._was_safe = not any(health.short for health in healths)
+            if self._was_safe:
+                self._absences.note_mended(unmended)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
             self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
