@@ -392,7 +392,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)
 - [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
 - [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
-- [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md). **Open.**
+- [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md)
 - [Times behaved unlike NumPy's beside xarray and pandas](bugs/times-unlike-numpys-in-xarray.md)
 - [Variables and PyYAML's tables did not reach the workers](bugs/state-that-stayed-in-the-script.md)
 - [A second run gave the stale result of a function](bugs/stale-results-of-functions.md). **Open.**
@@ -409,8 +409,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Three filters had too short a halo](bugs/halos-were-too-short.md)
 - [A cubic `interp` beside land depended on the placement](bugs/gap-spoilt-a-workers-block.md)
 - [Python 3.14 hid swapped collectives, and refused lazy annotations](bugs/functions-on-python-3-14.md)
-- [Function with a temporary folder mixes two versions of a file](bugs/function-with-a-temporary-folder-mixes-two-versions-of-a-file.md). **Open.**
-- [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md). **Open.**
+- [Function with a temporary folder mixes two versions of a file](bugs/function-with-a-temporary-folder-mixes-two-versions-of-a-file.md)
+- [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md)
 - [Some formulas were those of an older NumPy](bugs/formulas-of-an-older-numpy.md)
 - [Files that were opened together shared their attributes](bugs/files-opened-together-share-attributes.md)
 - [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md). **Open.**
@@ -619,7 +619,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
 - [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md). **Open.**
-- [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md). **Open.**
+- [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
 - [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
@@ -711,14 +711,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
-- [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md). **Open.**
+- [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md). **Open.**
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
-- [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md). **Open.**
+- [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
 - [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md). **Open.**
 - [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md). **Open.**
 - [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)

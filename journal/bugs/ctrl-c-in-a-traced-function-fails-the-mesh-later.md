@@ -1,6 +1,6 @@
 # Ctrl c in a traced function fails the mesh later
 
-Kind: crash. State: open.
+Kind: crash. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -20,9 +20,10 @@ Cause: worker/interrupts.py counts system/opens.py among the kernels, so `Cancel
 raised within its `os.fork()`. That lands in the hook by which `logging` frees its lock after a
 fork. Python ignores the exception, and the worker's other threads never get that lock again.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+A cancellation breaks into a trace only while that waits for its copy. So it can no longer land in the fork, in the copy, or between the fork and the promise to kill the copy.
+Nor does it land where `logging` takes or frees a lock, which a function that logs or forks by itself could meet.
 
 ## Tests
 

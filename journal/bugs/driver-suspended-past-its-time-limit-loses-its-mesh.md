@@ -1,6 +1,6 @@
 # Driver suspended past its time limit loses its mesh
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -14,9 +14,10 @@ Expected: the next operation submits another job, as it does after a lease has r
 Cause: `TimeLimit.look` in driver/recovery/time_limit.py runs in the driver, and `was_evicted`
 in cluster/remote/launcher.py counts only a lease, and not a time limit.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+A job that ran out of time while the driver was not running counts as an eviction, as a lease does, so the next operation submits another.
+The first attempt failed because it read the allocation's state as the driver woke, before the holder had asked Slurm how the job ended. It now has the holder ask first.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Function that unpacks each day to one scratch file is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,9 +11,9 @@ fetch its day to the worker's scratch file. Nobody else touches it, and persist(
 
 Cause: `_has_changed` looks at mtime, which those programs set back. ctime would show it.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+A file's `ctime` says when it came about, and it is taken at the open. See [what counts as scratch](function-that-prints-mixes-two-versions-of-a-file.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Function with a temporary folder mixes two versions of a file
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,9 +11,9 @@ P8, P145. A function copies its input, under the same name, into a TemporaryDire
 Cause: `_names_in` ignores `dir_fd`, so rmtree's `unlink("table.npy", dir_fd=)` counts as a
 write to ./table.npy, which is then no input. `os.remove` was not watched before the fix.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+A name that is removed, renamed or made is now resolved against the call's `dir_fd`.
 
 ## Tests
 

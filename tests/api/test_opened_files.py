@@ -7,6 +7,7 @@ import socketserver
 import sqlite3
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import pyarrow
 import pytest
 
 import skerry as sk
+from skerry.shipping.checks.opened_files import Opener, in_two_versions
 
 
 def ways():
@@ -51,7 +53,13 @@ def ways():
             path.symlink_to(target)
         write(path.parent / "a/file", number)
 
+    def add_entry(path, number):
+        path.mkdir(exist_ok=True)
+        write(path / str(number), number)
+
     return {
+        "mapped in C": (write, lambda path: int(pyarrow.memory_map(str(path)).read())),
+        "listed": (add_entry, lambda path: len(list(path.iterdir()))),
         "sqlite": (write_table, lambda path: query(path, "select * from t")[0][0]),
         "memmap": (write, lambda path: int(np.memmap(path)[0])),
         "thread": (write, on_a_thread(Path.read_text)),
@@ -169,3 +177,75 @@ def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
     doubled = pytest.importorskip("numba").njit(lambda x: 2 * x, parallel=True)
     y = applied(lambda: doubled(np.ones(9))[0], rows)
     assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
+
+
+def test_other_entries_may_come_into_a_folder_that_a_function_searches(rows, tmp_path):
+    (tmp_path / "one.txt").write_text("1")
+    y = applied(lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows)
+    for row in 777, 1777:
+        assert y[row, 0] == row + 1
+        (tmp_path / f"{row}.out").touch()
+
+
+def test_a_stored_result_may_read_what_another_program_writes_for_each_block(rows, tmp_path):
+    def through_a_file(block):
+        path = tmp_path / str(os.getpid())
+        subprocess.run(f"echo {block[0]} >{path}", shell=True, check=True)
+        return np.full(1, float(path.read_text()))
+
+    y = sk.map_blocks(through_a_file, sk.rechunk(sk.arange(6.0), 1), dtype=float)
+    assert y.to_numpy().tolist() == [0, 1, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("workers", [(0, 0), (0, 1)])
+@pytest.mark.parametrize(("new", "is_mixed"), [("1.txt", True), ("2.txt", True), ("out", False)])
+def test_two_blocks_of_one_computation_must_open_one_version(tmp_path, workers, new, is_mixed):
+    def read():
+        return [np.array(int(max(tmp_path.glob("*.txt")).read_text()))]
+
+    openers = Opener(), Opener()
+    (tmp_path / "1.txt").write_text("1")
+    openers[workers[0]].call(read, [], may_trace=False)
+    (tmp_path / new).write_text("2")
+    assert in_two_versions([x.inputs() for x in openers]) is None
+    openers[workers[1]].call(read, [], may_trace=False)
+    found = in_two_versions([x.inputs() for x in openers])
+    assert found == (str(tmp_path / new) if is_mixed else None)
+
+
+def block_during_which(opener, path, is_replaced, read=Path.read_text):
+    """Another thread of ours stands for whoever replaces the file, as its calls are not noted."""
+
+    def replace():
+        path.with_name("new").write_text(str(time.time_ns()))
+        path.with_name("new").replace(path)
+
+    def function():
+        with open(os.devnull, "w") as log:
+            log.write("one more block")
+        if is_replaced:
+            (thread := threading.Thread(target=replace, name="skerry-other")).start()
+            thread.join()
+        return [np.array(len(read(path)))]
+
+    time.sleep(0.03)  # The files' clock is coarse.
+    opener.call(function, [], may_trace=False)
+
+
+@pytest.mark.parametrize("read", [Path.read_text, np.memmap])
+@pytest.mark.parametrize(
+    "blocks", [[(0, False), (0, True)], [(0, False), (1, True)], [(0, True), (1, True)]]
+)
+def test_a_log_does_not_make_an_input_the_functions_own(tmp_path, blocks, read):
+    (path := tmp_path / "table").write_text("1")
+    openers = Opener(), Opener()
+    for worker, is_replaced in blocks:
+        block_during_which(openers[worker], path, is_replaced, read)
+    assert in_two_versions([x.inputs() for x in openers]) == str(path)
+
+
+def test_a_worker_may_use_its_scratch_file_for_several_blocks(tmp_path):
+    opener = Opener()
+    for is_replaced in True, False, True:
+        block_during_which(opener, tmp_path / "scratch", is_replaced)
+    assert in_two_versions([opener.inputs()]) is None

@@ -187,7 +187,6 @@ def mesh_that_gave_way_comes_back_on_half_its_memory_and_fails():
     assert said == "True", said
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def mesh_that_gave_way_waits_five_times_its_queue_timeout():
@@ -216,7 +215,6 @@ def mesh_that_gave_way_waits_five_times_its_queue_timeout():
     assert waited < 12, f"it raised after {waited:.0f} s"
 
 
-@known_bug
 @case("promise", seconds=90)
 @isolated
 def pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store():
@@ -369,7 +367,6 @@ def zarr_cannot_be_written_on_a_cluster_that_is_set_up_by_the_manual():
     assert said == "1.0", said[-110:]
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def what_one_function_has_printed_fails_other_peoples_meshes():
@@ -510,7 +507,6 @@ def assert_outlives_its_limit(driver):
     assert (said := last_line(text_of("job.log"))) == "True", said
 
 
-@known_bug
 @case("promise", seconds=200)
 @isolated
 def driver_suspended_past_its_time_limit_loses_its_mesh():
@@ -528,7 +524,6 @@ def driver_suspended_past_its_time_limit_loses_its_mesh():
     assert_outlives_its_limit(driver)
 
 
-@known_bug
 @case("promise", seconds=200)
 @isolated
 def checkpoint_before_a_time_limit_is_tried_only_once():

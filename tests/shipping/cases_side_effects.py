@@ -48,7 +48,6 @@ def replace_table_before(number, function, age=0):
         assert len(found) == 1, f"one array has both versions: {found}"
 
 
-@known_bug
 @case("wrong", 60)
 def function_that_prints_mixes_two_versions_of_a_file():
     """P8, P145. A function logs a line and reads a table, which another replaces during a block.
@@ -66,7 +65,6 @@ def function_that_prints_mixes_two_versions_of_a_file():
     replace_table_before(1, add)
 
 
-@known_bug
 @case("wrong", 60)
 def function_with_a_temporary_folder_mixes_two_versions_of_a_file():
     """P8, P145. A function copies its input, under the same name, into a TemporaryDirectory.
@@ -83,7 +81,6 @@ def function_with_a_temporary_folder_mixes_two_versions_of_a_file():
     replace_table_before(1, add, age=3600)
 
 
-@known_bug
 @case("wrong", 60)
 def trial_leaves_made_up_data_in_a_module_that_the_function_imports():
     """P1, P40. The function imports the user's module inside its body, and has no dtype=.
@@ -106,7 +103,6 @@ def trial_leaves_made_up_data_in_a_module_that_the_function_imports():
         assert (got := float(results[1].max())) == 1, got
 
 
-@known_bug
 @case("promise", 60)
 def function_that_unpacks_each_day_to_one_scratch_file_is_refused():
     """REGRESSION: right at 444eece. P40. Each block has a program (cp -p, tar, gunzip, rsync -a)

@@ -24,6 +24,7 @@ from skerry.cluster.remote.protocol import GATEWAY, Arrival, Place, StartPilot, 
 from skerry.net.channel import Channel
 from skerry.node import ray_keys
 from skerry.node.config import Config, Port
+from skerry.node.output import bounded_log
 from skerry.system.linux import end_with_parent
 from skerry.units import MiB
 
@@ -104,7 +105,7 @@ class Membership:
 
     def new_pilot(self, order: StartPilot) -> helpers.Helper:
         config, environment = self._config, self._environment() | {"OPENBLAS_NUM_THREADS": "1"}
-        with (self._folder / "workers.log").open("ab") as log:
+        with bounded_log(self._folder / "workers.log") as log:
             options: dict[str, Any] = {"stdout": log, "stderr": log, "cwd": "/", "env": environment}
             pilot = helpers.Helper("skerry.node.run_pilot", process_group=0, **options)
         memory = config.memory * order.cores // config.cores

@@ -63,9 +63,9 @@ class Importer:
         builtins.__import__ = self._on_import
         sys.meta_path.insert(0, self)
         undo.callback(sys.meta_path.remove, self)
-        _wrap(sys.modules["importlib._bootstrap"], "_gcd_import", self._on_import_module, undo)
+        wrap(sys.modules["importlib._bootstrap"], "_gcd_import", self._on_import_module, undo)
         if self._imports.uses_ctypes:
-            _wrap(ctypes, "_dlopen", _open_library, undo)
+            wrap(ctypes, "_dlopen", _open_library, undo)
 
     def load(self, module: str) -> None:
         """Import it if it is there. A function that needs a missing one raises by itself."""
@@ -182,7 +182,7 @@ class Importer:
         )
 
 
-def _wrap(owner: Any, name: str, hook: Callable[..., Any], undo: contextlib.ExitStack) -> None:
+def wrap(owner: Any, name: str, hook: Callable[..., Any], undo: contextlib.ExitStack) -> None:
     undo.callback(setattr, owner, name, original := getattr(owner, name))
     setattr(owner, name, functools.partial(hook, original))
 

@@ -20,13 +20,13 @@ import numpy as np
 
 import skerry.booting
 from skerry.errors import PlanError
-from skerry.shipping import refusals
+from skerry.shipping import refusals, trial_imports
 from skerry.shipping.environment import options, transforms
 from skerry.shipping.environment.option_table import Options, is_simple
 from skerry.shipping.environment.surroundings import Surroundings
 from skerry.shipping.importing import Importer, Imports
 from skerry.shipping.pickling.fingerprints import Digester, state_of
-from skerry.shipping.pickling.namespaces import is_beside_threads
+from skerry.shipping.pickling.namespaces import StandIn, is_beside_threads
 from skerry.shipping.pickling.numba_functions import Attribute
 from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users
 
@@ -75,6 +75,10 @@ class _Unpickler(pickle.Unpickler):
         self._importer.require(module)
         return super().find_class(module, name)
 
+    def stand_ins(self) -> dict[str, ModuleType]:
+        made: Any = self.memo.copy()
+        return {x.__name__: x for x in made.values() if type(x) is StandIn}
+
     def persistent_load(self, made: Any) -> Any:
         if type(made) is bytes:
             return self._numbers.setdefault(id(made), marshal.loads(made))
@@ -99,7 +103,7 @@ class Snapshot:
         self._float_errors: dict[str, Any] = {}
         self._filters: list[Any] = []
         self._backends: Any = None
-        self._imports_own = False
+        self.imports_own = False
         with self.entered():
             importlib.invalidate_caches()
             for name in imports.first:
@@ -107,11 +111,13 @@ class Snapshot:
                 importer.require_version(name)
         self._options |= opening.options
         with self.entered():
-            closing = self._load(_Unpickler(file, importer))
+            closing = self._load(unpickler := _Unpickler(file, importer))
             filters = list(_with_categories(closing.filters, imports))
+        if is_on_trial:
+            self._modules = unpickler.stand_ins()
         for name, more in closing.options.items():
             self._options[name] |= more
-        self._backends, self._imports_own = closing.backends, closing.imports_own
+        self._backends, self.imports_own = closing.backends, closing.imports_own
         self._patches += closing.patches
         self._patches += (x for x in closing.additions if x[1] not in vars(x[0]))
         errors = closing.float_errors.items()
@@ -163,6 +169,8 @@ class Snapshot:
         if self._is_on_trial:
             undo.callback(is_beside_threads.set, is_beside_threads.get())
             is_beside_threads.set(True)
+            if self._modules:
+                trial_imports.redirect(self._modules, undo)
             return
         _use_filters(self._filters, undo)
         if is_beside_threads.get():
@@ -191,7 +199,7 @@ class Snapshot:
 
     def _is_in_place(self) -> bool:
         return (
-            not (self._imports_own or self._backends)
+            not (self.imports_own or self._backends)
             and all(owner is sys.modules or _has(owner, *more) for owner, *more in self._patches)
             and self._surroundings.are_in_place()
             and options.are_in_place(self._options)

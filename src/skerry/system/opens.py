@@ -97,20 +97,26 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         stack.callback(os.waitpid, child, 0)
         stack.callback(os.kill, child, signal.SIGKILL)
         theirs.close()
-        ours.settimeout(seconds)
+        (poller := select.poll()).register(ours, select.POLLIN)  # It closes as the copy ends.
+        if not await_copy(poller, seconds):
+            return Trace(opened, False)
         if not (descriptors := socket.recv_fds(ours, 1, 1)[1]):
             return None
         stack.callback(os.close, listener := descriptors[0])
-        (poller := select.poll()).register(listener, select.POLLIN)
-        poller.register(ours, select.POLLIN)  # It closes as the copy ends.
+        poller.register(listener, select.POLLIN)
         end = time.monotonic() + seconds
-        while (left := end - time.monotonic()) > 0 and (ready := poller.poll(1000 * left)):
+        while (left := end - time.monotonic()) > 0 and (ready := await_copy(poller, left)):
             if ready != [(listener, select.POLLIN)]:
                 return Trace(opened, bool(ours.recv(1)))
             with contextlib.suppress(FileNotFoundError):  # The call was taken back.
                 path, flags = _answer(listener, _SYSCALLS)
                 opened[path] = flags | opened.get(path, 0)
     return Trace(opened, False)
+
+
+def await_copy(poller: "select.poll", seconds: float) -> list[tuple[int, int]]:
+    """The only part of a trace that an exception may break into."""
+    return poller.poll(1000 * seconds)
 
 
 def _share_no_file(but: int) -> None:

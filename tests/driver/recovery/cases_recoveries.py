@@ -229,7 +229,6 @@ def recovery_on_a_local_mesh_changes_the_bits_of_an_array_that_was_read():
             assert not changed, f"{changed:.0%} of its elements have changed"
 
 
-@known_bug
 @case("crash", seconds=180)
 def ctrl_c_in_a_traced_function_fails_the_mesh_later():
     """Ctrl-C stops a function that reads a file in C. The mesh seems ready, but a later write

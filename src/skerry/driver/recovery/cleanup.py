@@ -12,6 +12,7 @@ import secrets
 import signal
 import subprocess
 import sys
+import weakref
 from datetime import date
 from functools import partial
 from urllib.parse import unquote
@@ -31,6 +32,7 @@ _LONGEST_LIFE = 900  # seconds from the driver's end, whatever the store does
 _log = logging.getLogger("skerry")
 # These finish the work of meshes that could not reach their stores, once this process has ended.
 _waiting: list[subprocess.Popen[bytes]] = []
+_armed = weakref.WeakSet[subprocess.Popen[bytes]]()
 _AWAIT_DEATH = 'trap "" USR1 USR2; read _ || exec "$@"'  # a batch system's warnings are not for it
 
 
@@ -73,6 +75,7 @@ class Cleanup:
                 stderr=subprocess.DEVNULL,
                 start_new_session=True,
             )
+            _armed.add(self._process)
 
     def close(self, store: Store) -> None:
         """Close the store too. It is asked what it has, as Ctrl-C can hide a commit from us."""
@@ -90,6 +93,17 @@ class Cleanup:
             _waiting.remove(process)
             with process:
                 process.kill()
+
+
+def _let_go_in_child() -> None:
+    """A forked process, such as a pool's, may outlive the driver, and must not seem to be it."""
+    with open(os.devnull, "wb") as nowhere:
+        for pipe in (x.stdin for x in _armed):
+            if pipe and not pipe.closed:
+                os.dup2(nowhere.fileno(), pipe.fileno(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=lambda: _let_go_in_child() if _armed else None)
 
 
 def _remove_checkpoints(store: Store, prefix: str) -> None:

@@ -45,7 +45,7 @@ class TimeLimit:
         self._program, self._supervisor = program, supervisor
         self._checkpoints, self._launcher = checkpoints, launcher
         self._session: Session | None = None
-        self._has_tried = False
+        self._next_try = 0.0  # by the monotonic clock. It is 0 until this job's first
         self._whole_job = 0.0  # seconds. A recovery begins a session with only part of them left
 
     def look(self) -> None:
@@ -53,7 +53,7 @@ class TimeLimit:
         if math.isinf(launcher.ends) or not launcher.can_renew or session.failure:
             return
         if session is not self._session:
-            self._session, self._has_tried = session, False
+            self._session, self._next_try = session, 0.0
             self._ready = self._advanced = now
             self._finished, self._longest_batch = session.finished, 0.0
         self._longest_batch = max(self._longest_batch, now - self._advanced)
@@ -64,7 +64,7 @@ class TimeLimit:
         launcher.is_futile = session.worked - session.secured > _BUSY * lasted
         if session is not self._supervisor.current:  # It is still replaying.
             self._ready, self._longest_batch = now, 0.0
-        elif not self._has_tried and now > launcher.ends - self._margin():
+        elif now > max(self._next_try, launcher.ends - self._margin()):
             self._act_soon()
 
     def between_batches(self) -> None:
@@ -94,20 +94,22 @@ class TimeLimit:
             program.before_next.append(self._move_on)
 
     def _move_on(self) -> None:
-        supervisor = self._supervisor
-        if self._has_tried or supervisor.current is not self._session or supervisor.failure:
+        supervisor, began = self._supervisor, time.monotonic()
+        if began < self._next_try or supervisor.current is not self._session or supervisor.failure:
             return
         if (left := self._launcher.ends - time.monotonic()) > self._margin():
             return  # It was asked for in the last job, while the move to this one was under way.
         is_released = self._checkpoints.release()
-        self._has_tried = True  # but not if that was cancelled
+        # The store may have room again. Most of the time that is left still goes to the job.
+        is_first, pause = not self._next_try, 1 + 4 * (time.monotonic() - began)
+        self._next_try = math.inf if is_released else began + pause
         if is_released:
             _log.warning(
                 "skerry: the job had %.0f s left, so its arrays were checkpointed. "
                 "The mesh will carry on in another",
-                left,
+                max(0.0, left),
             )
-        else:
+        elif is_first:
             _log.warning(
                 "skerry: the job ends in %.0f s, and its arrays cannot be checkpointed. "
                 "They need a store= that has room for them",

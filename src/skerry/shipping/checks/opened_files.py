@@ -4,6 +4,10 @@ A worker takes a file's version as the function opens it, which shows a change i
 computation. A result that is not stored is computed by each read, so the driver also compares
 versions from one read to the next. What cannot be named, or has no version that the driver can see,
 is *unversioned*: only one read may depend on it.
+
+What the function itself writes is no input. Python reports its own writes. Nobody reports those of
+C or another program, so such a file counts as *scratch* only if a single worker has opened it, and
+every version that it met had come about during one of its own blocks.
 """
 
 import contextlib
@@ -15,6 +19,7 @@ import sys
 import threading
 import time
 import zlib
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -54,10 +59,26 @@ class Inputs(NamedTuple):
     present: list[str]  # the inputs that are files or folders there
     has_unnamed: bool  # It may have read more, as through another program or from a server.
     written: list[str]  # what the function itself has changed
+    made: dict[str, tuple[int, int]]  # what may be scratch, with its `_Stamp` at the end
+    found: list[str]  # what cannot be
     updated: list[str]  # what it has read and then written, as a cache that others add to as well
     versions: dict[str, int]  # of inputs, as they were first opened
     outdated: list[str]  # what has changed since then, or has come into a folder that was listed
     reopened: list[str]  # the inputs that have been opened in two versions
+
+
+class _Stamp(NamedTuple):
+    inode: int = 0
+    changed: int = 0  # Unlike the time of modification, no program can set this back.
+
+    @classmethod
+    def of(cls, path: str) -> "_Stamp":
+        with contextlib.suppress(OSError):
+            return cls((status := os.stat(path)).st_ino, status.st_ctime_ns)
+        return cls()
+
+    def is_since(self, since: int) -> bool:
+        return since <= self.changed <= time.time_ns()
 
 
 class _Version(NamedTuple):
@@ -91,6 +112,7 @@ class _Block:
 
     versions: dict[str, _Version]  # They are shared by all of an application's blocks.
     opened: dict[str, int] = field(default_factory=dict)  # with the flags of all its opens
+    stamps: dict[str, _Stamp] = field(default_factory=dict)  # at the first open that found each
     reopened: set[str] = field(default_factory=set)  # in another version
     updated: set[str] = field(default_factory=set)  # read, and then written
     has_connected: bool = False
@@ -103,6 +125,8 @@ class _Block:
         self.opened[path] = flags = flags | self.opened.get(path, 0)
         if flags & _WRITES or not _may_be_data(path):
             return
+        if path not in self.stamps and ((stamp := _Stamp.of(path)).changed or flags & os.O_CREAT):
+            self.stamps[path] = stamp
         if path not in self.versions:
             self.versions[path] = _Version.of(path, len(self.versions) < _MOST_CHECKSUMMED)
         elif path not in self.reopened and not self.versions[path].holds_for(path):
@@ -123,6 +147,8 @@ class Opener:
         self._paths: Paths = {}
         self._versions: dict[str, _Version] = {}
         self._written, self._updated, self._reopened = set[str](), set[str](), set[str]()
+        self._made: dict[str, _Stamp] = {}  # as a block has left each
+        self._found, self._inodes = set[str](), dict[str, int]()
         self._has_unnamed = False
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
@@ -136,6 +162,8 @@ class Opener:
             [path for path, x in seen.items() if x.mark],
             self._has_unnamed,
             sorted(self._written),
+            {path: _Stamp.of(path)[:] for path in self._made},
+            sorted(self._found),
             sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
             outdated,
@@ -168,32 +196,46 @@ class Opener:
             in_c = filter(os.path.isfile, trace.opened.keys() - block.opened.keys())
             if not any(map(_is_data, in_c)):
                 self._in_python.add(counts)
+            stamps = block.stamps.copy()  # It is too late to take more.
             for path, flags in trace.opened.items():
                 if not os.path.isdir(path):  # Imports list folders too.
                     block.note(path, flags)
+            block.stamps = stamps
         self._take(block, since, block.has_started or after.writes > before.writes)
         return results
 
-    def _take(self, block: _Block, since: int, has_written: bool) -> None:
-        """SQLite and `np.memmap` ask to write whether they will or not, and what C or another
-        program writes is not reported. So a file's time must say whether the block changed it."""
+    def _take(self, block: _Block, since: int, may_have_written: bool) -> None:
         self._updated |= block.updated
         for path, flags in block.opened.copy().items():
             if not _is_data(path):
                 continue
-            is_new = (has_written or flags & os.O_RDWR) and _has_changed(path, since)
-            is_written = flags & _WRITES or (is_new and flags & os.O_RDWR)
-            if is_written or is_new:
+            met = block.stamps.get(path, left := _Stamp.of(path))
+            # SQLite and `np.memmap` ask to write whether they will or not, but replace no file.
+            is_same_file = self._inodes.setdefault(path, met.inode or left.inode) == left.inode
+            has_changed = left.is_since(since) and left != block.stamps.get(path)
+            is_edited = flags & os.O_RDWR and is_same_file and has_changed
+            if is_written := flags & _WRITES or is_edited:
                 self._written.add(path)
-            elif path in block.reopened:
+            elif may_have_written and met.is_since(since):
+                self._made[path] = left
+            elif self._made.get(path) != met:
+                self._found.add(path)
+            if path in block.reopened:
                 self._reopened.add(path)
             self._paths[path] = self._paths.get(path) or not is_written
+
+
+def _scratch(of_workers: Sequence[Inputs]) -> set[str]:
+    """Machines may each have a file of their own under one name."""
+    made = Counter(x for own in of_workers for x in own.made.items())
+    shared = (path for (path, _), workers in made.items() if workers > 1)
+    return {path for path, _ in made}.difference(shared, *(own.found for own in of_workers))
 
 
 def in_two_versions(of_workers: Sequence[Inputs]) -> str | None:
     """A file that has changed in the middle of one computation, and not by the function's doing.
     Machines may each have a copy of their own, so versions alone do not show that."""
-    written = {path for own in of_workers for path in own.written}
+    written = {path for own in of_workers for path in own.written} | _scratch(of_workers)
     outdated = {path for own in of_workers for path in own.outdated} - written
     # A folder's other entries, such as the job's own output, do not matter.
     folders = set(map(os.path.dirname, outdated | written))
@@ -216,7 +258,8 @@ class OpenedFiles:
 
     def __init__(self) -> None:
         self._inputs, self._written, self._changed = set[str](), set[str](), set[str]()
-        self._updated = set[str]()
+        self._updated, self._reported = set[str](), set[str]()  # as written, by Python
+        self._scratch, self._found = set[str](), set[str]()
         self._outdated = set[str]()  # before they could be noted
         self._versions: dict[str, _Version] = {}
         self._has_unversioned = False
@@ -229,8 +272,12 @@ class OpenedFiles:
         """As it ends: an input that it may have met in another version than an earlier read did."""
         for own in of_workers:
             self._inputs.update(filter(own.paths.get, own.paths))
-            self._written.update(own.written, map(os.path.dirname, own.written))
+            self._reported.update(own.written)
+            self._found.update(own.found)
             self._updated.update(own.updated)
+        self._scratch = (self._scratch | _scratch(of_workers)) - self._found
+        written = self._reported | self._scratch
+        self._written = written.union(map(os.path.dirname, written))
         self._inputs -= self._updated
         others = (self._inputs & self._versions.keys()) - self._written
         meanwhile = {x for x in others if not self._versions[x].holds_for(x)}
@@ -267,12 +314,6 @@ def _repeats_afresh(function: Callable[..., Blocks], operands: Blocks, results: 
 
 def _way_to(path: str) -> list[str]:
     return [path, *map(str, Path(path).parents)]
-
-
-def _has_changed(path: str, since: int) -> bool:
-    with contextlib.suppress(OSError):
-        return since <= os.stat(path).st_mtime_ns <= time.time_ns()
-    return False
 
 
 def _may_be_data(path: str) -> bool:
@@ -331,7 +372,16 @@ def _names_in(event: str, arguments: Sequence[Any]) -> list[tuple[Any, int]]:
     if event == "open":
         return [(arguments[0], arguments[2])]
     if event in _CHANGES:
-        return [(name, os.O_WRONLY) for name in arguments[: 1 + (event == "os.rename")]]
+        count = 1 + (event == "os.rename")
+        return [(_within(*x), os.O_WRONLY) for x in zip(arguments[-count:], arguments)]
     # Python lists the import path for modules and for their metadata.
     is_for_code = event == "os.listdir" and (is_importing() or arguments[0] in sys.path)
     return [(arguments[0] or ".", os.O_RDONLY)] if event in _LISTINGS and not is_for_code else []
+
+
+def _within(dir_fd: int, name: Any) -> Any:
+    if dir_fd < 0:
+        return name
+    with contextlib.suppress(OSError):  # The call itself is then about to fail.
+        return os.path.join(os.readlink(f"/proc/self/fd/{dir_fd}"), os.fsdecode(name))
+    return None
