@@ -295,6 +295,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
+- [A successor put a function's files back to an earlier turn](bugs/successor-rolled-files-back.md).
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -684,6 +685,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
+- [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
+- [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md).

@@ -4,6 +4,7 @@ import contextlib
 import time
 from array import array
 from collections import deque
+from collections.abc import Sequence
 from typing import Any
 
 from skerry.cluster.messages import Done, Work
@@ -27,6 +28,8 @@ class History:
         self.sent = self.finished = self.before
         self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
         self.awaits_verdict = self.runs_users_code = False  # see `Note`
+        self.calls: dict[int, Sequence[int]] = {}  # to users' code, by unfinished batch
+        self.users_calls: set[int] = set()  # in finished ones, that a successor would make again
         # What keeps each saved version that its batches read, by folder; see `saving.hold`.
         self.pins: dict[str, Any] = {}
         self._works, self._answers = array("q"), array("q")  # where each is in the file
@@ -53,7 +56,10 @@ class History:
             self._begun[0] = now
         self.finished = done.number
         self.awaits_verdict = any(note.awaits_verdict for note in notes)
-        self.runs_users_code |= any(note.runs_users_code for note in notes)
+        calls = self.calls.pop(done.number, ())
+        if any(note.runs_users_code for note in notes):
+            self.runs_users_code = True
+            self.users_calls.update(calls)
         self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
 
     def work(self, number: int) -> Work:

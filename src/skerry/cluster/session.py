@@ -94,6 +94,7 @@ class Session:
         self.secured = 0.0  # of those, the ones that new workers would not have to repeat
         self.securings = 0  # how often that has been noted
         self.last_site = 0  # the newest line sent, for a failure that knows of none
+        self.last_calls: Sequence[int] = ()  # to users' code, in the newest batch
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._is_cancel_due = False  # The workers have yet to be told.
         self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
@@ -200,6 +201,8 @@ class Session:
             if self._cancelled_at is None:
                 self._sent += 1
                 self._relay.broadcast(self.successions.keep(Work(self._sent, batch, packed)))
+                if self.last_calls and (history := self.successions.history):
+                    history.calls[self._sent] = self.last_calls
 
     def begin_epoch(self, batch: bytes, payloads: Sequence[Payload]) -> bool:
         """From now on a successor would run this, in place of all that has been sent. Returns
@@ -324,7 +327,10 @@ class Session:
     def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
         first = self._finished
-        if not self._reaches(number):
+        if self._reaches(number):
+            return
+        try:
+            self.successions.is_awaited = True
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
                     self.on_wait()
@@ -333,6 +339,8 @@ class Session:
                     share = (max(hindmost, self._finished) - first) / (number - first)
                     filed = sum(reading.filed for reading in readings if reading.batch == number)
                     onlooker.show(share, filed, self.oldest_site())
+        finally:
+            self.successions.is_awaited = False
 
     def _reaches(self, number: int) -> bool:
         until = watchdog.now() + _GLANCE

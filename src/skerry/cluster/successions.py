@@ -65,8 +65,9 @@ class _Case:
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
     calls: list[Channel | OSError] | None = None  # to those, set by another thread
     is_only_slow: bool = False  # that cause is no failure
+    is_cleared: bool = False  # to run users' code again
     is_told: bool = False  # the user has been warned of the cause
-    is_held: bool = False  # the next batch runs users' code again, so it awaits the promotion
+    is_held: bool = False  # the next batch runs users' code again, so it must wait
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
     handover: Handover | None = None  # while it is being gathered from those
@@ -103,6 +104,8 @@ class Successions:
         self.recoveries = 0  # Successions that overlap count as one.
         self.cause: str | None = None  # of the last
         self.on_fault: Callable[[], None] = lambda: None
+        self.needed_calls: Callable[[], set[int]] = set  # that a restart would make again
+        self.is_awaited = False  # The script is waiting for the workers.
 
     @property
     def counts(self) -> Counter[str]:
@@ -111,7 +114,8 @@ class Successions:
     @property
     def is_starting(self) -> bool:
         return any(
-            not x.successors or (x.cause and x.repeats is None) for x in self._cases.values()
+            not x.successors or (x.cause and (x.repeats is None or x.is_held))
+            for x in self._cases.values()
         )
 
     @property
@@ -272,6 +276,13 @@ class Successions:
             return False
         return history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
 
+    def _clear(self, case: _Case, history: History) -> None:
+        """Users' code may write files, and one that is repeated halfway leaves them as they once
+        were. So it is repeated only as a restart would: if it is needed, and is being waited for."""
+        if not history.users_calls <= self.needed_calls():
+            raise MeshError("it would run a function again whose result is no longer needed")
+        case.is_held, case.is_cleared = False, True
+
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
             agents, started = list[AgentInfo](), list[tuple[AgentInfo, Channel]]()
@@ -356,10 +367,12 @@ class Successions:
     def _feed(self, case: _Case, history: History) -> None:
         last = history.finished if case.repeats is None or case.handover else history.sent
         window = max(case.finished, history.before) + _WINDOW
+        if case.is_held and case.repeats is not None and self.is_awaited:
+            self._clear(case, history)
         while case.fed < min(last, window) and not case.is_held and self._is_behind(case):
             work = history.work(case.fed + 1)
             notes = (work.notes or {}).values()
-            if case.repeats is None and any(note.runs_users_code for note in notes):
+            if not case.is_cleared and any(note.runs_users_code for note in notes):
                 case.is_held = True
                 return
             for child in case.successors:

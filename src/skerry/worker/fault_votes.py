@@ -17,7 +17,7 @@ from skerry.worker.context import Slot, Worker
 from skerry.worker.spmd import tasks
 from skerry.worker.tree import Tree
 
-_HEARSAY = 2**62 + 1  # as a fault's sequence, so that the fault itself is the one that is raised
+HEARSAY = 2**62 + 1  # as a fault's sequence, so that the fault itself is the one that is raised
 
 
 def runs_users_code(step: Step) -> bool:
@@ -36,7 +36,7 @@ def _vote(worker: Worker, faults: list[Any]) -> list[Fault | None]:
     with worker.uncounted():
         (are_spoilt,) = tree.run([np.array([bool(x) for x in faults], np.uint8)], ())
     error = StoreError("another worker could not compute its part of this array")
-    heard = Fault(_HEARSAY, worker.board[Slot.SITE], error)
+    heard = Fault(HEARSAY, worker.board[Slot.SITE], error)
     return [own or (heard if is_spoilt else None) for own, is_spoilt in zip(faults, are_spoilt)]
 
 

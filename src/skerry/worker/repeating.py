@@ -23,6 +23,7 @@ from skerry.plan.steps import Step, Task
 from skerry.units import KiB
 from skerry.worker.context import Worker
 from skerry.worker.evidence import docket
+from skerry.worker.fault_votes import HEARSAY
 from skerry.worker.lazy import Lazy
 from skerry.worker.spill import spill
 
@@ -152,7 +153,8 @@ class Repeater:
         if self._earlier:
             is_new = fault.sequence not in self._earlier.faults
         else:
-            is_new = self._transport.is_repeating and isinstance(fault.error, OSError)
+            is_of_files = isinstance(fault.error, OSError) and fault.sequence != HEARSAY
+            is_new = self._transport.is_repeating and is_of_files
         if is_new:
             raise MeshError(f"a successor could not read or write: {fault.error}")
 

@@ -258,14 +258,14 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
         return np.array([thread.is_alive()])
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    zarr.create_array("in.zarr", data=np.ones((20_000, 100)), chunks=(5000, 100))
-    with sk.Mesh(2) as mesh:
+    zarr.create_array("in.zarr", data=np.ones((40_000, 100)), chunks=(500, 100))
+    with sk.Mesh(2, memory_limit="12 MiB", spill=False) as mesh:
         x = sk.open_zarr("in.zarr").rechunk((10, 100))
         for _ in range(100):
             y = sk.map_blocks(scaled if TRIGGER else busy_for(0.01), x, dtype=float)
             try:
                 threading.Timer(0.3, os.kill, [os.getpid(), signal.SIGINT]).start()
-                float(y[:, 0].sum())
+                float(y.sum())
                 time.sleep(5)
             except KeyboardInterrupt:
                 mesh.cancel()
@@ -273,7 +273,7 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
             if sk.local_map(cannot_log, placements=[sk.Shard(0)]).any():
                 break
         target = zarr.storage.FsspecStore.from_url(f"local://{os.path.abspath('out.zarr')}")
-        sk.to_zarr(x, target, chunks=(5000, 100))
+        sk.to_zarr(sk.ones(1000, placements=[sk.Shard(0)]), target, chunks=(500,))
 
 
 @case("promise")

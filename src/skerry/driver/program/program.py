@@ -74,6 +74,7 @@ class Workers(Protocol):
     """A session, or a supervisor that replaces one with the next."""
 
     last_site: int
+    last_calls: Sequence[int]
 
     @property
     def failure(self) -> str | None: ...

@@ -79,6 +79,8 @@ def send(
             (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
         )
         _expect_verdicts(program, nodes, planned)
+        sent = (nodes[k] for x in planned.instructions for k in x.calls)
+        session.last_calls = [node.serial for node in sent if runs_users_code(node.step)]
         session.last_site = program.site
         try:
             drops, limit = (before, after), ledger.limit or 0

@@ -60,8 +60,11 @@ class Baselines:
         return time.monotonic() >= self._not_before or self._is_urgent()
 
     def _is_urgent(self) -> bool:
-        """Where faults are frequent, one that follows a checkpoint is worth whatever it costs."""
-        if self._supervisor.uptimes.are_known and self._session.securings > self._securings:
+        """Where faults are frequent, one that follows a checkpoint is worth whatever it costs.
+        So it is after users' functions, which no successor may repeat once they are saved."""
+        history = self._session.successions.history
+        is_wanted = self._supervisor.uptimes.are_known or (history and history.runs_users_code)
+        if is_wanted and self._session.securings > self._securings:
             return True
         return not self._outlived.issuperset(self._replaced())
 

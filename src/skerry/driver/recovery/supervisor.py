@@ -16,6 +16,7 @@ from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
 from skerry.driver.program import interrupts
+from skerry.driver.program.graph import ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
 from skerry.driver.recovery.intervals import Uptimes
@@ -43,6 +44,7 @@ class Supervisor:
         self._program, self._new_session, self.automatic = program, start, automatic
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
+        self.last_calls: Sequence[int] = ()
         self._last_cause: str | None = None
         self.uptimes = Uptimes()
         self.last_used = time.monotonic()
@@ -92,7 +94,7 @@ class Supervisor:
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
         self.last_used = time.monotonic()
         try:
-            self.current.last_site = self.last_site
+            self.current.last_site, self.current.last_calls = self.last_site, self.last_calls
             self._sent.append((self.current.sent + 1, self._program.first_name))
             self.current.submit(batch, payloads)
             self.on_work()
@@ -265,7 +267,14 @@ class Supervisor:
             self.uptimes.note_release(-worked)  # The session goes on, and so does its count.
 
         (session := self._new_session()).successions.on_fault = note_fault
+        session.successions.needed_calls = self._needed_calls
         return session
+
+    def _needed_calls(self) -> set[int]:
+        """The session's thread asks, while the one that has the program's lock is waiting."""
+        graph = self._program.graph
+        nodes = ancestors([*graph.stored, *graph.pending], lambda node: bool(node.sources))
+        return {node.serial for node in nodes if not (node.sources or node.is_cut)}
 
     def _first_start(self) -> Session:
         for _ in range(ATTEMPTS - 1 if self.automatic else 0):

@@ -183,8 +183,15 @@ def read_alone(
     """This rank's shard in `layout`, which is its box of `saved_as` in another shape."""
     out = memory.empty(layout.local_shape(worker.rank), np.dtype(source.saved.dtype))
     box, reader = saved_as.box(worker.rank), _reader(worker, source, saved_as)
-    _scatter(worker, reader, box, [(box, out.reshape(extent(box)))])
+    sums = list[int]()  # of the bits that are written to `out`, if it is on disk
+
+    def note(_: np.ndarray, part: np.ndarray) -> None:
+        if pages_of(out) and not failure_of(out):
+            sums.append(spill.sum_of_bits(part))
+
+    _scatter(worker, reader, box, [(box, out.reshape(extent(box)))], note)
     rooms.release()
+    _seal(worker, out, sums)
     return [out]
 
 
@@ -243,10 +250,14 @@ def read(
     for box, edge in lacking.values():
         out[relative(box, mine)] = edge
         note(out, edge)
+    _seal(worker, out, sums)
+    return [out]
+
+
+def _seal(worker: Worker, out: np.ndarray, sums: list[int]) -> None:
     if sums and not worker.has_abandoned:
         spill.seal_now(out)
         spill.check_sum(out, sum(sums))
-    return [out]
 
 
 def carried(source: Source, check: Callable[[], object]) -> Source:
