@@ -31,6 +31,7 @@ def calm(turns, ranks=4):
 @pytest.fixture(autouse=True)
 def nothing_by_the_clock(monkeypatch):
     monkeypatch.setattr(baselines, "_MOST_BYTES", -1)
+    monkeypatch.setattr("skerry.driver.recovery.policy._HARVEST_EVERY", 1e9)
     monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1e9)
     monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
 
@@ -401,7 +402,7 @@ def test_one_lost_log_among_many_matters_only_to_its_peers(monkeypatch, machine,
     data = np.random.default_rng(0).random((240, 500))
     with recovering() as mesh:
         x = sk.local_map(shorten_a_log, sk.asarray(data, placements=ROWS), placements=ROWS)
-        x = (x + sk.roll(x, 1, axis=0)).persist()
+        x = (x + sk.roll(x, 1, axis=0)).persist(copy=False)
         mesh.wait()
         lose(mesh, machine)
         np.testing.assert_array_equal(x.to_numpy(), data + np.roll(data, 1, axis=0))
