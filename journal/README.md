@@ -400,10 +400,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
+- [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
 - [A NetCDF file that was copied over and opened again gave its old values](bugs/old-handle-answers-for-a-new-file.md)
-- [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md). **Open.**
+- [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md).
 - [A name's link led to a half-removed or older version](bugs/link-to-a-half-removed-version.md)
 - [A subclass of an interpolator converted its points twice](bugs/interpolators-subclass-ran-twice.md)
 - [Three filters had too short a halo](bugs/halos-were-too-short.md)
@@ -413,7 +415,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md). **Open.**
 - [Some formulas were those of an older NumPy](bugs/formulas-of-an-older-numpy.md)
 - [Files that were opened together shared their attributes](bugs/files-opened-together-share-attributes.md)
-- [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md). **Open.**
+- [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
@@ -691,7 +693,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
-- [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
+- [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
 - [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
 - [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
@@ -719,8 +721,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md). **Open.**
-- [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md). **Open.**
-- [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md). **Open.**
+- [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md).
+- [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md).
 - [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
 - [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**

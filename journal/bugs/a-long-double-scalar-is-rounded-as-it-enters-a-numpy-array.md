@@ -16,7 +16,11 @@ with `to_numpy()`.
 
 ## What has been tried
 
-No fix is in the library.
+An object that logged all that NumPy 2.4 asked of it showed that `totals[0] = x` calls `__float__` and nothing else, just as `float(x)` does.
+To return a long double from there raises, and to pose as one by `__class__` changes nothing. So no object but NumPy's own can deliver the bits.
+
+`__float__` could raise whenever it would round. That would stop `float(x.sum(dtype=np.longdouble))`, which is right today and far more usual, so it was not done.
+The two could be told apart only by reading the caller's bytecode.
 
 ## Tests
 

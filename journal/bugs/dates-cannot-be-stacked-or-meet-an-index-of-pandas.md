@@ -1,6 +1,6 @@
 # Dates cannot be stacked or meet an index of pandas
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -15,10 +15,14 @@ Cause: the operators leave pandas's indexes to pandas, which takes our array for
 `_HANDLERS` in api/times.py has only `concat` and `stack`, and `TimeArray` has only four of the
 in-place operators. The control uses NumPy's array.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+The stacking functions, `append`, `insert`, `array`, `//=` and `%=` take times. pandas's operators now read an array of our times where they unpack their operand, so the result is the one that pandas gives for NumPy's.
+
+## Cost
+
+One more patch of pandas.
 
 ## Tests
 
-`tests/api/cases_numpys_ways.py`: `dates_cannot_be_stacked_or_meet_an_index_of_pandas`.
+`tests/api/cases_numpys_ways.py`: `dates_cannot_be_stacked_or_meet_an_index_of_pandas`. The siblings are in `tests/api/test_numpys_ways.py`.

@@ -1,6 +1,6 @@
 # Numpys polynomial evaluators pair points with coefficients
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -17,10 +17,14 @@ With other lengths, `polyval` raises `ValueError` about shapes.
 Cause: these have no dispatch, and add their axes only `if isinstance(x, np.ndarray)`. Our array
 passes for a scalar, and its operators then broadcast. The control reads `x` first.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+Once a mesh has opened, the seven evaluators are wrapped, however they were imported. For our points, the wrapper gives the coefficients the axes that NumPy would, and the work stays on the mesh.
+
+## Cost
+
+One more patch, and the first of NumPy. No protocol reaches these functions, and our operators cannot tell who calls them.
 
 ## Tests
 
-`tests/api/cases_numpys_ways.py`: `numpys_polynomial_evaluators_pair_points_with_coefficients`.
+`tests/api/cases_numpys_ways.py`: `numpys_polynomial_evaluators_pair_points_with_coefficients`. The siblings are in `tests/api/test_numpys_ways.py`.

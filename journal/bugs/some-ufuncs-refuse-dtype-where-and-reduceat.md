@@ -1,6 +1,6 @@
 # Some ufuncs refuse dtype where and reduceat
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -14,10 +14,15 @@ of stretches with gaps. Each raises `TypeError`, and the latter says that it is 
 Cause: in api/ufuncs.py, `_call` passes the options to products that take none, and `_reduce`
 and `_reduceat` know only the six monoids. The control uses NumPy's array.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+The four products cast their operands to the dtype that NumPy chooses. With no monoid, NumPy's own `reduce` or `reduceat` is given whole lines.
+`power` and `arctan2` still refuse `reduceat`, and for floats `where` and `initial`, as NumPy's vector loops reduce them wrongly. The products take no `axes`.
+
+## Cost
+
+None.
 
 ## Tests
 
-`tests/api/cases_numpys_ways.py`: `some_ufuncs_refuse_dtype_where_and_reduceat`.
+`tests/api/cases_numpys_ways.py`: `some_ufuncs_refuse_dtype_where_and_reduceat`. The siblings are in `tests/api/test_numpys_ways.py`.

@@ -46,7 +46,6 @@ def an_in_place_operator_with_a_data_array_or_a_series_writes_nothing():
     assert not lost, f"the writes were lost with {lost}"
 
 
-@known_bug
 @case("wrong")
 def numpys_polynomial_evaluators_pair_points_with_coefficients():
     """P1 and P19: a NumPy function gives NumPy's answer, or raises `TypeError`.
@@ -89,7 +88,6 @@ def a_weighted_choice_depends_on_the_mesh():
     assert (drawn[0] == drawn[1]).all(), f"{(drawn[0] != drawn[1]).sum()} draws differ"
 
 
-@known_bug
 @case("wrong")
 def dividing_by_a_masked_array_with_nothing_masked_gives_infinities():
     """P1 and P154: NumPy's answer, and what would lose a mask in silence raises.
@@ -198,7 +196,6 @@ def refused(calls):
     return errors
 
 
-@known_bug
 @case("promise")
 def dates_cannot_be_stacked_or_meet_an_index_of_pandas():
     """P159: dates and durations take arithmetic and joining. Anything else raises `TypeError`.
@@ -226,7 +223,6 @@ def dates_cannot_be_stacked_or_meet_an_index_of_pandas():
         assert not (errors := refused(calls)), errors
 
 
-@known_bug
 @case("promise")
 def some_ufuncs_refuse_dtype_where_and_reduceat():
     """P151: every ufunc works with `out=`, `where=`, `dtype=`, `reduce` and `reduceat`.

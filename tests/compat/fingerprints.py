@@ -11,13 +11,20 @@ import re
 from pathlib import Path
 
 from skerry import compat
-from skerry.integrations import for_old_files, for_pandas, for_scipy, for_xarray, patching
+from skerry.integrations import (
+    for_numpy,
+    for_old_files,
+    for_pandas,
+    for_scipy,
+    for_xarray,
+    patching,
+)
 
 
 def installed():
     """The fingerprint of each patch that is declared. It needs a process with none in place."""
     fingerprints, os.environ["SCIPY_ARRAY_API"] = {}, "1"
-    for switch in (for_old_files, for_pandas, for_scipy, for_xarray, compat._switch):
+    for switch in (for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, compat._switch):
         for library in switch.libraries:
             importlib.import_module(library)
             for name, patch in switch.patches(library).items():

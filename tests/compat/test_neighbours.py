@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.integrations import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 80
+MOST_PATCHES = 82
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -54,10 +54,10 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.integrations import for_pandas, for_scipy, for_xarray
+        from skerry.integrations import for_numpy, for_pandas, for_scipy, for_xarray
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
-        hooks[:0] = for_scipy, for_xarray, for_pandas
+        hooks[:0] = for_numpy, for_scipy, for_xarray, for_pandas
         assert packages(changed()) == {"xarray", "flox"}
         before = snapshot()
         assert np.sum(sk.ones(4)).item() == 4 and sk.compat
@@ -105,8 +105,8 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
                 "apply", "array", "case_when", "comparison_op",
                 "construct_1d_arraylike_from_scalar", "format_array",
                 "infer_dtype_from_scalar", "insert", "is_bool_indexer", "isin", "isin",
-                "isnaobj", "map_infer", "map_infer_mask", "maybe_coerce_values",
-                "maybe_convert_objects", "maybe_promote",
+                "isnaobj", "item_from_zerodim", "map_infer", "map_infer_mask",
+                "maybe_coerce_values", "maybe_convert_objects", "maybe_promote",
                 "np_can_hold_element", "replace", "replace_list", "sanitize_array",
             ]
         """,

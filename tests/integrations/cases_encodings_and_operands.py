@@ -76,7 +76,6 @@ def undecoded_counts_keep_their_fill_value():
     np.testing.assert_array_equal(xr.load_dataset("b.nc").t, [1, np.nan, 3, np.nan])
 
 
-@known_bug
 @case("promise")
 def dates_can_be_moved_in_place_by_a_timedelta_index():
     """P12. Not a regression: a sibling of the fix to in-place operators. `dates += TimedeltaIndex`

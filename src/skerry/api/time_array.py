@@ -30,6 +30,8 @@ def _in_place(ufunc: np.ufunc) -> Any:
     def in_place(x: Array, other: Any) -> Any:
         if x._is_scalar:
             return ufunc(x, other)
+        if hasattr(type(other), "dims") or hasattr(type(other), "axes"):  # xarray's or pandas's
+            other = other.data if hasattr(type(other), "dims") else other.to_numpy()
         # While explaining, a copy of a real array is a stand-in, which its dataset must not get.
         is_copied = lazy.shares_no_writes(x) and (x.mesh.dry_run or not dry_run.explanation())
         return ufunc(x, other, out=x.copy() if is_copied else x)
@@ -65,6 +67,7 @@ class TimeArray(Array):
     imag = property(lambda self: np.zeros_like(self))
     __iadd__, __isub__ = _in_place(np.add), _in_place(np.subtract)
     __imul__, __itruediv__ = _in_place(np.multiply), _in_place(np.divide)
+    __ifloordiv__, __imod__ = _in_place(np.floor_divide), _in_place(np.remainder)
 
 
 TimeArray.__name__ = TYPE_NAME  # by which NumPy's `shuffle` is refused

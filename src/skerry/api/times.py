@@ -18,6 +18,7 @@ from skerry.api.array import Array
 from skerry.api.files import from_dask
 from skerry.api.functions import (
     creation,
+    editing,
     elementwise,
     manipulation,
     sorting,
@@ -27,7 +28,7 @@ from skerry.api.functions import (
 )
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.calculus import diff
-from skerry.api.functions.making import ascontiguousarray
+from skerry.api.functions.making import array, ascontiguousarray
 from skerry.api.functions.padding import pad
 from skerry.api.functions.sharing import base_of
 from skerry.api.lib.stride_tricks import sliding_window_view
@@ -122,9 +123,26 @@ def _padded(call: _Call) -> Any:
 def _joined(call: _Call) -> Array:
     call.refuse("dtype")
     arrays = list(map(_array, call["arrays"]))
-    np.concatenate([np.empty(0, x.dtype) for x in arrays], casting=call["casting"])  # may raise
+    casting = call.get("casting", "same_kind")
+    np.concatenate([np.empty(0, x.dtype) for x in arrays], casting=casting)  # may raise
     ticks, dtype = call.in_one_unit(*arrays)
     return with_dtype(call(arrays=ticks), dtype)
+
+
+def _appended(call: _Call) -> Array:
+    (x, values), dtype = call.in_one_unit(call["x"], call["values"])
+    return with_dtype(call(x=x, values=values), dtype)
+
+
+def _inserted(call: _Call) -> Any:
+    if dtype := time_dtype(call["arr"]):
+        call["values"] = _ticks(call["values"], dtype)
+    return _moved(call)
+
+
+def _copied(call: _Call) -> Any:
+    """`array`, which only calls other functions that take times."""
+    return inspect.unwrap(call.function)(call.pop("obj"), **call.pop("place"), **call)
 
 
 def _assigned(call: _Call) -> None:
@@ -183,13 +201,13 @@ def _each(
     elif is_pandas and function is np.divmod:
         result = _with_gaps(result[0], args), result[1]
     (out,) = out if isinstance(out, tuple) else (out,)
-    result = result if out is None else result.astype(out.dtype, casting="same_kind")
-    if where is not True:
-        others = np.zeros((), result.dtype) if out is None else out
-        result = elementwise.where(where, result, others)
     if out is None:
-        return result
-    out[...] = result
+        return result if where is True else elementwise.where(where, result, np.zeros_like(result))
+    ticks = ticks_of(result.astype(out.dtype, casting="same_kind"))
+    if not isinstance(out, Array):
+        ticks, where = np.asarray(ticks), np.asarray(where)
+    # One call reads and writes `out`, as another thread may be writing its other elements.
+    np.copyto(ticks_of(out), ticks, where=where)
     return out
 
 
@@ -277,6 +295,11 @@ _HANDLERS: dict[Function, Callable[[_Call], Any]] = {
     **dict.fromkeys(_MOVING, _moved),
     pad: _padded,
     **dict.fromkeys((manipulation.concat, manipulation.stack), _joined),
+    **dict.fromkeys((manipulation.hstack, manipulation.vstack), _joined),
+    **dict.fromkeys((manipulation.dstack, manipulation.column_stack), _joined),
+    manipulation.append: _appended,
+    editing.insert: _inserted,
+    array: _copied,
     subscripts.set_item: _assigned,
     **dict.fromkeys((creation.asarray, creation.astype), _cast),
     elementwise.reinterpreted: _viewed,

@@ -8,12 +8,12 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import catching, chunks
-from skerry.api.array import Array, as_array, by_element
+from skerry.api.array import Array, as_array, by_element, read_number
 from skerry.api.calls import is_weak, operands_of, operation_with
 from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
-from skerry.api.functions.manipulation import expand_dims
+from skerry.api.functions.manipulation import broadcast_to, expand_dims
 from skerry.api.functions.reducing import axes_of, for_long_runs, prepared, reduce, reduce_by_group
 from skerry.api.functions.sorting import searchsorted
 from skerry.api.functions.subscripts import write_result
@@ -118,7 +118,7 @@ def _portable(ufunc: np.ufunc) -> Any:
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
     if ufunc.signature:
         if ufunc in _PRODUCTS:
-            return _PRODUCTS[ufunc](*inputs, **options)
+            return _product(ufunc, *inputs, **options)
         places = {key: options.pop(key) for key in ("axes", "axis", "keepdims") if key in options}
         return apply_gufunc(functools.partial(ufunc, **options), ufunc.signature, *inputs, **places)
     function = _portable(ufunc)
@@ -129,6 +129,14 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
         return by_element(function, *inputs)
     values = [x if np.isscalar(x) else operations.resolve(x) for x in operands_of(inputs)]
     return [Array(operations.elementwise(Output(function, k), values)) for k in range(ufunc.nout)]
+
+
+def _product(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Array:
+    if types := {x: options.pop(x) for x in ("dtype", "casting", "signature") if x in options}:
+        arrays = list(map(as_array, inputs))
+        dtype = ufunc(*(np.ones((1, 1), x.dtype) for x in arrays), **types).dtype
+        inputs = tuple(x.astype(dtype, copy=False) for x in arrays)
+    return _PRODUCTS[ufunc](*inputs, **options)
 
 
 def _outer(ufunc: np.ufunc, a: Any, b: Any, **options: Any) -> Any:
@@ -146,23 +154,33 @@ def _reduce(
     axis = None if not x.ndim else axis
     if ufunc in MONOID_OF:
         return reduce(MONOID_OF[ufunc], x, axis, keepdims, dtype, **more)
-    if more:
-        raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
+    axes, mask = axes_of(x, axis), more.pop("where", True)
+    masks = [] if mask is True else [broadcast_to(as_array(mask), x.shape)]
+    start = {key: read_number(initial) for key, initial in more.items()}
+    # This raises if the order would matter, or if a mask needs an `initial`.
+    ones = (np.ones((1,) * x.ndim, own.dtype) for own in (x, *masks))
+    final = _reduced_where(ufunc, *ones, axis=axes, dtype=dtype, **start).dtype
     if skipping := _SKIPPING_NAN.get(ufunc):
-        x = x if dtype is None else x.astype(dtype, copy=False)
-        return skipping(x, axis, keepdims=keepdims)
-    axes = axes_of(x, axis)
-    ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), axes)  # raises if the order would matter
+        return skipping(x.astype(final, copy=False), axis, keepdims=keepdims, where=mask, **start)
+    is_at_risk = ufunc in _MISREDUCED and final.kind == "f"
+    if is_at_risk and (masks or start):
+        raise TypeError(f"{ufunc.__name__}.reduce of floats takes no where or initial on a mesh")
+    if not axes and (masks or start):
+        return _reduce(ufunc, x[None], 0, dtype, where=mask, **start)
     if not axes:
-        return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
-    is_at_risk = (
-        ufunc in _MISREDUCED and ufunc.reduce(np.ones(1, x.dtype), 0, dtype).dtype.kind == "f"
-    )
+        return x.astype(final)
     for d in reversed(axes):
-        is_spared = is_at_risk and d < x.ndim - 1 and x.shape[d]
-        method = functools.partial(_folded, ufunc) if is_spared else ufunc.reduce
-        x = _lines(method, "(n)->()", x, d, dtype)
+        if is_at_risk and d < x.ndim - 1 and x.shape[d]:
+            x = _lines(_folded, ufunc, "(n)->()", [x], d, dtype=dtype)
+        else:
+            signature, once = "(n)," * len(masks) + "(n)->()", start if d == axes[0] else {}
+            x = _lines(_reduced_where, ufunc, signature, [x, *masks], d, dtype=dtype, **once)
+        masks = []
     return expand_dims(x, axes) if keepdims else x
+
+
+def _reduced_where(ufunc: np.ufunc, x: np.ndarray, where: Any = True, **options: Any) -> Any:
+    return ufunc.reduce(x, where=where, **options)
 
 
 def _folded(ufunc: np.ufunc, x: np.ndarray, axis: int, dtype: Any) -> Any:
@@ -175,7 +193,7 @@ def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Ar
     if ufunc in MONOID_OF:
         return statistics.scan(MONOID_OF[ufunc], x._get(), axis, dtype, include_initial=False)
     # It must not be a transposed view, as that decides whether a reshape of it is a copy.
-    return Array(_lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)._get())
+    return Array(_lines(np.ufunc.accumulate, ufunc, "(n)->(n)", [x], axis, dtype=dtype)._get())
 
 
 def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any = None) -> Array:
@@ -184,8 +202,11 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     axis, starts = normalize_axis_index(axis, x.ndim), starts.astype(np.intp, casting="same_kind")
     if starts.ndim != 1 or ((starts < 0) | (starts >= x.shape[axis])).any():
         raise IndexError(f"the indices must be a list of integers from 0 to {x.shape[axis] - 1}")
-    if ufunc not in MONOID_OF or (np.diff(starts) < 0).any():
-        raise TypeError("on a mesh, reduceat needs an associative ufunc and indices that ascend")
+    if ufunc in _MISREDUCED or (np.diff(starts) < 0).any():
+        raise TypeError("on a mesh, reduceat needs indices that ascend, and not power or arctan2")
+    if ufunc not in MONOID_OF:
+        lines = _lines(np.ufunc.reduceat, ufunc, "(n)->(m)", [x], axis, indices=starts, dtype=dtype)
+        return Array(lines._get())
     monoid, terms, final = prepared(MONOID_OF[ufunc], x._get(), dtype)
     before, work = (slice(None),) * axis, for_long_runs(monoid, final)
     firsts = x[(*before, starts)].astype(final, copy=False)
@@ -204,13 +225,19 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     return elementwise.where(empty, firsts, totals.astype(final, copy=False))
 
 
-def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtype: Any) -> Array:
+def _lines(
+    method: Any, ufunc: np.ufunc, signature: str, arrays: list[Array], axis: int, **options: Any
+) -> Array:
     """With no monoid to split the work by, each line is brought whole to one worker."""
-    function = functools.partial(method, axis=-1, dtype=dtype)
-    result = function(np.ones(1, x.dtype)).dtype
-    ufunc = getattr(method, "__self__", None)
-    stated: Any = {"output_dtypes": result, "is_ours": any(ufunc is x for x in vars(np).values())}
-    make = functools.partial(apply_gufunc, function, signature, x, axis=axis, **stated)
+    function = functools.partial(method, ufunc, axis=-1, **options)
+    stated: Any = {"axis": axis, "is_ours": any(ufunc is x for x in vars(np).values())}
+    tried = {}
+    if "indices" in options:
+        tried = {"indices": [0]}
+        stated.update(axis=None, axes=[axis, axis], output_sizes={"m": len(options["indices"])})
+    result = function(*(np.ones(1, x.dtype) for x in arrays), **tried).dtype
+    stated["output_dtypes"] = result
+    make = functools.partial(apply_gufunc, function, signature, *arrays, **stated)
     may_raise = ufunc is np.power and result.kind == "i"
     return catching.checked(ValueError, make) if may_raise else make()
 

@@ -28,6 +28,8 @@ for_xarray = Switch(
 for_pandas = Switch(__name__, {"pandas": ("pandas.scalars",)}, suit_any_version=True)
 # Nor does SciPy. This changes nothing unless `SCIPY_ARRAY_API` is set.
 for_scipy = Switch(__name__, {"scipy.stats": ("for_scipy_stats",)}, suit_any_version=True)
+# Nor do NumPy's polynomial evaluators, which have no dispatch.
+for_numpy = Switch(__name__, {"numpy.polynomial": ("for_polynomials",)}, suit_any_version=True)
 # These tell a dry run what Python's audit events do not. They go on as the first one begins.
 for_old_files = Switch(
     __name__,
@@ -78,3 +80,4 @@ pickler.reducers.append(_reducer_of_held_files)
 mesh.before_opening.append(for_pandas.turn_on)
 mesh.before_opening.append(partial(for_xarray.turn_on, for_good=True))
 mesh.before_opening.append(for_scipy.turn_on)
+mesh.before_opening.append(for_numpy.turn_on)

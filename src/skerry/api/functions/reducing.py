@@ -119,7 +119,8 @@ def over_windows(
     rolled = _rolled(x, axes := axes_of(x, axis))
     if not rolled or axes != rolled.axes or x.dtype.kind == "c" or dtype.kind != "f":
         return None
-    params = kernel(rolled.windows, *options), widened(dtype)
+    # To round the elements to a narrower `dtype` first would lose the differences between them.
+    params = kernel(rolled.windows, *options), widened(np.promote_types(x.dtype, dtype))
     (moments,) = operations.apply(window_reduction, [_source(x, rolled)], *params)
     return Array(operations.cast(_finished("sum", moments, rolled, axes, keepdims), dtype))
 

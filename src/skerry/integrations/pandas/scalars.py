@@ -15,6 +15,7 @@ import numpy as np
 import pandas  # If another thread is importing it, that must end before it is patched.
 
 from skerry.api.array import Array
+from skerry.api.time_array import TimeArray
 from skerry.integrations.patching import Function
 from skerry.integrations.wrapping import setting, wraps
 
@@ -120,6 +121,16 @@ def _reading_arguments(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     """They choose a dtype by the type of what they are given, or put that in a column."""
     named = {name: _with_scalars_read(x) for name, x in kwargs.items()}
     return original(*map(_with_scalars_read, args), **named)
+
+
+def _are_our_times(args: tuple[Any, ...], _: Any) -> bool:
+    return bool(args) and isinstance(args[0], TimeArray) and args[0].ndim > 0
+
+
+@wraps("pandas.core.ops.common:item_from_zerodim", applies=_are_our_times)
+def _reading_times(original: Function, /, *args: Any) -> Any:
+    """Each operand passes through here. Any of times but NumPy's is taken for one of pandas's."""
+    return original(*map(_read, args))
 
 
 @wraps("pandas:array", "pandas:Series.case_when")
