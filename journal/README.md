@@ -592,7 +592,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
-- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md). **Partly fixed.**
+- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
@@ -742,7 +742,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md).
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
-- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md). **Partly fixed.**
+- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md).
 - [An explanation makes a lost roster again](bugs/look-remakes-a-roster.md)
 - [A few moves still hold two shards](bugs/moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bugs/note-of-a-load-is-sent.md)

@@ -1,6 +1,6 @@
 # Work on spill passes the limit if the pager is late
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a developer who went through [the ledger of loosened tests](../suspects-ledger.md).
 
@@ -18,14 +18,14 @@ And what a strided view would map was counted in pages of 4 KiB, though without 
 
 Digests and blocks are taken a few MiB at a time, and views are counted by what this kernel would map.
 
-Still open: a compiled loop reads its tile where it lies. On an older kernel, a tile that takes a little from over a thousand maps can pass the limit until the pager looks.
-The pages are those of a file, so the system can take them back. Copying such tiles out first would change how every stage binds its inputs, and was not tried.
+A compiled loop reads its tile where it lies, so a tile that took a little from over a thousand maps still passed the limit until the pager looked.
+Now a stage whose tile `spill.gathered` would copy runs on NumPy, which gives the same bits, and each operand is gathered first. The window of 1,500 maps grows a worker by 50 MiB under a limit of 8.
 
 ## Cost
 
-On an older kernel, a few more strided blocks are copied. That was not timed.
+On an older kernel, a few more strided blocks are copied, and such a stage is not compiled. That was not timed.
 
 ## Tests
 
-`tests/io/formats/test_spill.py`: `test_the_limit_holds_on_an_older_kernel_with_a_late_pager`. Expected to fail, in `tests/plan/cases_bounds.py`:
-`a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel`.
+`tests/io/formats/test_spill.py`: `test_the_limit_holds_on_an_older_kernel_with_a_late_pager`. In `tests/plan/cases_bounds.py`:
+`a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel` and `formulas_of_series_from_spilled_maps_need_the_pager_on_an_older_kernel`.

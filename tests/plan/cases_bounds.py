@@ -569,7 +569,6 @@ def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
     """The limit, before Linux 6.7, on a machine so busy that the pager is late.
@@ -587,6 +586,25 @@ def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
         base, x = idle(mesh), sk.ones((3000, 100, 100)).persist()
         sk.lib.stride_tricks.sliding_window_view(-x[:, :9], 1500, 0).max(-1).persist()
         assert grown(mesh, base) <= (8 + 64) * MiB
+
+
+@case("promise", seconds=90, measured=True)
+def formulas_of_series_from_spilled_maps_need_the_pager_on_an_older_kernel():
+    """The same for a tile that is reduced, and for one that another step reads."""
+
+    def make_old(*_):
+        from skerry.worker.spill import Spill
+
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    data = np.random.default_rng(0).random((3000, 100, 100))
+    uses = (lambda x: (x * x).max(0)), (lambda x: np.sort(-x, 0)), (lambda x: np.median(x + 1, 0))
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(make_old))
+        base, x = idle(mesh), sk.asarray(data)
+        for use in uses:
+            assert np.array_equal(use(x[:, :3]).to_numpy(), use(data[:, :3]))
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
 
 
 def check_calls_on_chunks(use, **options):
@@ -632,13 +650,9 @@ def a_function_whose_result_fits_on_no_disk_is_not_refused():
             sk.map_blocks(stop, x, dtype=float).sum(axis=0).to_numpy()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_function_is_called_about_once_a_chunk_with_no_spill():
-    """The same, where its result can only be streamed.
-
-    Cause: tiles are cut smaller than a chunk, and each computes all of the chunks that it touches.
-    """
+    """The same, where its result can only be streamed."""
     check_calls_on_chunks(lambda x: x.sum(axis=0), spill=False)
 
 

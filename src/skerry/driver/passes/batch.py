@@ -45,7 +45,12 @@ class Batch(NamedTuple):
     rematerialised: frozenset[int] = frozenset()  # values that each reader computes for itself
     lean: bool = False  # nothing is stored that could be computed from what stays in any case
     spills: bool = False  # values go to disk, to keep the batch's own within the limit
-    repeats: bool = False  # a user's function is called again and again on a block, to spare disk
+    repeats: bool = False  # a user's function may be called a few times on a block, to spare disk
+
+    @property
+    def spills_functions(self) -> bool:
+        """Whether a user's function has its result stored, if many tiles would share a block."""
+        return self.may_spill and not self.repeats
 
 
 @dataclass(eq=False)

@@ -81,6 +81,7 @@ class Interval(NamedTuple):
     scale: float = 1
     low: Offsets = (0,)
     high: Offsets = (0,)
+    block: int = 0  # if it is known that each index stands for just so many of the loop's, from 0
 
     @property
     def margin(self) -> int:
@@ -91,6 +92,8 @@ class Interval(NamedTuple):
         loop = self.loop and self.loop.root
         if loop is None or loop.extent == loop.length:
             return self.size
+        if self.block and not loop.extent % self.block:
+            return min(self.size, loop.extent // self.block + _margin(1, self.low, self.high))
         return min(self.size, math.ceil(loop.extent * abs(self.scale)) + self.margin)
 
 
@@ -116,7 +119,10 @@ def infer(
     dimensions that the term reduces."""
     cells: dict[Term, Box] = {}
     needs: dict[Term, Box] = {}
-    arithmetic, is_sink = _Arithmetic(), set(sinks)
+    # A worker may shorten the tiles of a sum, unless they read a file.
+    is_as_cut = any(x.step.is_file for x in members) or not any(x.is_reduction for x in sinks)
+    has_blocks = is_as_cut and any(x.step.foreign for x in members)
+    arithmetic, is_sink = _Arithmetic(has_blocks), set(sinks)
     for term in reversed(members):
         indexing = term.map
         dims, reduced = indexing.domain[: indexing.ndim], indexing.domain[indexing.ndim :]
@@ -164,6 +170,10 @@ def extended(side: Side, extra: int) -> Side:
 
 
 class _Arithmetic:
+    def __init__(self, has_blocks: bool) -> None:
+        """If the stage `has_blocks` of a user's function, its tiles may be cut on their edges."""
+        self._has_blocks = has_blocks
+
     def whole(self, old: Dim) -> Side:
         return (Interval(None, old.longest),)
 
@@ -194,7 +204,12 @@ class _Arithmetic:
         # A stretch of the first new dimension takes whole rows.
         inner = math.prod(x.size for x in intervals[1:])
         scale = intervals[0].scale * inner / max(1, math.prod(sizes[1:]))
-        return [(Interval(intervals[0].loop, sizes[0], scale),), *map(self.whole, old[1:])]
+        first, (block, rest) = intervals[0], divmod(math.prod(sizes[1:]), max(1, inner))
+        is_aligned = (
+            self._has_blocks and first.scale == 1 and not any([rest, *first.low, *first.high])
+        )
+        rows = Interval(first.loop, sizes[0], scale, block=block * is_aligned)
+        return [(rows,), *map(self.whole, old[1:])]
 
 
 def _in_whole_rows(side: Side) -> Interval:

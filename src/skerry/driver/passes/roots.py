@@ -117,7 +117,7 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
     if not tiles.in_order:
         return files
     repeated = [x for x in members if x in tiles.repeated]
-    if repeated and batch.may_spill and not batch.repeats:  # Slow work is better than a refusal.
+    if repeated and batch.spills_functions:
         return repeated[-1:]
     # A tile's buffers may pass a small limit, as they do in any schedule.
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS

@@ -82,7 +82,7 @@ def choose(
     terms, ends = list(places), (tuple(map(places.get, own)) for own in (sinks, stored))
     steps = tuple([(x.step, x.kind, x.patches) for x in members])
     inputs = tuple([(x.spec, x.step.borrows) for x in terms[len(members) :]])
-    key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit
+    key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit, batch.spills_functions
     if not (tiling := _known.get(key)):  # another mesh's thread may clear them at any moment
         if len(_known) >= _MOST_KNOWN:
             _known.clear()
@@ -136,6 +136,8 @@ class _Nest:
             self._cut(loop)
             if loop in slabs:
                 self._thin(loop)
+        self._spills_functions = batch.spills_functions
+        self._cover_blocks(sorted(loops, key=slabs.__contains__), (1, 2, _MOST_CALLS))
         # A lazy stage keeps all its loops, since its reader may want thinner tiles.
         self._loops = [x for x in loops if self._is_free or not stored or x.extent < x.length]
         is_carried = {loop: loop.price is Price.CARRIED and not self._files for loop in loops}
@@ -150,6 +152,27 @@ class _Nest:
             loop = interval.loop and interval.loop.root
             if loop and loop.price is not Price.NEVER and loop.extent > most:
                 loop.extent = max(most, loop.margin // _MOST_REPEATS)
+        self._cover_blocks(self._loops[::-1], [_MOST_CALLS])
+
+    def _cover_blocks(self, loops: list[Loop], calls: Sequence[int]) -> None:
+        """A tile calls a user's function on each whole block that it touches. If too many would,
+        they grow along these loops in turn, for the fewest `calls` that there is room for."""
+        boxes = [self._needs[x] for x in self._members if x.step.foreign]
+        if self._spills_functions or max(map(_tiles_sharing, boxes), default=0) <= _MOST_CALLS:
+            return
+        usual = [loop.extent for loop in loops]
+        for most in calls:
+            for loop, extent in zip(loops, usual, strict=True):
+                loop.extent = extent
+            for box, loop in itertools.product(boxes, loops):
+                block = min(loop.length, _blocks(box).get(loop, 1))
+                while loop.extent < block and _tiles_sharing(box) > most:
+                    longest = loop.length if loop.price is Price.CARRIED else block
+                    loop.extent = min(2 * loop.extent, longest)
+            buffers = (self._tile_bytes(x) for x in self._members if self._is_buffered(x))
+            scratch = sum(buffers) + max(x.step.scratch for x in self._members)
+            if scratch + sum(map(self._chunks_held, self._files)) <= self._limit:
+                return
 
     def tiling(self) -> Tiling:
         numbers = {loop: k for k, loop in enumerate(self._loops)}
@@ -356,6 +379,13 @@ class _Nest:
         )
         ring = (waiting + 1 + bool(waiting)) * elements(cell) * sink.spec.dtype.itemsize
         return None if waiting and NARROW * ring > sink.nbytes else ring * shifts
+
+
+def _blocks(box: Box) -> dict[Loop, int]:
+    """How many indices of each loop fall within one block of a user's function."""
+    return {
+        x.loop.root: round(1 / abs(x.scale)) for side in box for x in side if x.loop and x.scale
+    }
 
 
 def _tiles_sharing(box: Box) -> float:

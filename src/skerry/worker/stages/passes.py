@@ -22,6 +22,7 @@ from skerry.worker.loops.cache import Request
 from skerry.worker.loops.fused import REACH, FusedLoop, Neighbour
 from skerry.worker.loops.ir import Line, alone, interpret
 from skerry.worker.loops.nest import Loops
+from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
 from skerry.worker.stages.patches import Patch, strided
@@ -140,6 +141,8 @@ class Pass(ABC):
                     offset += row[shift] + sum([a * step for a, step in zip(starts, strides)])
                     lengths = [n if step else 1 for n, step in zip(shape, strides)]
                     arrays.append(np.ndarray(lengths, dtype, memory[number], offset, strides))
+                if spill.mapped:
+                    arrays[: -self.outputs] = map(spill.gathered, arrays[: -self.outputs])
                 self._apply(arrays, shape)
 
     @abstractmethod
