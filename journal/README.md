@@ -382,6 +382,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)

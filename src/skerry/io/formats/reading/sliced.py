@@ -41,8 +41,22 @@ class Sliced(File):
 
 
 def numbers_of(array: Any, key: Key) -> np.ndarray:
-    dtype = None if array.dtype.kind in "mM" else array.dtype
-    return _as_numbers(np.array(array[key], dtype), array.dtype)
+    elements, dtype = _unmasked(array[key]), array.dtype
+    if dtype.kind in "mM":
+        return _as_numbers(elements.copy(), dtype)
+    declared, may_round = elements.astype(dtype), elements.dtype.kind == dtype.kind in "fc"
+    if may_round or np.can_cast(elements.dtype, dtype) or np.array_equal(declared, elements):
+        return declared
+    raise TypeError(
+        f"a lazy array says that it holds {dtype}, but gives {elements.dtype} values which that "
+        f"cannot hold. Give it its true dtype"
+    )
+
+
+def _unmasked(elements: Any) -> np.ndarray:
+    if np.ma.is_masked(elements):
+        raise TypeError("a mask would be lost on the mesh; pass dask.array.ma.filled(x, np.nan)")
+    return np.asarray(elements)
 
 
 def read_whole(array: Any) -> np.ndarray:
@@ -50,7 +64,7 @@ def read_whole(array: Any) -> np.ndarray:
     with watched(array) as (array, held), ExitStack() as stack:
         for check in checks:
             stack.enter_context(check(held))
-        elements = np.asarray(array.compute(scheduler="threads") if _is_dasks(array) else array)
+        elements = _unmasked(array.compute(scheduler="threads") if _is_dasks(array) else array)
     return _as_numbers(elements, array.dtype)
 
 
