@@ -173,5 +173,23 @@ def successor_repeats_a_needed_function_only_once_the_script_waits():
         assert [Path(f"turns-{k}").read_text() for k in range(2)] == ["012012", "012"]
 
 
+@case("lost")
+def successor_spares_the_files_of_a_function_whose_result_was_persisted():
+    """P114, P130. After `persist()`, what the function read may be changed."""
+
+    def experiment(block, block_id=None):
+        np.save(f"{block_id[0]}.npy", (result := by_the_table(block))[:10])
+        return result
+
+    with sk.Mesh(2, machines=2, on_failure="recover") as mesh:
+        Path("table.txt").write_text("2")
+        x = sk.ones((10_000, 1000)).rechunk((5000, 1000))
+        x = sk.map_blocks(experiment, x, dtype=float).persist()
+        Path("table.txt").write_text("3")
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert float(x.max()) == 2
+    assert [int(np.load(f"{k}.npy").max()) for k in range(2)] == [2, 2]
+
+
 if __name__ == "__main__":
     main()

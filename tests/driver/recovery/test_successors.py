@@ -274,7 +274,8 @@ def test_uploads_files_and_functions_are_repeated(tmp_path):
     data = np.random.default_rng(0).random((800, 700))
     with recovering() as mesh:
         sk.to_zarr(x := sk.asarray(data, placements=ROWS), tmp_path / "x.zarr")
-        y = sk.apply_along_axis(np.sort, 1, sk.open_zarr(tmp_path / "x.zarr") + x).persist()
+        y = sk.apply_along_axis(np.sort, 1, sk.open_zarr(tmp_path / "x.zarr") + x)
+        y = y.persist(copy=False)
         z = sk.local_map(lambda comm, a: a * comm.all_reduce(1), x, placements=ROWS)
         float((total := sk.sort(y + z, axis=0)).max())
         lose(mesh, 2)
