@@ -278,7 +278,7 @@ class Successions:
 
     def _clear(self, case: _Case, history: History) -> None:
         """Users' code may write files, and one that is repeated halfway leaves them as they once
-        were. So it is repeated only as a restart would: if it is needed, and is being waited for."""
+        were. So it is repeated only as a restart would: if it is needed, and is waited for."""
         if not history.users_calls <= self.needed_calls():
             raise MeshError("it would run a function again whose result is no longer needed")
         case.is_held, case.is_cleared = False, True
