@@ -556,7 +556,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Security
 
 - [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
-- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md). **Open.**
+- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md)
 - [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bugs/endless-handshake.md)

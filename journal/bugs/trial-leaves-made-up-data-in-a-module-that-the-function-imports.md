@@ -14,8 +14,8 @@ copy gets the script's real module. What that remembers goes to the workers with
 ## The fix
 
 During a trial, the copy's `import` statements and `importlib.import_module` give the stand-ins (`shipping/trial_imports.py`). Putting those in `sys.modules` would have handed them to the script's other threads, and a notebook always has some.
-A function can still reach the real module through `sys.modules`. So if the script's function no longer pickles as it did before the trial, the call raises, and says to reload the module and give a dtype.
-That costs two more pickles, for a function that may import a module of the user's.
+A function can still reach the real module through `sys.modules`. So if what was sent of the real modules has changed during the trial, the call raises, and says to reload the module and give a dtype.
+That costs two digests, for a function that may import a module of the user's. Comparing whole snapshots did not work: a trial changes the filters of warnings, which are part of one.
 
 ## Tests
 

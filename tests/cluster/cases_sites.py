@@ -396,11 +396,10 @@ def what_one_function_has_printed_fails_other_peoples_meshes():
     assert last_line(python("second.py", code.format(100))) == "[1.]", "the next mesh fails too"
 
 
-@known_bug
 @case("security", seconds=90)
 @isolated
 def local_mesh_under_mpi_listens_on_every_interface():
-    """K29. P64 and P68. Plain use of `transport="mpi"`; docs/transports.md admits it as a limit.
+    """K29. P64 and P68. Plain use of `transport="mpi"`.
 
     Expected: a local mesh listens on loopback alone. Got: ports on every address. The case only
     reads the kernel's table of listeners, in a network of its own.

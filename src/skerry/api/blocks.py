@@ -4,6 +4,7 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -166,7 +167,7 @@ def _dtype_of(
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
     look = arrays[0]._program.look_for_failure if arrays else bool
     first = captured_for(arrays[0] if arrays else None, functools.partial(_first_result, call))
-    (tried,) = trial(first.renamed(name_of(call)), dtypes, shapes, 1, "dtype", look)
+    (tried,) = trial(replace(first, name=name_of(call)), dtypes, shapes, 1, "dtype", look)
     return tried.dtype, "same values"
 
 

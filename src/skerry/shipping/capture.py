@@ -8,7 +8,7 @@ import pickle
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, ClassVar, Literal, NamedTuple, Self
 
@@ -74,18 +74,14 @@ class Captured:
             with snapshot.entered():
                 return snapshot.function(*operands)
 
-    def renamed(self, name: str) -> Self:
-        vars(other := replace(self, name=name)).update(_original=self._original)
-        return other
-
     def on_trial(self, *operands: Any, **keywords: Any) -> Any:
         """On the driver, just after the capture: call a copy, so that nothing which the function
         remembers of made-up operands reaches the script or a worker."""
         snapshot = Snapshot(self.blob, is_on_trial=True)
-        was_as_captured = snapshot.imports_own and is_as_captured(self)
+        has_changed = snapshot.watch_originals()
         with _FailingAlone(self.name), snapshot.entered():
             returned = snapshot.function(*operands, **keywords)
-        if was_as_captured and not is_as_captured(self):
+        if has_changed():
             raise RuntimeError(
                 f"one of your modules changed while {self.name} was tried, so it may hold made-up "
                 f"data. Reload it"

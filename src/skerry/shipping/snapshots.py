@@ -12,7 +12,7 @@ import re
 import sys
 import threading
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -103,7 +103,7 @@ class Snapshot:
         self._float_errors: dict[str, Any] = {}
         self._filters: list[Any] = []
         self._backends: Any = None
-        self.imports_own = False
+        self._imports_own = False
         with self.entered():
             importlib.invalidate_caches()
             for name in imports.first:
@@ -117,7 +117,7 @@ class Snapshot:
             self._modules = unpickler.stand_ins()
         for name, more in closing.options.items():
             self._options[name] |= more
-        self._backends, self.imports_own = closing.backends, closing.imports_own
+        self._backends, self._imports_own = closing.backends, closing.imports_own
         self._patches += closing.patches
         self._patches += (x for x in closing.additions if x[1] not in vars(x[0]))
         errors = closing.float_errors.items()
@@ -146,6 +146,10 @@ class Snapshot:
         for name in more.packages:
             self._importer.require_version(name)
         return more
+
+    def watch_originals(self) -> Callable[[], bool]:
+        """On trial: what the copy could still reach in the script, as through `sys.modules`."""
+        return trial_imports.watch(self._modules if self._imports_own else {})
 
     @property
     def is_entered(self) -> bool:
@@ -199,7 +203,7 @@ class Snapshot:
 
     def _is_in_place(self) -> bool:
         return (
-            not (self.imports_own or self._backends)
+            not (self._imports_own or self._backends)
             and all(owner is sys.modules or _has(owner, *more) for owner, *more in self._patches)
             and self._surroundings.are_in_place()
             and options.are_in_place(self._options)

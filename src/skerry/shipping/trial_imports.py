@@ -14,7 +14,9 @@ from types import ModuleType
 from typing import Any
 
 from skerry.shipping.importing import wrap
-from skerry.shipping.pickling.owners import package_of
+from skerry.shipping.pickling.fingerprints import Digester
+from skerry.shipping.pickling.namespaces import Unsent
+from skerry.shipping.pickling.owners import attributes_of, is_ordinary, package_of
 
 
 def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) -> None:
@@ -45,3 +47,19 @@ def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) ->
 
     wrap(builtins, "__import__", on_import, undo)
     wrap(sys.modules["importlib._bootstrap"], "_gcd_import", on_import_module, undo)
+
+
+def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
+    """Gives a test of whether what was sent of the real modules has changed since now."""
+    sent = [
+        (module, name)
+        for module, stand_in in stand_ins.items()
+        for name, x in vars(stand_in).items()
+        if is_ordinary(name) and type(x) is not Unsent
+    ]
+
+    def digest() -> bytes:
+        return Digester(stand_ins).digest([attributes_of(x).get(name) for x, name in sent])
+
+    before = digest()
+    return lambda: digest() != before

@@ -6,14 +6,12 @@ The copy can change no file and no name, start no program and connect to nothing
 import contextlib
 import ctypes
 import errno
-import fcntl
 import os
 import platform
 import select
 import signal
 import socket
 import stat
-import struct
 import threading
 import time
 import warnings
@@ -21,12 +19,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from skerry.system import seccomp
 from skerry.system.linux import end_with_parent
 
 
 class _Syscalls(NamedTuple):
-    architecture: int
-    seccomp: int
     openat: int
     open: tuple[int, ...]
     unfollowed: tuple[int, ...]  # connect, execve, execveat and openat2
@@ -41,20 +38,12 @@ class Trace(NamedTuple):
 
 _SYSCALLS = {
     "x86_64": _Syscalls(
-        *(0xC000003E, 317, 257, (2,), (42, 59, 322, 437)),
+        *(257, (2,), (42, 59, 322, 437)),
         (76, *range(82, 89), 110, 258, *range(263, 267), 316),
     ),
-    "aarch64": _Syscalls(
-        0xC00000B7, 277, 56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)
-    ),
+    "aarch64": _Syscalls(56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)),
 }.get(platform.machine())
-_LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
-_ALLOW, _NOTIFY, _SKIP, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | errno.EROFS
-_SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
-_RECEIVE, _SEND, _ADD_DESCRIPTOR, _CONTINUE = 0xC0502100, 0xC0182101, 0x40182103, 1
-_NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
-_libc = ctypes.CDLL(None)
 
 
 class Counts(NamedTuple):
@@ -133,22 +122,11 @@ def _share_no_file(but: int) -> None:
 
 def _hold_opens(calls: _Syscalls) -> int:
     """Make each open wait for an answer, on the descriptor that is returned."""
-    steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, calls.architecture), (_RETURN, 0, 0, _FAIL)]
-    steps.append((_LOAD, 0, 0, 0))
-    held = calls.openat, *calls.open, *calls.unfollowed
-    for outcome, numbers in (_NOTIFY, held), (_SKIP, calls.skipped):
-        for number in numbers:
-            steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcome)
-    steps.append((_RETURN, 0, 0, _ALLOW))
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
-    _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    arguments = map(ctypes.c_long, (calls.seccomp, _SET_MODE_FILTER, _NEW_LISTENER))
-    return int(_libc.syscall(*arguments, struct.pack("HP", len(steps), ctypes.addressof(code))))
+    return seccomp.hold((calls.openat, *calls.open, *calls.unfollowed), calls.skipped)
 
 
 def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
-    fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
-    number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+    _, thread, code, arguments = notice = seccomp.receive(listener)
     if code in calls.unfollowed:  # It fails when the listener closes.
         raise OSError("the trace cannot follow this call")
     folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
@@ -158,11 +136,11 @@ def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
         folder = ctypes.c_int(folder).value
         link = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
         name = os.path.join(os.readlink(f"/proc/{thread}/{link}"), name)
-    is_read = not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-    answer = (0, 0, _CONTINUE) if is_read else (0, -errno.EROFS, 0)
-    if flags & os.O_WRONLY:  # A log leads nowhere, and the call goes on.
+    if not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC):
+        seccomp.let_through(listener, notice)
+    elif flags & os.O_WRONLY:  # A log leads nowhere, and the call goes on.
         with open(os.devnull, "wb") as nowhere:
-            request = bytearray(struct.pack("Q4I", number, 0, nowhere.fileno(), 0, 0))
-            answer = fcntl.ioctl(listener, _ADD_DESCRIPTOR, request), 0, 0
-    fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
+            seccomp.give_descriptor(listener, notice, nowhere.fileno())
+    else:
+        seccomp.fail(listener, notice, errno.EROFS)
     return str(Path(name)), flags

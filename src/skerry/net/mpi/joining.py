@@ -1,18 +1,21 @@
 """Making running workers into an MPI job. They arrange it over their authenticated sockets."""
 
+import ctypes
 import faulthandler
 import functools
 import importlib
 import os
 import socket
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
-from skerry.errors import misuse
+from skerry.errors import MeshError, misuse
 from skerry.net.mpi.pings import compile_responder
 from skerry.net.mpi.runtime import Runtime, interface_of, is_loopback
 from skerry.net.transport import Endpoint, Tag, Transport, receive_messages, send_messages
+from skerry.system import loopback
 
+_T = TypeVar("_T")
 _TAG = Tag(0, 0)
 _kept: list[Runtime] = []
 
@@ -47,7 +50,8 @@ def join(
             commands = runtime.launch([len(ranks) for ranks in computers], on_work)
         command = _deal(sockets, rank, leaders, commands)
         first = job_order(endpoints).index(rank)
-        environments = runtime.join(command, range(first, first + len(near)), on_work)
+        ranks = range(first, first + len(near))
+        environments = _kept_local(address, lambda: runtime.join(command, ranks, on_work))
     variables = _deal(sockets, rank, near, environments).split(b"\0")
     own = {name: os.environ.get(name) for name in ("TMPDIR", "PWD")}
     os.environb.update(variable.split(b"=", 1) for variable in variables if variable)
@@ -62,7 +66,7 @@ def join(
         os.environ.setdefault(name, value)  # a site's own settings come first
     code = _deal(sockets, rank, near, [compile_responder()] * len(near) if rank in leaders else [])
     on_work()
-    mpi = _initialised(patience)
+    mpi = _initialised(address, patience)
     for name, found in own.items():  # MPI's temporary folder is in memory, and no place for spill.
         os.environ.pop(name, None)
         os.environ.update({} if found is None else {name: found})
@@ -93,12 +97,30 @@ def _settings(address: str, ports: range | None, stand_ins: bool) -> dict[str, s
     return {f"OMPI_MCA_{name}": value for name, value in settings.items()}
 
 
-def _initialised(patience: float) -> Any:
+def _kept_local(address: str, call: Callable[[], _T]) -> _T:
+    """Open MPI listens on every interface, whichever it is told to use."""
+    try:
+        return loopback.confined(call) if is_loopback(address) else call()
+    except loopback.CannotConfine as error:
+        raise misuse(
+            f"MPI would listen on every interface, as this system cannot confine it to loopback "
+            f'({error}). That takes Linux 5.5 and seccomp. Use transport="tcp" for a local mesh'
+        ) from None
+
+
+def _initialised(address: str, patience: float) -> Any:
     settings = importlib.import_module("mpi4py").rc
-    settings.finalize, settings.thread_level = False, "serialized"  # finalising waits for all
+    settings.initialize = settings.finalize = False  # finalising waits for all
     # Starting MPI has no time limit and cannot be interrupted, so a stuck worker must end itself.
     faulthandler.dump_traceback_later(patience, exit=True)
     try:
-        return importlib.import_module("mpi4py.MPI")
+        mpi = importlib.import_module("mpi4py.MPI")
+        start = ctypes.CDLL(mpi.__file__).MPI_Init_thread  # mpi4py's would hold the GIL.
+        level, given = mpi.THREAD_SERIALIZED, ctypes.byref(ctypes.c_int())
+        if code := _kept_local(address, lambda: start(None, None, level, given)):
+            raise MeshError(f"MPI did not start, and gave code {code}")
     finally:
         faulthandler.cancel_dump_traceback_later()
+    for group in mpi.COMM_SELF, mpi.COMM_WORLD:
+        group.Set_errhandler(mpi.ERRORS_RETURN)
+    return mpi
