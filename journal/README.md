@@ -696,7 +696,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
 - [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
-- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
+- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md)
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
 - [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
 - [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**

@@ -1,6 +1,6 @@
 # Run closes the mesh under a thread if the script ends with sys exit
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,9 +11,9 @@ to write. Nothing is written, and the status is 0. A gap in the fix, not a regre
 
 Cause: in tools/cli/run.py, SystemExit leaves the ExitStack before the look for threads.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+After `sys.exit`, as after the script's last line, the mesh stays open until its threads have ended. After an error it still closes at once, and the status is 1.
 
 ## Tests
 

@@ -606,7 +606,27 @@ def tracing_a_function_that_starts_a_program_leaves_a_stuck_process():
         assert not (left := processes() - before), f"{len(left)} processes are left"
 
 
-@known_bug
+def outlives_a_function_that_exits(first="pass"):
+    Path("model.py").write_text(
+        "import os\n"
+        "is_ready = False\n"
+        "def initialise(): global is_ready; is_ready = True\n"
+        "def step(a): return a + 1 if is_ready else os._exit(0)\n"
+    )
+    code = f"""
+        import model, threading
+        {first}
+        {"pass" if TRIGGER else "model.initialise()"}
+        with sk.Mesh(2, imports=["model"], setup=model.initialise):
+            try:
+                print(float(sk.map_blocks(model.step, sk.ones(10), dtype=float).max()))
+            except RuntimeError:
+                print("refused")
+    """
+    said = last_line(python("job.py", code))
+    assert said in ("2.0", "refused"), f"the script has ended, saying {said!r}"
+
+
 @case("crash", seconds=60)
 def audit_of_a_function_that_exits_ends_the_script():
     """K44. P20 and P112. Rare: a library that ends its process unless it has been set up, as
@@ -617,23 +637,16 @@ def audit_of_a_function_that_exits_ends_the_script():
 
     Cause: `difference` in shipping/checks/audit.py runs the function in the script's own process.
     """
-    Path("model.py").write_text(
-        "import os\n"
-        "is_ready = False\n"
-        "def initialise(): global is_ready; is_ready = True\n"
-        "def step(a): return a + 1 if is_ready else os._exit(0)\n"
+    outlives_a_function_that_exits()
+
+
+@known_bug
+@case("crash", seconds=60)
+def audit_of_a_function_that_exits_ends_a_script_that_has_threads():
+    """The same, as in a notebook. Cause: such a script is not forked to try the function first."""
+    outlives_a_function_that_exits(
+        "threading.Thread(target=threading.Event().wait, daemon=True).start()"
     )
-    code = f"""
-        import model
-        {"pass" if TRIGGER else "model.initialise()"}
-        with sk.Mesh(2, imports=["model"], setup=model.initialise):
-            try:
-                print(float(sk.map_blocks(model.step, sk.ones(10), dtype=float).max()))
-            except RuntimeError:
-                print("refused")
-    """
-    said = last_line(python("job.py", code))
-    assert said in ("2.0", "refused"), f"the script has ended, saying {said!r}"
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def blocks():
@@ -122,7 +122,6 @@ def function_that_unpacks_each_day_to_one_scratch_file_is_refused():
         assert float(sk.map_blocks(add, blocks(), dtype=float).persist().mean()) == 3.5
 
 
-@known_bug
 @case("promise", 60)
 def run_closes_the_mesh_under_a_thread_if_the_script_ends_with_sys_exit():
     """P230. The script ends with `sys.exit(0)`, as in `sys.exit(main())`, while its thread has yet

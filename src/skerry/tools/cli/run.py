@@ -62,12 +62,19 @@ def main(
         try:
             with sk.record_trace(trace) if trace else contextlib.nullcontext():
                 run()
+        except SystemExit:
+            _leave_open_for_threads(started, stack)
+            raise
         except Exception as error:
             _scripts.report(error)
             if dashboard is not None and isinstance(error, sk.MeshError):
                 time.sleep(2)  # an open page asks every second
             return 1
-        if any(not x.daemon and x is not threading.current_thread() for x in threading.enumerate()):
-            started.wait()
-            atexit.register(stack.pop_all().close)  # Python first waits for the script's threads.
+        _leave_open_for_threads(started, stack)
     return 0
+
+
+def _leave_open_for_threads(mesh: "sk.Mesh", stack: contextlib.ExitStack) -> None:
+    if any(not x.daemon and x is not threading.current_thread() for x in threading.enumerate()):
+        mesh.wait()
+        atexit.register(stack.pop_all().close)  # Python first waits for the script's threads.
