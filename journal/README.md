@@ -680,6 +680,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
+- [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
+- [Arrow's CSV and ORC writers overwrote older files in a dry run's block](bugs/arrows-other-writers-in-a-dry-run.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**

@@ -223,14 +223,20 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
         "os.waitpid(os.posix_spawnp('rm', ['rm', str(old)], os.environ), 0)",
         "pa.parquet.write_table(table, old.as_uri())",
         "table.to_pandas().to_parquet(old.as_uri())",
+        "pa.csv.write_csv(table, old)",
+        "pa.orc.write_table(table, where=old)",
+        "pa.output_stream(old).close()",
+        "pa.create_memory_map(str(old), 1).close()",
         "pa.feather.write_feather(table, old)",
         "pa.ipc.new_file(str(old), table.schema).close()",
         "pa.dataset.write_dataset(table, 'old', format='parquet', existing_data_behavior=over)",
     ],
 )
 def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypatch, job):
+    import pyarrow.csv
     import pyarrow.dataset
     import pyarrow.feather
+    import pyarrow.orc
     import pyarrow.parquet
 
     monkeypatch.chdir(tmp_path)

@@ -1,5 +1,6 @@
 """Arrow opens and removes files in C, and dry runs must hear of that."""
 
+import inspect
 import os
 from pathlib import Path
 from typing import Any
@@ -26,11 +27,17 @@ def local_path(where: Any, filesystem: Any = None) -> str | None:
 @wraps(
     "pyarrow.ipc:RecordBatchFileWriter.__init__",
     "pyarrow.ipc:RecordBatchStreamWriter.__init__",
+    "pyarrow.csv:write_csv",
+    "pyarrow.orc:ORCWriter.__init__",
+    "pyarrow:output_stream",
+    "pyarrow:create_memory_map",
     always=True,
 )
-def _open(original: Function, self: Any, sink: Any, *args: Any, **kwargs: Any) -> None:
-    report_opening(local_path(sink), writes=True)
-    original(self, sink, *args, **kwargs)
+def _open(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    given = inspect.signature(original).bind(*args, **kwargs).arguments
+    for name in given.keys() & {"sink", "output_file", "where", "source", "path"}:
+        report_opening(local_path(given[name]), writes=True)
+    return original(*args, **kwargs)
 
 
 @wraps("pyarrow.feather:write_feather", always=True, in_place=True)

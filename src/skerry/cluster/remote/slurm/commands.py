@@ -71,6 +71,13 @@ def birth_of(job: str) -> tuple[str, ...]:
     return tuple(said.split("|", 1)) if (said := ask(*command, patience=None)) else ()
 
 
+def name_of(job: str) -> str:
+    """Within a step, `SLURM_JOB_NAME` has the step's."""
+    return ask("squeue", "-h", "--states=all", f"--jobs={job}", "--format=%j", patience=None).strip(
+        "\n"
+    )
+
+
 def marked_job(mark: str, comment: str) -> str | None:
     """The number of our job that has this comment, with the mark in that or in its script, if the
     controller answers and there is one."""

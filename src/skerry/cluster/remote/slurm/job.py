@@ -161,6 +161,7 @@ class SlurmJob:
         names = commands.ask("scontrol", "show", "hostnames", status.nodes, patience=None).split()
         words = ["own" if self._is_ours else "step", self._request.key.hex()]
         words += [self._options.get(key) or "" for key in ("interface", "ports")]
+        words.append(commands.name_of(self._id) if self._is_ours else "")
         step = self._step = Step(self._id, names, script.text, words, self._open_log(script))
         if isinstance(grant := self._await_pilots(step), Ended):
             return grant

@@ -18,7 +18,7 @@ _ORPHAN_CHECK, _ORPHANED = 15.0, 300.0
 
 
 def main() -> None:
-    role, key, interface, ports = sys.argv[1:]
+    role, key, interface, ports, job_name = sys.argv[1:]
     name, cores = os.environ["SLURMD_NODENAME"], int(os.environ["SLURM_CPUS_ON_NODE"])
     if interface and interface not in interfaces():
         sys.exit(f"machine {name} has no interface called {interface}")
@@ -31,7 +31,7 @@ def main() -> None:
     # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
     if role == "own" and (is_orphaned or isinstance(_call_srun(), ConnectionRefusedError)):
         # The number alone may by now be another job's, if the controller has lost its state.
-        only = f"--name={os.environ['SLURM_JOB_NAME']}", f"--nodelist={name}"
+        only = f"--name={job_name}", f"--nodelist={name}"
         ask("scancel", *only, os.environ["SLURM_JOB_ID"])
 
 
