@@ -1,6 +1,6 @@
 # Explained job loads the old version of what it has just saved
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -16,9 +16,9 @@ peak. Got: nothing moved, and a lower peak. With no older version it raises `Sto
 Cause: `_imagined` in driver/data/saving.py is kept by program, and not by the explanation and
 the store. Other writes that are only counted leave the old data in view too.
 
-## What has been tried
+## The fix
 
-No fix is in the library.
+What an explained job pretends to save is kept by the explanation and the store, so its later meshes load that.
 
 ## Tests
 

@@ -42,6 +42,9 @@ One of the two failing cases kept the file's bytes in `sys`. That one, `file_tha
 I first counted it with [the insides of a listed package](insides-of-a-listed-package.md), since two applications of the function would differ in the same way. A second model disagreed, rightly: there the script makes a change that workers lack,
 and here two workers mix a file's versions. It has been seen only with `audit=0`. The default audit refused it in one run, but takes only a sample. Forking before the first block would show it, but would compile and import everything twice.
 
+I also measured a cheaper sign: a block that makes more `read` calls than its repeat has read something once, and could count as unversioned. But ordinary calls look just the same.
+pyproj's first transform made 115 reads and its second none, and Arrow's first use of a time zone 3 and then none, with no file opened in Python. So it would refuse them, and was dropped.
+
 ## Tests
 
 `file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version`, in `tests/api/cases_shipping.py`, and `tests/api/test_opened_files.py`.

@@ -13,6 +13,16 @@ A script set `colorsys.ONE_THIRD`, and a function used `colorsys` on one line in
 [Workers get only the documented settings](../declared-imports.md) of a listed package, and the audit computes only a sample of the blocks again. The same holds for what a script sets in
 the C library, or a listed package's, through `ctypes`. `Mesh(setup=...)` makes the answer right, and `audit="all"` refuses it.
 
+## What has been tried
+
+Sending every float among the globals of each module that the function holds made both cases pass. It was not kept, because it gives a new wrong answer: the script's untouched value overrides what `setup=` has set on the workers.
+With `audit=0`, and `ONE_THIRD` set only there, a function gave 0.5 for 0.7. Sending them only where there is no `setup=` would avoid that, but would mend little more than these two cases, and not a table, a class's attribute, or a module that is reached through another.
+
+Comparing instead of sending is more promising than I had guessed. With xarray, SciPy, Arrow and pyproj loaded there were 9,066 scalar globals, and a grouping, an interpolation and a write changed only `tempfile.tempdir`.
+But one survey took 88 ms, which every application would pay, and nothing says which of them describe the machine or the process and so should differ. It was not built.
+
+No survey can close the whole kind, since state in C cannot be listed. Only computing every block in the script, at the time of the call, would.
+
 ## Tests
 
 Expected to fail, in `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed`.

@@ -61,7 +61,6 @@ def dry_runs_block_destroys_older_parquet_files():
     assert not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def explained_job_loads_the_old_version_of_what_it_has_just_saved():
     """P42, and docs/explain.md: "A job can open what it has only planned to write if that is a

@@ -52,9 +52,8 @@ _FOR_A_PLACE = 0.5  # seconds that a save waits for its place in line, before it
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
-_imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
-    weakref.WeakKeyDictionary()
-)
+_Saves = dict[str, dict[Label, Spec]]  # by name
+_imagined = weakref.WeakKeyDictionary[object, dict[object, _Saves]]()
 
 
 @dataclass(eq=False)
@@ -138,7 +137,7 @@ def save(
         for labels in batches(specs):
             for slab in _slabs(batch := [values[label] for label in labels]):
                 program.tell(*_aligned(batch, slab))
-        _imagined.setdefault(program, {})[name] = _with_times(specs, times)
+        _imagined_by(program)[name] = _with_times(specs, times)
         dry_run.end_write(program)
         return None
     store = store_of(program)
@@ -287,10 +286,20 @@ def _with_times(specs: Mapping[Label, Spec], times: Times) -> dict[Label, Spec]:
     return {label: x._replace(dtype=times.get(label, x.dtype)) for label, x in specs.items()}
 
 
+def _imagined_by(program: Program) -> _Saves:
+    """The meshes of an explained job share those of each store."""
+    if program.checkpoints is not None:
+        return {}
+    store = program.owner._store
+    return _imagined.setdefault(dry_run.explanation() or program, {}).setdefault(
+        store and store.where, {}
+    )
+
+
 def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value, np.dtype]]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it. Each value comes with the dtype that it was saved as."""
-    if specs := _imagined.get(program, {}).get(name):
+    if specs := _imagined_by(program).get(name):
         return _restore_all(program, {label: _imagine(x) for label, x in specs.items()}, choose)
     store, machines, check = store_of(program), _machines(program), _check(program)
 
