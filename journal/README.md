@@ -560,7 +560,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Security
 
 - [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
-- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md). **Open.**
+- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md)
 - [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bugs/endless-handshake.md)
@@ -682,6 +682,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
+- [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
+- [Arrow's CSV and ORC writers overwrote older files in a dry run's block](bugs/arrows-other-writers-in-a-dry-run.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
@@ -700,7 +702,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md).
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
 - [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
-- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
+- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md)
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
 - [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md).
 - [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
@@ -722,7 +724,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
-- [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
+- [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)

@@ -6,27 +6,25 @@ The copy can change no file and no name, start no program and connect to nothing
 import contextlib
 import ctypes
 import errno
-import fcntl
 import os
 import platform
 import select
 import signal
 import socket
 import stat
-import struct
 import threading
 import time
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, NoReturn
 
+from skerry.system import seccomp
 from skerry.system.linux import end_with_parent
+from skerry.system.signals import held_back
 
 
 class _Syscalls(NamedTuple):
-    architecture: int
-    seccomp: int
     openat: int
     open: tuple[int, ...]
     unfollowed: tuple[int, ...]  # connect, execve, execveat and openat2
@@ -37,24 +35,17 @@ class _Syscalls(NamedTuple):
 class Trace(NamedTuple):
     opened: dict[str, int]  # each path, with the flags of all its opens
     is_whole: bool  # The call returned True, and had asked for no program or server.
+    has_ended: bool = False  # The copy did so by itself, whether or not the call returned.
 
 
 _SYSCALLS = {
     "x86_64": _Syscalls(
-        *(0xC000003E, 317, 257, (2,), (42, 59, 322, 437)),
+        *(257, (2,), (42, 59, 322, 437)),
         (76, *range(82, 89), 110, 258, *range(263, 267), 316),
     ),
-    "aarch64": _Syscalls(
-        0xC00000B7, 277, 56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)
-    ),
+    "aarch64": _Syscalls(56, (), (203, 221, 281, 437), (*range(34, 39), 45, 173, 276)),
 }.get(platform.machine())
-_LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
-_ALLOW, _NOTIFY, _SKIP, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000, 0x50000 | errno.EROFS
-_SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 38, 1, 8
-_RECEIVE, _SEND, _ADD_DESCRIPTOR, _CONTINUE = 0xC0502100, 0xC0182101, 0x40182103, 1
-_NOTICE, _ANSWER = struct.Struct("QIIiIQ6Q"), struct.Struct("QqiI")
 _AT_FDCWD, _LONGEST_PATH = -100, 4096
-_libc = ctypes.CDLL(None)
 
 
 class Counts(NamedTuple):
@@ -81,21 +72,13 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         return None
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         ours, theirs = map(stack.enter_context, socket.socketpair())
-        with warnings.catch_warnings(action="ignore"):  # about forking with threads
-            child = os.fork()
-        if not child:
-            try:
-                end_with_parent()
-                _share_no_file(but=theirs.fileno())
-                socket.send_fds(theirs, [b"."], [listener := _hold_opens(_SYSCALLS)])
-                os.close(listener)  # or a program that the call starts would wait on it for ever
-                # OpenMP's threads are gone, and it makes new ones only for a new thread.
-                (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
-                thread.join()
-            finally:
-                os._exit(0)
-        stack.callback(os.waitpid, child, 0)
-        stack.callback(os.kill, child, signal.SIGKILL)
+        with held_back():  # or Ctrl-C could have the copy carry on as a second script
+            with warnings.catch_warnings(action="ignore"):  # about forking with threads
+                child = os.fork()
+            if not child:
+                _be_copy(call, theirs, _SYSCALLS)
+            stack.callback(os.waitpid, child, 0)
+            stack.callback(os.kill, child, signal.SIGKILL)
         theirs.close()
         (poller := select.poll()).register(ours, select.POLLIN)  # It closes as the copy ends.
         if not await_copy(poller, seconds):
@@ -107,11 +90,24 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         end = time.monotonic() + seconds
         while (left := end - time.monotonic()) > 0 and (ready := await_copy(poller, left)):
             if ready != [(listener, select.POLLIN)]:
-                return Trace(opened, bool(ours.recv(1)))
+                return Trace(opened, bool(ours.recv(1)), has_ended=True)
             with contextlib.suppress(FileNotFoundError):  # The call was taken back.
                 path, flags = _answer(listener, _SYSCALLS)
                 opened[path] = flags | opened.get(path, 0)
     return Trace(opened, False)
+
+
+def _be_copy(call: Callable[[], bool], link: socket.socket, calls: _Syscalls) -> NoReturn:
+    try:
+        end_with_parent()
+        _share_no_file(but=link.fileno())
+        socket.send_fds(link, [b"."], [listener := _hold_opens(calls)])
+        os.close(listener)  # or a program that the call starts would wait on it for ever
+        # OpenMP's threads are gone, and it makes new ones only for a new thread.
+        (thread := threading.Thread(target=lambda: call() and link.send(b"."))).start()
+        thread.join()
+    finally:
+        os._exit(0)
 
 
 def await_copy(poller: "select.poll", seconds: float) -> list[tuple[int, int]]:
@@ -133,22 +129,11 @@ def _share_no_file(but: int) -> None:
 
 def _hold_opens(calls: _Syscalls) -> int:
     """Make each open wait for an answer, on the descriptor that is returned."""
-    steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, calls.architecture), (_RETURN, 0, 0, _FAIL)]
-    steps.append((_LOAD, 0, 0, 0))
-    held = calls.openat, *calls.open, *calls.unfollowed
-    for outcome, numbers in (_NOTIFY, held), (_SKIP, calls.skipped):
-        for number in numbers:
-            steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, outcome)
-    steps.append((_RETURN, 0, 0, _ALLOW))
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
-    _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    arguments = map(ctypes.c_long, (calls.seccomp, _SET_MODE_FILTER, _NEW_LISTENER))
-    return int(_libc.syscall(*arguments, struct.pack("HP", len(steps), ctypes.addressof(code))))
+    return seccomp.hold((calls.openat, *calls.open, *calls.unfollowed), calls.skipped)
 
 
 def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
-    fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
-    number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+    _, thread, code, arguments = notice = seccomp.receive(listener)
     if code in calls.unfollowed:  # It fails when the listener closes.
         raise OSError("the trace cannot follow this call")
     folder, address, flags = (arguments if code == calls.openat else [_AT_FDCWD, *arguments])[:3]
@@ -158,11 +143,11 @@ def _answer(listener: int, calls: _Syscalls) -> tuple[str, int]:
         folder = ctypes.c_int(folder).value
         link = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
         name = os.path.join(os.readlink(f"/proc/{thread}/{link}"), name)
-    is_read = not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-    answer = (0, 0, _CONTINUE) if is_read else (0, -errno.EROFS, 0)
-    if flags & os.O_WRONLY:  # A log leads nowhere, and the call goes on.
+    if not flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC):
+        seccomp.let_through(listener, notice)
+    elif flags & os.O_WRONLY:  # A log leads nowhere, and the call goes on.
         with open(os.devnull, "wb") as nowhere:
-            request = bytearray(struct.pack("Q4I", number, 0, nowhere.fileno(), 0, 0))
-            answer = fcntl.ioctl(listener, _ADD_DESCRIPTOR, request), 0, 0
-    fcntl.ioctl(listener, _SEND, _ANSWER.pack(number, *answer))
+            seccomp.give_descriptor(listener, notice, nowhere.fileno())
+    else:
+        seccomp.fail(listener, notice, errno.EROFS)
     return str(Path(name)), flags
