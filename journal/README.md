@@ -417,7 +417,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
-- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md). **Open.**
+- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
@@ -591,7 +591,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md). **Partly fixed.**
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -680,7 +680,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md). **Open.**
-- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
+- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
@@ -725,7 +725,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
 - [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**
 - [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md). **Open.**
-- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
+- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md)
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)

@@ -1,6 +1,6 @@
 # Undecoded counts keep their fill value
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,9 +11,9 @@ gaps filled with its own _FillValue. Writing is refused. `checked_for_encoding` 
 with scale_factor in attrs for ones that xarray has just packed, though the _FillValue is in
 attrs.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+The check wraps the coder that packs, in place of the next one. So it sees what xarray has just applied, and no longer guesses that from the dtype.
 
 ## Tests
 

@@ -44,7 +44,6 @@ def adding_a_data_array_in_place_gives_a_data_array():
         assert (found := mean_with(sk)) == mean_with(np), found
 
 
-@known_bug
 @case("promise")
 def a_missing_value_beyond_the_stored_type_forbids_no_number():
     """P41, P121. REGRESSION. With attrs missing_value=1e20 (or -999 beside int8), a variable stored
@@ -59,7 +58,6 @@ def a_missing_value_beyond_the_stored_type_forbids_no_number():
     assert xr.load_dataset("n.nc").n.values.tolist() == [0, 1, 2]
 
 
-@known_bug
 @case("promise")
 def undecoded_counts_keep_their_fill_value():
     """P41, P121. REGRESSION. A packed file is opened with mask_and_scale=False, masked, and its
@@ -110,7 +108,6 @@ def a_web_store_whose_head_lacks_the_etag_can_be_read():
         assert opened.v.values.tolist() == [1, 2, 3]
 
 
-@known_bug
 @case("wrong")
 def an_appended_noon_is_not_stored_as_another_day():
     """P121. Not a regression. A store's time is in whole days, xarray's default for midnights. Noon

@@ -36,7 +36,8 @@ from skerry.integrations.wrapping import (
     sk,
     wraps,
 )
-from skerry.integrations.xarray import on_driver, opening, persisting, records
+from skerry.integrations.writing import is_writing
+from skerry.integrations.xarray import meanings, on_driver, opening, persisting, records
 from skerry.integrations.xarray.without_dask import HAS_DASK
 from skerry.integrations.xarray.writers import staging_writer
 
@@ -182,6 +183,8 @@ def _zarr_chunks(
     Our writers never share a chunk, so xarray's check of that is shown one block. Two jobs still
     may, and it goes on checking the edges of a region.
     """
+    if is_writing.get() or mesh_of(*variables.values()):
+        meanings.check_zarr(self, variables)
     variables = dict(variables)
     for name, variable in variables.items():
         if isinstance(x := variable._data, Array) and x.ndim:

@@ -3,6 +3,7 @@
 Every variable that we write is checked in the same pass. See journal/bugs/encoding-wraps.md.
 """
 
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ from skerry.api.array import Array, by_element
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.wrappers import is_dasks
+from skerry.io.formats.reading.packing import holds
 from skerry.io.formats.writing.narrowing import RangeCheck, may_wrap
 
 
@@ -27,31 +29,35 @@ def checked(data: Any, stored: Any, label: str, **options: Any) -> Any:
     return check(data) if isinstance(data, np.ndarray) else data
 
 
-def checked_for_encoding(variable: Any, name: object) -> Any:
-    """For a variable that has been packed, and is next to be masked, rounded and cast."""
+def checked_for_encoding(variable: Any, name: object, packing: Mapping[str, Any]) -> Any:
+    """For a variable that has just been packed so, and is next to be masked, rounded and cast."""
     encoding, attrs = variable.encoding, variable.attrs
     if variable.dtype.kind not in "iufc":
         return variable
     if not may_wrap(variable.dtype, stored := np.dtype(encoding.get("dtype", variable.dtype))):
         return variable
-    masks, gaps = _fill_values(encoding), []
+    masks, gaps = fill_values(encoding), []
     if stored.kind in "iu":
         sign = str(attrs.get("_Unsigned", masks and encoding.get("_Unsigned")))
+        declared = stored
         stored = np.dtype({"true": "u", "false": "i"}.get(sign, stored.kind) + str(stored.itemsize))
-        packing = attrs if variable.dtype.kind == "f" else {}  # Integers were packed already.
-        gaps = [_gap(fill, stored, packing) for fill in masks + _fill_values(attrs) if fill == fill]
+        # This attribute alone is stored as it is given. All other fill values are cast.
+        missing = fill_values({"missing_value": attrs.get("missing_value")})
+        fills = masks + fill_values({"_FillValue": attrs.get("_FillValue")})
+        fills += [x for x in missing if holds(declared, x) or holds(stored, x)]
+        gaps = [_gap(fill, stored, packing) for fill in fills if fill == fill]
     label = f"a variable over {variable.dims}" if name is None else repr(name)  # Zarr's have none.
     options = {"is_rounded": True, "is_masked": np.isfinite(masks).any(), "gaps": tuple(gaps)}
     data = checked(variable.data, stored, label, **options)
     return variable.to_base_variable().copy(deep=False, data=data)
 
 
-def _fill_values(among: dict[str, Any]) -> list[Any]:
+def fill_values(among: Mapping[str, Any]) -> list[Any]:
     given = (np.ravel(among.get(key, ())) for key in ("_FillValue", "missing_value"))
     return [fill for fills in given if fills.dtype.kind in "biuf" for fill in fills]
 
 
-def _gap(fill: Any, stored: np.dtype, packing: dict[str, Any]) -> tuple[int, float]:
+def _gap(fill: Any, stored: np.dtype, packing: Mapping[str, Any]) -> tuple[int, float]:
     """A value that was equal to the fill value before it was packed is meant as a gap."""
     with np.errstate(all="ignore"):
         meant = (float(fill) - packing.get("add_offset", 0)) / packing.get("scale_factor", 1)

@@ -29,6 +29,7 @@ from skerry.driver.data import sinks
 from skerry.driver.program import interrupts
 from skerry.integrations.wrapping import Function, array_in, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
+from skerry.integrations.xarray import meanings
 from skerry.integrations.xarray.dry_writing import unless_dry_run
 from skerry.integrations.xarray.encoding import checked, checked_for_encoding
 from skerry.integrations.xarray.layers import path_behind
@@ -284,12 +285,21 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         return original(self, source, target, *args, **kwargs)
 
 
-@wraps("xarray.coding.variables:CFMaskCoder.encode", always=True)
+@wraps("xarray.coding.variables:CFScaleOffsetCoder.encode", always=True)
 def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
     """It comes before every cast of a variable to the dtype of its encoding."""
+    packed = original(self, variable, name)
     if is_writing.get() or array_in([variable]) is not None:
-        variable = checked_for_encoding(variable, name)
-    return original(self, variable, name)
+        return checked_for_encoding(packed, name, variable.encoding)
+    return packed
+
+
+@wraps("xarray.backends.common:AbstractWritableDataStore.set_variables", always=True)
+def _set_in_netcdf(original: Function, self: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
+    if not is_writing.get() and array_in(variables.values()) is None:
+        return original(self, variables, *args, **kwargs)
+    with meanings.kept_in_netcdf(self, variables) as given:
+        return original(self, given, *args, **kwargs)
 
 
 @wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)

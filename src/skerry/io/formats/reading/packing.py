@@ -75,7 +75,7 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     kind = {"true": "u", "false": "i"}.get(str(attributes.get("_Unsigned")).lower(), stored.kind)
     if stored.kind not in ("f", kind):
         meant = np.dtype(f"{kind}{stored.itemsize}")
-        fills = [x.astype(stored).astype(meant) if _holds(stored, x) else x for x in fills]
+        fills = [x.astype(stored).astype(meant) if holds(stored, x) else x for x in fills]
         stored, decoders = meant, [cast(meant)]
     factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
@@ -86,7 +86,7 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     return dtype, decoders
 
 
-def _holds(integers: np.dtype, number: Any) -> bool:
+def holds(integers: np.dtype, number: Any) -> bool:
     limits = np.iinfo(integers)
     return bool(limits.min <= number <= limits.max and number == int(number))
 
