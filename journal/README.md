@@ -283,7 +283,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
-- [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md). **Open.**
+- [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md)
 - [An append took a NetCDF 4 file from a writer that had no lock](bugs/writer-without-a-lock.md)
 - [A write deleted a folder that a killed writer had swapped away](bugs/stranger-in-a-lobby.md)
 - [Servers wrote under the mount points of missing drives](bugs/server-wrote-under-a-mount-point.md)
@@ -294,7 +294,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
-- [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md). **Open.**
+- [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -392,28 +392,30 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)
 - [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
 - [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
-- [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md). **Open.**
+- [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md)
 - [Times behaved unlike NumPy's beside xarray and pandas](bugs/times-unlike-numpys-in-xarray.md)
 - [Variables and PyYAML's tables did not reach the workers](bugs/state-that-stayed-in-the-script.md)
-- [A second run gave the stale result of a function](bugs/stale-results-of-functions.md). **Open.**
+- [A second run gave the stale result of a function](bugs/stale-results-of-functions.md).
 - [SciPy's linear algebra was taken for NumPy's](bugs/scipys-linalg-taken-for-numpys.md)
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
+- [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
 - [A NetCDF file that was copied over and opened again gave its old values](bugs/old-handle-answers-for-a-new-file.md)
-- [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md). **Open.**
+- [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md).
 - [A name's link led to a half-removed or older version](bugs/link-to-a-half-removed-version.md)
 - [A subclass of an interpolator converted its points twice](bugs/interpolators-subclass-ran-twice.md)
 - [Three filters had too short a halo](bugs/halos-were-too-short.md)
 - [A cubic `interp` beside land depended on the placement](bugs/gap-spoilt-a-workers-block.md)
 - [Python 3.14 hid swapped collectives, and refused lazy annotations](bugs/functions-on-python-3-14.md)
-- [Function with a temporary folder mixes two versions of a file](bugs/function-with-a-temporary-folder-mixes-two-versions-of-a-file.md). **Open.**
-- [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md). **Open.**
+- [Function with a temporary folder mixes two versions of a file](bugs/function-with-a-temporary-folder-mixes-two-versions-of-a-file.md)
+- [Function that prints mixes two versions of a file](bugs/function-that-prints-mixes-two-versions-of-a-file.md)
 - [Some formulas were those of an older NumPy](bugs/formulas-of-an-older-numpy.md)
 - [Files that were opened together shared their attributes](bugs/files-opened-together-share-attributes.md)
-- [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md). **Open.**
+- [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
@@ -590,8 +592,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
-- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md). **Partly fixed.**
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
+- [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -619,7 +621,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
 - [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md). **Open.**
-- [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md). **Open.**
+- [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
 - [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
@@ -676,32 +678,33 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md). **Open.**
+- [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
-- [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md). **Open.**
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
+- [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
-- [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md). **Open.**
-- [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md). **Open.**
+- [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
+- [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
+- [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
-- [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
-- [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md). **Open.**
+- [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
+- [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
 - [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
-- [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md). **Open.**
+- [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
 - [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**
 - [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
-- [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md). **Open.**
+- [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md).
 - [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
 - [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
-- [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md). **Open.**
+- [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
@@ -711,16 +714,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
-- [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md). **Open.**
-- [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md). **Open.**
+- [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
+- [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
-- [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md). **Open.**
-- [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md). **Open.**
-- [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md). **Open.**
+- [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
+- [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md).
+- [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md).
 - [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
 - [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**
@@ -738,9 +741,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
 - [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
-- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md). **Open.**
+- [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md).
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
-- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md). **Partly fixed.**
+- [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md).
 - [An explanation makes a lost roster again](bugs/look-remakes-a-roster.md)
 - [A few moves still hold two shards](bugs/moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bugs/note-of-a-load-is-sent.md)
@@ -751,7 +754,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Two waiting saves lose their order if a later one is saved and removed](bugs/outranked-saves-lose-their-order.md)
 - [pandas's warnings can name our wrapper in place of the script](bugs/pandas-warnings-name-our-wrapper.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bugs/persist-runs-a-chunked-function-again.md)
-- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md). **Open.**
+- [Assigning values at points takes memory for every element](bugs/points-take-a-table.md).
 - [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md). **Partly fixed.**
 - [A quantity of the script's own registry is refused, though nothing converts it](bugs/quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md)
@@ -760,7 +763,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
-- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md). **Open.**
+- [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md).
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)
 - [Both kinds of store could win the race to found one](bugs/both-kinds-won-a-race.md)

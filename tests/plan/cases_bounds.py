@@ -427,7 +427,6 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
         assert float(sk.open_zarr("maps").max()) == 1
 
 
-@known_bug
 @case("promise", seconds=60)
 def values_can_be_assigned_at_two_points_of_a_spilled_array():
     """Cause: the table of which write is the latest has an entry for every element."""
@@ -437,7 +436,32 @@ def values_can_be_assigned_at_two_points_of_a_spilled_array():
         mesh.wait()
 
 
-@known_bug
+@case("promise", seconds=120, measured=True)
+def values_can_be_assigned_at_many_points_of_a_spilled_array():
+    """Then there is such a table, and it is spilled too."""
+    places = np.random.default_rng(0).integers(0, 300_000, 400_000) * 1000
+    values, expected = (np.arange(len(places)) % 127).astype("i1"), np.zeros(300_000, "i1")
+    expected[places // 1000] = values
+    with sk.Mesh(2, memory_limit=32 * MiB) as mesh:
+        base, x = idle(mesh), sk.zeros(300_000_000, dtype="i1").persist()
+        x[places] = values
+        assert np.array_equal(x[::1000].to_numpy(), expected)
+        growth = grown(mesh, base)
+    assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
+
+
+@case("promise", seconds=180, measured=True)
+def the_q_of_a_wide_block_stays_within_a_tiny_limit():
+    """It has the bits that it has with no limit."""
+    with sk.Mesh(1):
+        expected = np.linalg.qr(noise((8000, 1000))).Q.to_numpy()
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        base, q = idle(mesh), np.linalg.qr(noise((8000, 1000))).Q.persist()
+        growth = grown(mesh, base)
+        assert np.array_equal(q.to_numpy(), expected)
+    assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
+
+
 @case("promise", seconds=180, measured=True)
 def qr_of_a_wide_block_stays_within_a_tiny_limit():
     """Cause: a plan takes the block to be on disk, but the worker holds about all of it."""
@@ -545,7 +569,6 @@ def adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
     """The limit, before Linux 6.7, on a machine so busy that the pager is late.
@@ -563,6 +586,25 @@ def a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel():
         base, x = idle(mesh), sk.ones((3000, 100, 100)).persist()
         sk.lib.stride_tricks.sliding_window_view(-x[:, :9], 1500, 0).max(-1).persist()
         assert grown(mesh, base) <= (8 + 64) * MiB
+
+
+@case("promise", seconds=90, measured=True)
+def formulas_of_series_from_spilled_maps_need_the_pager_on_an_older_kernel():
+    """The same for a tile that is reduced, and for one that another step reads."""
+
+    def make_old(*_):
+        from skerry.worker.spill import Spill
+
+        linux._userfaultfd, Spill._page_out = lambda: -1, lambda *_: None
+
+    data = np.random.default_rng(0).random((3000, 100, 100))
+    uses = (lambda x: (x * x).max(0)), (lambda x: np.sort(-x, 0)), (lambda x: np.median(x + 1, 0))
+    with sk.Mesh(1, memory_limit=8 * MiB) as mesh:
+        mesh._program.tell(Task(make_old))
+        base, x = idle(mesh), sk.asarray(data)
+        for use in uses:
+            assert np.array_equal(use(x[:, :3]).to_numpy(), use(data[:, :3]))
+        assert grown(mesh, base) <= 8 * MiB + MARGIN
 
 
 def check_calls_on_chunks(use, **options):
@@ -608,13 +650,9 @@ def a_function_whose_result_fits_on_no_disk_is_not_refused():
             sk.map_blocks(stop, x, dtype=float).sum(axis=0).to_numpy()
 
 
-@known_bug
 @case("promise", seconds=90)
 def a_function_is_called_about_once_a_chunk_with_no_spill():
-    """The same, where its result can only be streamed.
-
-    Cause: tiles are cut smaller than a chunk, and each computes all of the chunks that it touches.
-    """
+    """The same, where its result can only be streamed."""
     check_calls_on_chunks(lambda x: x.sum(axis=0), spill=False)
 
 
@@ -665,7 +703,6 @@ def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
     check_product_of_flattened_maps((37, 6, 20000))
 
 
-@known_bug
 @case("promise", seconds=180, measured=True)
 def interpolation_by_scipy_keeps_to_the_limit():
     """Cause: each worker imports xarray, pandas and SciPy, which no plan counts."""
