@@ -295,6 +295,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
+- [Two jobs that made one coordinate relabelled each other's values](bugs/two-jobs-make-one-coordinate.md)
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -420,6 +421,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
 - [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
+- [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
+- [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
@@ -682,6 +685,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
+- [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
+- [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**

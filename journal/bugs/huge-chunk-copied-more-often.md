@@ -15,7 +15,8 @@ by 210 for every second element of a Zarr array, and by 187 through xarray's eng
 
 ## Fix
 
-None was tried. Counting more for every file would refuse work that fits today.
+zarr was given the block's place as its `out=`, to save one copy. The case grew by 316 MiB with that and without, so it was not kept.
+Counting more for every file would refuse work that fits today.
 
 ## Cost
 

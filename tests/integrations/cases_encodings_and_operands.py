@@ -9,7 +9,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
 

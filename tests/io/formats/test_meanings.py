@@ -1,8 +1,10 @@
 """What is written to a variable that is already stored reads back as it was given, or raises."""
 
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+import zarr.codecs.numcodecs
 
 import skerry as sk
 
@@ -115,3 +117,35 @@ def test_a_missing_value_that_no_stored_number_equals_forbids_none(mesh, tmp_pat
     data.n.attrs["missing_value"] = missing
     data.to_netcdf(path := tmp_path / "a.nc", encoding={"n": {"dtype": "i1"}})
     assert xr.load_dataset(path).n.values.tolist() == [0, 25, -9]
+
+
+@engines
+@pytest.mark.parametrize("key", [slice(None), [0, 1, 1]])
+@pytest.mark.parametrize("fill", [np.int32(-2147483647), np.float64(1e20)])
+def test_a_fill_value_that_singles_cannot_hold_is_read_as_a_gap(mesh, tmp_path, engine, key, fill):
+    attrs = {"_FillValue": fill, "scale_factor": np.float32(0.5)}
+    stored = xr.Dataset({"v": ("x", np.array([2, fill], fill.dtype), attrs)})
+    stored.to_netcdf(path := tmp_path / "a.nc", engine=engine)
+    with mesh.as_default(), xr.open_dataset(path, engine=engine) as data:
+        found = data.v[key].chunk(chunked_array_type="skerry").values
+    np.testing.assert_array_equal(found, np.float32([1, np.nan])[key], strict=True)
+
+
+@pytest.mark.filterwarnings("ignore:invalid value")
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize(
+    ("name", "given"),
+    [
+        ("FixedScaleOffset", {"offset": 0, "scale": 100, "dtype": "f8", "astype": "i2"}),
+        ("AsType", {"encode_dtype": "i1", "decode_dtype": "f8"}),
+    ],
+)
+def test_a_filter_is_given_nothing_that_it_would_wrap(mesh, tmp_path, version, name, given):
+    codec = getattr(numcodecs if version == 2 else zarr.codecs.numcodecs, name)(**given)
+    path, data = tmp_path / "a.zarr", beside_ours(mesh, v=("x", [1.0, 100]))
+    data.to_zarr(path, zarr_format=version, encoding={"v": {"filters": [codec]}})
+    with pytest.raises(ValueError, match="cannot hold"):
+        (4 * data).to_zarr(path, append_dim="x")
+    with pytest.raises(ValueError, match="cannot hold"):
+        data.assign(v=400 * data.ours).to_zarr(path, mode="a")
+    assert xr.load_dataset(path).v.values.tolist() == [1, 100]

@@ -20,9 +20,15 @@ from skerry.integrations.writing import store
 
 # These say how Dask should build its graph.
 _IGNORED = ("split_every", "name", "token", "meta", "allow_rechunk", "allow_unknown_chunksizes")
+# From any of these on, Dask's parameters may come in another order than NumPy's.
+_OUT_OF_ORDER = *_IGNORED, "keepdims", "chunks", "order", "method", "ndmin"
 
 
-def _by_name(ours: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _by_name(ours: Function, dasks: Function, /, *args: Any, **kwargs: Any) -> Any:
+    names = inspect.getfullargspec(dasks).args[: len(args)]
+    if first := next((k for k, name in enumerate(names) if name in _OUT_OF_ORDER), 0):
+        named = dict(zip(names[first:], args[first:], strict=True))
+        args, kwargs = args[:first], dict(**named, **kwargs)
     chunks = kwargs.pop("chunks", None)
     result = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
     return result if chunks is None else result.rechunk(chunks)
@@ -108,7 +114,7 @@ def _counterparts() -> dict[str, Function]:
     """Our function for each of Dask's, by its name in `dask.array`."""
     sections = [("", da, sk), ("fft.", da.fft, sk.fft), ("linalg.", da.linalg, sk.linalg)]
     return _UNLIKE | {
-        prefix + name: functools.partial(_by_name, getattr(ours, name))
+        prefix + name: functools.partial(_by_name, getattr(ours, name), getattr(theirs, name))
         for prefix, theirs, ours in sections
         for name in sorted(ours.__all__)
         # Dask's ufuncs are not functions, and already hand our arrays to NumPy's.

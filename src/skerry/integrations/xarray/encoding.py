@@ -3,7 +3,7 @@
 Every variable that we write is checked in the same pass. See journal/bugs/encoding-wraps.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -21,7 +21,10 @@ def checked(data: Any, stored: Any, label: str, **options: Any) -> Any:
     `options` are those of `RangeCheck`."""
     if not may_wrap(getattr(data, "dtype", None), stored):
         return data
-    check = RangeCheck(stored, label, **options)
+    return passed_through(RangeCheck(stored, label, **options), data)
+
+
+def passed_through(check: Callable[[Any], np.ndarray], data: Any) -> Any:
     if isinstance(data, Array):
         return _lazily(data, check)
     if is_dasks(data):
@@ -72,5 +75,5 @@ def narrowed_if_exact(counts: Any, dtype: Any) -> Any:
 
 
 @operation
-def _lazily(x: Array, check: RangeCheck) -> Array:
+def _lazily(x: Array, check: Callable[[Any], np.ndarray]) -> Array:
     return set_labels(by_element(check, x), labels_of(x))

@@ -254,6 +254,18 @@ def unscrambled(data: Any) -> Any:
     return layers_over(_Unscrambled(backend), data)
 
 
+def with_exact_gaps(data: Any) -> Any:
+    """xarray may make singles of long integers before it looks for their fill value, which it then
+    misses. In this copy of the layers, they are narrowed only by the next, which scales them."""
+    for depth, (layer, below) in enumerate(itertools.pairwise(layers_of(data))):
+        if "encoded_fill_values" in getattr(getattr(layer, "func", None), "keywords", ()):
+            wide = np.result_type(below.dtype, layer.dtype)
+            if layer.dtype == np.float32 != wide:
+                own = layers_of(data := layers_over(innermost(data), data))[depth]
+                own.func, own._dtype = partial(own.func, dtype=wide), wide
+    return data
+
+
 def positions_in_backend(data: Any, read: list[np.ndarray]) -> list[np.ndarray]:
     for layer, below in itertools.pairwise(layers_of(data)):
         read = _positions_below(layer, below.shape, read)

@@ -86,12 +86,14 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if in_memory or layers.has_been_read_whole(data):
-            return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
+            elements = np.asarray(layers.with_exact_gaps(data))
+            return sk.asarray(elements, device=mesh, placements=placements).rechunk(chunks)
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
         own = data.chunks if is_dasks(data) else None
         asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype, previous_chunks=own)
         unchanging = records.use(data) or bool(kwargs.get("unchanging"))
+        data = layers.with_exact_gaps(data)
         try:
             grain = tuple(max(1, *lengths) for lengths in own or asked)
             file, key = xarray_files.file_behind(data, grain, unchanging)

@@ -31,7 +31,7 @@ from skerry.integrations.wrapping import Function, array_in, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray import meanings
 from skerry.integrations.xarray.dry_writing import unless_dry_run
-from skerry.integrations.xarray.encoding import checked, checked_for_encoding
+from skerry.integrations.xarray.encoding import checked, checked_for_encoding, passed_through
 from skerry.integrations.xarray.layers import path_behind
 from skerry.integrations.xarray.pending_fills import close_writers
 from skerry.integrations.xarray.without_dask import even_without_dask
@@ -40,7 +40,7 @@ from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import drafts as file_drafts
 from skerry.io.formats.netcdf import openers
 from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.zarr import groups, stores
+from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
 
 _WRITERS = "xarray.backends.writers"
@@ -281,6 +281,8 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         target, "variable_name"
     ):  # An old one keeps its type.
         source = checked(source, target.dtype, repr(target.variable_name))
+    if is_writing.get() and array_in([source]) is None and (check := filters.check_for(target)):
+        source = passed_through(check, source)  # as `write_into` does for ours
     with publish_steps.moving(getattr(source, "nbytes", 0)):
         return original(self, source, target, *args, **kwargs)
 

@@ -387,7 +387,7 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
     if where.startswith(_OBJECT_STORES):
         from obstore.store import from_url
 
-        url = where.replace("#", "%23").replace("?", "%3F")  # they are parts of a name here
+        url = where.replace("%", "%25").replace("#", "%23").replace("?", "%3F")  # parts of a name
         given = _with_environment(url, options)
         given["client_options"] = _TIMEOUTS | (given.get("client_options") or {})
         return ObjectStore(from_url(url, **given), read_only=read_only)

@@ -7,6 +7,7 @@ checks what they have done meanwhile, moves the chunks into place, and writes th
 """
 
 import contextlib
+import itertools
 import json
 import operator
 import posixpath
@@ -352,9 +353,9 @@ class MetadataLast(Wrapper):
                     refuse_if_half_replaced(self.tree, folder)
             if now != before and name != ".zmetadata":
                 self._held[key] = self._merged(key, before, now, ours)
-                have_both_appended = before and _shape(key, now) != _shape(key, before)
+                have_both_added = _shape(key, now) != _shape(key, before)  # or both made it
                 draft = self._drafts.get(folder)
-                if have_both_appended and draft and draft.has_other_values():
+                if have_both_added and draft and draft.has_other_values():
                     raise _overtaken(self.tree, folder)
         for folder, draft in self._drafts.items():
             key = _key_of(draft.array)
@@ -365,7 +366,43 @@ class MetadataLast(Wrapper):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
             self._check_is_decoded_alike(draft.array)
             draft.merge(_shape(key, now))
+        self._check_lengths(grown)
         return grown
+
+    def _check_lengths(self, grown: dict[str, Any]) -> None:
+        """xarray opens no group with two lengths for one dimension. So of two jobs, one may not add
+        an array while the other adds or lengthens its neighbours to another length."""
+        ours = {k: x for k, x in self._held_under("").items() if posixpath.dirname(k) in grown}
+        made, lengthened = dict[tuple[str, str], int](), dict[tuple[str, str], int]()
+        for key, content in ours.items():
+            lengths = self._lengths(key, content)
+            if grown[posixpath.dirname(key)] is None:
+                made |= lengths
+            else:
+                lengthened |= lengths.items() - self._lengths(key, self._seen[key]).items()
+        files = {posixpath.basename(key) for key in ours} & {*_OF_ARRAYS}
+        for group in {group for group, _ in made | lengthened} & self._members.keys():
+            for name, file in itertools.product(self.tree.names(group), files):
+                if is_ours(name) or name in METADATA or (key := join(group, name, file)) in ours:
+                    continue
+                is_new = name not in self._members[group] or self._seen.get(key, b"") is None
+                if not (is_new or (made and key in self._seen)):
+                    continue
+                own = made | lengthened if is_new else made
+                now, before = self.tree.read(key), self._seen.get(key)
+                changed = self._lengths(key, now).items() - self._lengths(key, before).items()
+                if any(own.get(dim, length) != length for dim, length in changed):
+                    raise _overtaken(self.tree, join(group, name))
+
+    def _lengths(self, key: str, content: bytes | None) -> dict[tuple[str, str], int]:
+        """By group and dimension, if this file of metadata is an array's."""
+        if content is None or not (shape := _shape(key, content)):
+            return {}
+        folder, names = posixpath.dirname(key), json.loads(content).get("dimension_names")
+        if key.endswith(".zarray"):
+            attributes = self._held.get(other := join(folder, ".zattrs")) or self.tree.read(other)
+            names = json.loads(attributes or b"{}").get("_ARRAY_DIMENSIONS")
+        return {(posixpath.dirname(folder), x): n for x, n in zip(names or (), shape) if x}
 
     def _check_is_decoded_alike(self, array: Any) -> None:
         """Our values were packed for the attributes that we saw, or that we are about to write."""
