@@ -296,6 +296,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A successor put a function's files back to an earlier turn](bugs/successor-rolled-files-back.md).
+- [Two jobs that made one coordinate relabelled each other's values](bugs/two-jobs-make-one-coordinate.md)
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -421,7 +422,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
-- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md). **Open.**
+- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
+- [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
+- [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
@@ -594,8 +597,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -685,8 +688,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
 - [Arrow's CSV and ORC writers overwrote older files in a dry run's block](bugs/arrows-other-writers-in-a-dry-run.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
+- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
+- [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
+- [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
-- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
@@ -734,7 +740,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
 - [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md).
 - [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md).
-- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
+- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md)
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
