@@ -400,6 +400,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [The masks in a list of maps were dropped](bugs/masks-in-a-list-were-dropped.md).
 - [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
 - [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
@@ -683,7 +684,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
-- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
+- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md).
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
@@ -706,10 +707,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
-- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
+- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
 - [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md). **Open.**
 - [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md). **Open.**
-- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md). **Open.**
+- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)

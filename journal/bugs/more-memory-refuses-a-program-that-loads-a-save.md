@@ -1,6 +1,6 @@
 # More memory refuses a program that loads a save
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,9 +13,13 @@ Expected: it runs. Got: `PlanError`, as 27.3 MiB are needed "of which 23.5 MiB i
 Cause: not traced. That is two whole arrays, which the smaller limit has no room to keep; see
 `fit` in driver/passes/fitting.py.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+It has [the same cause and fix](unasked-array-is-not-given-up.md) as another case.
+
+## Cost
+
+None.
 
 ## Tests
 

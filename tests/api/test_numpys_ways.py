@@ -73,6 +73,15 @@ def test_a_result_that_numpy_would_mask_is_refused(mesh, line):
         run(line, sk)
 
 
+@pytest.mark.parametrize(
+    "line", ["xp.asarray({})", "xp.array([{}])", "x + {}", "x[None].__setitem__(..., {})"]
+)
+def test_the_masks_in_a_list_of_maps_are_not_dropped(mesh, line):
+    run(line.format("[ma([1, 2, 3])]"), sk)
+    with pytest.raises(TypeError, match="mask would be lost"):
+        run(line.format("[ma([1, 2, 3], mask=[0, 1, 0])]"), sk)
+
+
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize(
     "line",

@@ -30,7 +30,6 @@ def damaged_chunk_that_is_never_asked_for_fails_sound_rows():
             assert np.array_equal(x[row].to_numpy(), data[row])
 
 
-@known_bug
 @case("promise")
 def kept_sparse_matrices_crowd_out_work_that_fitted():
     """P17, P102. Plain use, with a limit and no spill.

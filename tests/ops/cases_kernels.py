@@ -191,7 +191,6 @@ def a_join_of_two_views_holds_more_than_its_plan():
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 
-@known_bug
 @case("promise")
 def a_program_that_fits_in_21_mb_is_refused_in_27():
     """K48. P61: more memory never makes a program fail.

@@ -83,8 +83,8 @@ def refuse(items: Iterable[Any]) -> None:
 
 def unmasked(x: Any) -> Any:
     """`x`, unless making a NumPy array of it would lose something."""
-    refuse([x])
-    if np.ma.is_masked(x):
+    refuse(parts := list(unusual([x])))
+    if any(map(np.ma.is_masked, parts)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
     return x
 

@@ -348,7 +348,6 @@ def pins_of_a_live_reader_lapse_while_the_servers_are_down():
                 time.sleep(5)
 
 
-@known_bug
 @case("promise", seconds=90)
 def more_memory_refuses_a_program_that_loads_a_save():
     """K48. A program runs under a `memory_limit` of 15 to 24 MB, and of 30, but not of 26 or 27.

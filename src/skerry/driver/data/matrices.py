@@ -13,7 +13,8 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.program.graph import Value
+from skerry.driver.memory import residency
+from skerry.driver.program.graph import Graph, Value
 from skerry.ops import sparse_products
 from skerry.ops.sparse_products import Split
 
@@ -68,6 +69,18 @@ def placed(matrix: Any) -> Placed:
         found = Placed(list(map(bytes, now)), watcher)
     _keep(_placed, key, found, _MOST_MATRICES)
     return found
+
+
+def _give_way(graph: Graph) -> bool:
+    found = False
+    for matrix in list(_placed.values()):
+        for key, (_, tables) in list(matrix.ways.items()):
+            if any(x.program.graph is graph for x in tables):
+                found |= bool(matrix.ways.pop(key, None))
+    return found
+
+
+residency.caches.append(_give_way)
 
 
 def _keep(latest: dict[Any, Any], key: Hashable, item: Any, most: int) -> None:

@@ -416,6 +416,7 @@ def _fetch(
     """An array of a version that was loaded or saved earlier, for a recovery."""
     source = store_of(program).source(version, label, _machines(program), _check(program))
     value = _restore(program, label, source, layout)
+    value.node.is_asked = True  # It carries no pin, so nothing is given up on the strength of it.
     program.ask(CHECK, [value])
     hold(program, version, pin)
     return value

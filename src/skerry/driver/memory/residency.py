@@ -28,6 +28,7 @@ from skerry.driver.program import interrupts, sites
 from skerry.driver.program.graph import Graph, Node
 from skerry.errors import PlanError
 from skerry.io.formats.reading import blocks
+from skerry.plan.exchange import Exchange
 from skerry.system.threads import attended
 from skerry.units import MiB, format_bytes
 from skerry.worker.chunked import Read
@@ -40,6 +41,8 @@ _FEW_STEPS = 16  # So many may be repeated, or their results spilled, to keep wh
 _LARGE_SHARE = 32  # of the limit
 _MOST_ANCESTORS = 512  # of any size, in a recipe
 _log = logging.getLogger("skerry")
+# Each lets go of the values of a graph that it keeps only to save time, and says if there were any.
+caches: list[Callable[[Graph], bool]] = []
 
 
 def usable_limit(graph: Graph, ledger: Ledger) -> int:
@@ -122,7 +125,7 @@ def _fitted(
     else:
         (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
-            if _evict_behind_passed(graph, inside, batch.policy.small):
+            if _empty_caches(graph) or _evict_behind_passed(graph, inside, batch.policy.small):
                 return None
             # Where spill comes closer, the step that is to blame is the one that it cannot help.
             ways = [(planned, graph.nbytes), *filter(None, [closest])]
@@ -200,6 +203,14 @@ def _has_others(graph: Graph, batch: Batch, nodes: list[Node]) -> bool:
     return len(live) > 1 or any(x.name is not None for x in live)
 
 
+def _empty_caches(graph: Graph) -> bool:
+    if not any(empty(graph) for empty in caches):
+        return False
+    with interrupts.held_back():
+        graph.collect()
+    return True
+
+
 def _evict_behind_passed(graph: Graph, inside: set[Node], small: int) -> bool:
     """Make pending again what is held only by calls that `resume=` has put off, and say if anything
     was. The earlier run had freed it by now."""
@@ -237,7 +248,7 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, l
         able = {x: files for x, files in able.items() if not files or x in inside}
     for node in sorted(able, key=lambda x: (not able[x], x.nbytes, x.serial), reverse=True):
         if all(attended(partial(_can_be_read_again, graph, x), look) for x in able[node]):
-            if able[node]:
+            if not all(x.step.stays_loaded for x in able[node]):
                 _log.warning(
                     "skerry: to make room, this array will be computed again from its files, so "
                     "keep them, or persist() it:\n  %s",
@@ -250,12 +261,19 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, l
 
 
 def _can_be_read_again(graph: Graph, file: Node) -> bool:
+    if file.step.stays_loaded:
+        return _is_pinned(file)
     assert isinstance(file.step, Read)
     written = tuple(x for serial, own in list(graph.targets) if serial > file.serial for x in own)
     if written and not file.step.locations:
         return False
     is_target = any(x.startswith(written) for x in file.step.locations)
     return not is_target and blocks.is_unchanged(*file.arguments[1:3])
+
+
+def _is_pinned(load: Node) -> bool:
+    """Only a pin makes a saved version last. A dry run takes none, and assumes that it could."""
+    return not load.pin or bool(load.pin.is_held)
 
 
 def _is_unasked(graph: Graph, node: Node) -> bool:
@@ -274,9 +292,10 @@ def _files_behind(node: Node) -> list[Node] | None:
     reached, left, files = {node}, [node], list[Node]()
     while left and len(reached) <= LONGEST_RECIPE:
         step = (next_node := left.pop()).step
-        if type(step) is Read:
+        is_assignment = type(step) is Exchange and step.onto
+        if type(step) is Read or (step.stays_loaded and _is_pinned(next_node)):
             files.append(next_node)
-        elif step.foreign or not (step.shareable or step.may_raise):
+        elif step.foreign or not (step.shareable or step.may_raise or is_assignment):
             return None
         left += (new := {x for x in next_node.operands if x.name is None or x.is_loaded} - reached)
         reached |= new
