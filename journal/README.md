@@ -404,6 +404,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md).
+- [The masks in a list of maps were dropped](bugs/masks-in-a-list-were-dropped.md).
 - [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
 - [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
@@ -693,8 +694,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
 - [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
-- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
+- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
 - [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
 - [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
@@ -719,10 +720,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
-- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
 - [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md).
 - [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md).
-- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md). **Open.**
+- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
+- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
