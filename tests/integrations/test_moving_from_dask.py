@@ -6,7 +6,15 @@ import pytest
 
 import skerry as sk
 
+
+def assigned(x):
+    out = sk.zeros(x.shape)
+    out[:] = x
+    return out
+
+
 WAYS = {
+    "assigned": assigned,
     "at once": sk.asarray,
     "as an operand": lambda x: sk.ones(x.shape, dtype=x.dtype) * x,
     "by the workers": lambda x: sk.asarray(x, unchanging=True),

@@ -82,7 +82,8 @@ def refuse(items: Iterable[Any]) -> None:
 
 
 def unmasked(x: Any) -> Any:
-    """`x`, unless making a NumPy array of it would lose something."""
+    """`x`, unless making a NumPy array of it would lose something. Dask's is computed."""
+    x = x.compute() if is_dasks(x) else x  # Only its chunks say whether they are masked.
     refuse(parts := list(unusual([x])))
     if any(map(np.ma.is_masked, parts)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")

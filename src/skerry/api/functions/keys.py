@@ -100,7 +100,7 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
     dtype = x.dtype if dtype is None else dtype
     if isinstance(new, np.generic):
         np.empty(1, dtype)[:] = new  # for NumPy's error, if it is out of range
-    if not isinstance(unmasked(new), Array):
+    if not isinstance(new := unmasked(new), Array):
         new = np.asarray(new, dtype)
     value = value_of(new)
     if value.shape == shape:
