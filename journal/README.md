@@ -292,17 +292,19 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save returned though `rm` had removed it](bugs/save-returned-after-rm.md)
 - [A second `rsync` missed a commit](bugs/rsync-missed-a-commit.md)
 - [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
-- [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
+- [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md)
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
+- [`verify` read records and manifests from the page cache](bugs/verify-read-records-from-the-cache.md)
+- [A disk of a copy brought the copy's changes with it](bugs/disk-of-a-copy-brought-its-changes.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
 - [A dry run's block destroyed files through programs and Arrow](bugs/dry-run-programs-and-arrow.md)
 - [An older record came back in the place of a damaged or restored one](bugs/doubted-record-was-written-over.md)
 - [A damaged spare copy passed `verify`, and then stood in for a lost one](bugs/damaged-spare-copy.md)
 - [A worker's copy of a store emptied it, or read something else](bugs/copy-of-a-store-is-another-store.md)
-- [A half-restored store, or a disk of a copy, passes for the store](bugs/copies-that-pass-for-the-store.md). **Open.**
+- [A half-restored store passes for the store](bugs/copies-that-pass-for-the-store.md)
 - [Containers on one host were given both copies](bugs/containers-passed-for-machines.md)
 - [Two buckets' paths that differed after a `#` were one store](bugs/bucket-url-with-a-hash.md)
 - [Opening a backup removed its only whole version](bugs/backup-lost-its-only-version.md)
@@ -382,6 +384,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
+- [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
@@ -555,7 +559,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
-- [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
+- [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md)
 - [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md). **Open.**
 - [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
@@ -690,6 +694,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
 - [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
+- [A load that could not pin its version lost it](bugs/unpinned-load-lost-its-version.md)
+- [A pin that was let go came back with its disk](bugs/pin-came-back-with-its-disk.md)
+- [A file was begun on a drive that had no room for it](bugs/file-begun-on-a-full-drive.md)
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md). **Open.**
@@ -703,7 +710,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
 - [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md). **Open.**
-- [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
+- [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md)
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
 - [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md). **Open.**

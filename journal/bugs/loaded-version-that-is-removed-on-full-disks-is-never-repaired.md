@@ -1,6 +1,6 @@
 # Loaded version that is removed on full disks is never repaired
 
-Kind: lost. State: open.
+Kind: lost. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,9 +13,13 @@ exits with 0, and a second is lost. `ls` never shows the old version, which keep
 Cause: `Disk._accept` writes `retired/` outside the lock, so without the ballast, and
 `_after_a_commit` swallows ENOSPC. Repair knows a pinned old version only by that file.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A listing makes the record again from the version's manifest, if a pin names a replaced version of which no disk has one. That also covers a power cut between the commit and that file. Using the ballast was rejected: each such removal would use up some of the room that `rm` needs.
+
+## Cost
+
+Every listing reads the pins. A version of format 1 has no manifest, and still needs the file.
 
 ## Tests
 

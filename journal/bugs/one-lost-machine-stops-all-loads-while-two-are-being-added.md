@@ -1,6 +1,6 @@
 # One lost machine stops all loads while two are being added
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,9 +13,13 @@ lost before the next has been.
 Cause: it gave the new disks votes at once (`View.wanted`), though it alone of the old servers
 has their addresses. The roster has only names, so a script finds two of five voters.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+Each server gives the names in its list with its seat, and a new disk gets a vote only once every voter that answers lists it. The choice of members is free in the protocol, so that is unchanged.
+
+## Cost
+
+A list of over 32 disks is not sent, and holds nothing back.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Reader goes on fetching a version that is no longer shared
 
-Kind: security. State: open.
+Kind: security. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,9 +13,13 @@ Expected: the disks now refuse him. Got: he reads all of it from them.
 
 Cause: the tickets of `Guard._ticket` in io/store/disks/guard.py never lapse.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+A ticket names the list of readers by which it was given. `share` gives the new list to every disk, as those with no vote have no records, and each pass of repair gives it to any that missed it. A disk refuses a ticket if it has a later list without its holder. Removing a name, or saving it anew, withdraws nothing, so P46 holds. Tickets that lapse with time were rejected, since workers could not renew them.
+
+## Cost
+
+A server reads one more small file for each request on another person's save. A disk that was away during `share` serves its chunks until the next pass of repair.
 
 ## Tests
 

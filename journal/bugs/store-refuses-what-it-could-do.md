@@ -6,7 +6,7 @@ Found by a model tester.
 
 ## How it showed
 
-Loads stop if one rack goes off just as another returns. Full voters, a nearly full drive, or one name's doubt refuse saves that could be made. A pin that few voters took keeps nothing, and one that an absent voter kept stays for a week.
+Loads stop if one rack goes off just as another returns. Full voters or one name's doubt refuse saves that could be made.
 
 ## Cause
 
@@ -20,8 +20,4 @@ No code was tried. If an absent rack kept its votes, racks could restart in turn
 
 - `tests/io/store/cases_repair.py`: `restarting_racks_in_turn_stops_loads`
 - `tests/io/store/cases_mounts.py`: `full_voters_refuse_a_save_for_which_other_disks_have_room`
-- `tests/io/store/cases_mounts.py`: `file_is_begun_on_a_drive_that_has_no_room_for_it`
 - `tests/io/store/cases_commits.py`: `one_names_doubt_stops_the_saves_of_all`
-- `tests/io/store/cases_backups.py`: `pin_that_one_voter_took_does_not_keep_its_version`
-- `tests/io/store/cases_backups.py`: `array_from_a_read_only_store_goes_when_it_is_saved_over`
-- `tests/io/store/cases_silent_disks.py`: `a_pin_that_was_let_go_during_a_reboot_keeps_its_version_for_a_week`

@@ -443,11 +443,10 @@ def serve_disks(*people):
     return f"disks://{disks}", own
 
 
-@known_bug
 @case("security", seconds=120)
 @isolated
 def reader_goes_on_fetching_a_version_that_is_no_longer_shared():
-    """K32. P67. Plain use; docs/own-disks.md admits it as a limit.
+    """K32. P67. Plain use.
 
     Bob loads Ann's array, but has no room to keep it, and reads nothing. She stops sharing it.
     Expected: the disks now refuse him. Got: he reads all of it from them.

@@ -17,7 +17,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.mishaps import (
     mounted,
     noise,
@@ -356,7 +356,6 @@ def verify_passes_three_copies_with_two_manifests():
         assert np.array_equal(sk.load("state").to_numpy(), saved)
 
 
-@known_bug
 @case("promise")
 def pin_that_one_voter_took_does_not_keep_its_version():
     """P46. It is rare: two disks of three are read-only at the load, and the third is away when the
@@ -384,7 +383,6 @@ def pin_that_one_voter_took_does_not_keep_its_version():
         assert np.array_equal(x.to_numpy(), old)
 
 
-@known_bug
 @case("promise")
 def array_from_a_read_only_store_goes_when_it_is_saved_over():
     """K7. P46. It takes plain use: a colleague may only read the store, and its owner saves again.

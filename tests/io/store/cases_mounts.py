@@ -278,7 +278,6 @@ def served_disks_opened_as_a_folder_give_the_older_version():
         assert not gives("x", old), "a save returned, and a load gives the version before it"
 
 
-@known_bug
 @case("promise", seconds=120)
 def file_is_begun_on_a_drive_that_has_no_room_for_it():
     """Each machine has a nearly full drive and a roomy one. Saves that fit fail with "No space".
@@ -398,7 +397,6 @@ def blank_file_system_in_the_stores_place_passes_for_a_deleted_store():
     hidden_save(small_drive("scratch") if TRIGGER else drive_at("scratch", "drive"), "home")
 
 
-@known_bug
 @case("lost", seconds=90)
 def job_that_starts_during_a_restore_is_told_that_nothing_is_saved():
     """S4. A job starts while `tar` is putting a folder store back, and starts from the beginning.
@@ -475,7 +473,6 @@ def containers_on_one_host_are_given_both_copies():
     assert not lost, f"{len(lost)} files have both their copies on one host"
 
 
-@known_bug
 @case("lost", seconds=90)
 def disk_of_a_copy_brings_the_copys_removal_with_it():
     """K3. A backup was opened and tidied. Later one disk of it is put back, in place of a lost one.

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 
 warnings.simplefilter("ignore")
 
@@ -247,7 +247,6 @@ def repair_says_ok_for_a_damaged_copy_that_it_had_no_room_to_mend():
             assert status or gives("x", noise(200, 200)), f"lost with b; repair gave 0: {said}"
 
 
-@known_bug
 @case("lost")
 def loaded_version_that_is_removed_on_full_disks_is_never_repaired():
     """P46, P211: a loaded version stays readable, and is repaired, though its name is removed.
@@ -274,7 +273,6 @@ def loaded_version_that_is_removed_on_full_disks_is_never_repaired():
             assert np.array_equal(x.to_numpy(), noise(200, 200))
 
 
-@known_bug
 @case("promise")
 def one_lost_machine_stops_all_loads_while_two_are_being_added():
     """P5, P47, P213: machines are added by restarting the servers one at a time.

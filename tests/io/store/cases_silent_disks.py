@@ -10,7 +10,7 @@ import threading
 import time
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.drivers import (
     STORE,
     elsewhere,
@@ -122,7 +122,6 @@ def a_machine_that_is_switched_off_holds_up_every_step_of_a_save():
                 assert (spent := time.monotonic() - began) < 25, f"it has cost {spent:.0f} s"
 
 
-@known_bug
 @case("promise", seconds=180)
 def a_pin_that_was_let_go_during_a_reboot_keeps_its_version_for_a_week():
     """P95, P211. An ordinary fault: one of three disk servers is restarting as a script that has

@@ -34,12 +34,13 @@ def version_folders(root: Path) -> set[str]:
     return {path.name for path in _matching(root, "**/versions/*")}
 
 
-def is_whole(root: Path) -> bool:
-    """Whether every chunk has two sound copies, and every disk votes. It changes nothing."""
+def is_whole(root: Path, but: str = "") -> bool:
+    """Whether every chunk has two sound copies, and every disk votes `but` one. It only reads."""
     with open_store(root, 2, idle=True).catalog() as catalog:
         view = catalog.view()
         healths = [inspect(catalog, version, deep=True) for version in catalog.versions()]
-        return view.is_ready(sorted(view.seats)) and not any(health.short for health in healths)
+        choices = sorted(view.seats), sorted(view.seats.keys() - {but})
+        return any(map(view.is_ready, choices)) and not any(health.short for health in healths)
 
 
 def eventually(condition: Callable[[], bool], seconds: float = 60.0) -> None:

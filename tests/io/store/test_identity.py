@@ -425,3 +425,25 @@ def test_a_dry_run_loads_from_a_folder_and_makes_no_roster(tmp_path):
     with sk.Mesh(2, store=tmp_path, dry_run=True):
         assert sk.load("x")["a"].shape == (5,)
     assert files_in(tmp_path) == before
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+@pytest.mark.parametrize("disks", ["AB", "ABC"])
+def test_a_disk_that_was_saved_to_elsewhere_is_refused_until_somebody_chooses(
+    tmp_path, disks, is_kept
+):
+    (own := tmp_path / "own").mkdir()
+    save(cluster(own, disks), 1)
+    save(cluster(copy := shutil.copytree(own, tmp_path / "copy"), disks), 2)
+    shutil.rmtree(own / "A")
+    (copy / "A").rename(own / "A")
+    with pytest.raises(sk.StoreError, match="A came from another folder"):
+        load(cluster(own, disks))
+    if is_kept:
+        (own / "A/records/roster").unlink()
+    else:
+        shutil.rmtree(own / "A")
+    with cluster(own, disks).catalog() as catalog:
+        catalog.ready()
+    folders = {cluster(own, disks).find("x").folder, cluster(copy, disks[1:]).find("x").folder}
+    assert len(folders) == 2 - is_kept

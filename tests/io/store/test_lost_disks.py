@@ -241,7 +241,8 @@ def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histo
         for seed, most in enumerate((100_000, 0)):  # room for records alone, and then for nothing
             limit(1, most)
             sk.save(sk.asarray(field(seed)), "x")
-            assert same_bits(sk.load("x"), field(seed)) and is_whole(root)
+            # One that can write nothing loses its vote, at any moment.
+            assert same_bits(sk.load("x"), field(seed)) and is_whole(root, "machine-1" * (not most))
         limit(2, 100_000)
         with pytest.raises(sk.StoreError, match=r"machine-2: .*too large"):
             sk.save(sk.asarray(field(2)), "x")

@@ -334,6 +334,10 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("contents",),
             ("note_scrub",),
             ("since_scrub",),
+            ("recount",),
+            ("uncache", [path]),
+            ("readers", readers_key(key)),
+            ("note_readers", {readers_key(key): (high, [])}),
         ]
         attacks += [("many", x[0], [x[1:]]) for x in attacks if x[1:] and isinstance(x[1], str)]
         harmless = {"room", "is_busy", "pins", "versions", "retired"}
@@ -514,8 +518,9 @@ def own_names_under_slurm():
     assert not alice("sk.share('thesis', 'bob')")
     assert not bob("hers = sk.load('~alice/thesis')")
     assert "not yours" in bob("mesh._store.remove('~alice/thesis')")
-    assert not alice("sk.save(sk.zeros(3), 'thesis'); sk.share('thesis', [])")
+    assert not alice("sk.save(sk.zeros(3), 'thesis')")
     assert bob("mesh.release(); print(int(hers.sum()))").endswith("360000")
+    assert not alice("sk.share('thesis', [])")
     assert "not shared with you" in bob("sk.load('~alice/thesis')")
 
 
@@ -873,3 +878,28 @@ def test_a_pause_while_asked_for_its_list_is_not_counted_towards_the_next(server
         eventually(lambda: fleet.ask_again(math.inf) and fleet.ask(["machine-0"], "seat"))
         answered = time.monotonic()
         assert pause_during("seat") >= answered
+
+
+def test_a_ticket_lapses_on_every_disk_when_its_holder_is_left_out_and_only_then(servers):
+    def serving():
+        with ann._store.catalog() as catalog:
+            request = "get_manifest", pin.version.folder, 0, pin.version.ticket
+            return len(catalog.fleet.ask(catalog.answering(), *request))
+
+    servers.start(0, 1, 2)
+    with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
+        for name in "xy":
+            sk.save(sk.ones(3, device=bob), name)
+            sk.share(name, "ann", device=bob)
+        pin, other = ann._store.pin("~bob/x"), ann._store.pin("~bob/y")
+        sk.share("x", ["ann", "carl"], device=bob)
+        bob._store.remove("x")
+        sk.save(sk.ones(3, device=bob), "x")
+        assert serving() == 3
+        sk.share("x", "carl", device=bob)
+        assert serving() == 0
+        with ann._store.catalog() as catalog:
+            assert not catalog.pin({pin.name: pin.version.ticket})
+            assert catalog.pin({x.name: x.version.ticket for x in (pin, other)})
+        shutil.rmtree(servers.root / "disks/machine-2/readers")  # as if it had been away
+        eventually(lambda: serving() == 0)

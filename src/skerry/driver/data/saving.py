@@ -21,7 +21,7 @@ from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import StoreError
+from skerry.errors import PlanError, StoreError
 from skerry.io.store import chunks, reading
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
@@ -306,7 +306,12 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value
         return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
-    return _restore_all(program, sources, choose, pin)
+    loaded = _restore_all(program, sources, choose, pin)
+    if pin and not pin.is_held:  # Nothing keeps the version, so it is read now if it fits.
+        with contextlib.suppress(PlanError):
+            program.compute([value for value, _ in loaded.values()])
+            program.ask(CHECK)
+    return loaded
 
 
 def _restore_all(

@@ -52,6 +52,10 @@ IN_DOUBT = (
     "is damaged, and the sound copies may be an earlier save's. Start any disk that is away. If "
     "that does not help, delete the damaged files, which gives up any later save"
 )
+INCOMPLETE = (
+    "a record is missing from this copy of the store. If it is still being copied, wait, or else "
+    "copy it again. To do without what it lacks, run `skerry store repair STORE`"
+)
 PROVISIONAL = "provisional-"  # This begins the identity of a store that a checkpoint has begun.
 # Seconds of silence from a driver on another machine. It may only be suspended, and one that is
 # killed has its pins removed at once, so this is only for those that die with their machine or job.
@@ -216,6 +220,11 @@ class Access:
         """All the disks that answer."""
         self.widen()
         return list(self.reach().seats)
+
+    def uncache(self) -> None:
+        """Have the rosters, records and manifests read from their drives again."""
+        self.fleet.ask(self.answering(), "uncache")
+        self._view = None
 
     def copies_of(self, version: Version) -> int:
         return max(self.copies, version.copies) if self.copies > 1 else 1

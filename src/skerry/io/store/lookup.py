@@ -7,7 +7,7 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from functools import partial
 
 from skerry.errors import NotSavedError, StoreError
-from skerry.io.store.access import IN_DOUBT, PROVISIONAL
+from skerry.io.store.access import IN_DOUBT, INCOMPLETE, PROVISIONAL
 from skerry.io.store.disks.keys import (
     CHECKPOINTS,
     kept_key,
@@ -33,6 +33,7 @@ from skerry.io.store.versions import (
     NoManifest,
     Unreadable,
     Version,
+    find_digest,
     in_batches,
     manifest_risk,
     read_manifest,
@@ -218,17 +219,28 @@ class Lookup(Retention):
         members = self.persist(doing, self.view).roster.members
         replies = self.fleet.ask(members, "retired")
         known = {folder: record for reply in replies.values() for folder, record in reply.items()}
-        ages = self.persist(doing, self.pinned) if known else {}
+        ages = self.persist(doing, self.pinned) if known or self.census.entries else {}
         known = {folder: record for folder, record in known.items() if folder in ages}
         # As with any record, whoever reads it brings it to the disks that lack it.
         self.fleet.each(
             [(d, "retire", *x) for x in known.items() for d in replies if x[0] not in replies[d]]
         )
+        known |= {x: record for x in ages.keys() - known if (record := self._record_of_old(x))}
         versions = []
         for version in self._listed((_key_of(x, record), record) for x, record in known.items()):
             with contextlib.suppress(NoQuorum, Unreadable):  # It may have been let go just now.
                 versions.append((self.open(version), ages[version.folder]))
         return versions
+
+    def _record_of_old(self, folder: str) -> Document | None:
+        """Made again from a replaced version's manifest. No disk has kept its record if all were
+        full at the commit that replaced it, or lost their power just then."""
+        (key, stamp), entries = split_version(folder), self.census.entries
+        heir = entries.get(key, {}).get("record") or records.NOTHING
+        if heir["version"] <= stamp or heir.get("name", key) == key or kept_key(folder) in entries:
+            return None
+        digest = find_digest(self.fleet, self.answering(), folder)
+        return heir | {"version": stamp} | digest.as_fields() if digest else None
 
     def _listed(self, entries: Iterable[tuple[str, Document | None]]) -> list[Version]:
         """One record that makes no sense must not hide the others."""
@@ -258,6 +270,8 @@ class Lookup(Retention):
             raise
         if not latest.stamp:  # A disk that was refilled from a damaged one has no entry.
             self._refuse_if_ruined(doing, name)
+            if self.reach().incomplete:
+                raise StoreError(f"cannot {doing}: {INCOMPLETE}")
         return latest.record
 
     def _record_without_roster(self, name: Name) -> Document | None:
@@ -294,13 +308,12 @@ class Lookup(Retention):
             raise StoreError(f"cannot {doing}: its record {IN_DOUBT}{self.fleet.troubles()}")
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
-        """A name that this person has never used may be one from before names had owners."""
         name = self.person.parse(text)
         committed = self.store.committed.get(name.key, "")  # first, as another thread may be saving
         record = self._record(doing, name)
         is_behind = record["version"] < committed
-        if name == (text, self.person.name) and not record["version"]:
-            record = self._record(doing, name := Name(text, ""))
+        if name == (text, self.person.name):
+            name, record = self._own_or_common(doing, name, record)
         is_anothers = record["arrays"] is not None and name.space != self.person.name
         if is_anothers and (readers := self._readers(doing, name)) is not None:
             record = record | {"readers": readers}
@@ -318,6 +331,16 @@ class Lookup(Retention):
             unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))
             raise NotSavedError(f"nothing is saved as {text!r} in this store{unless}")
         return name, record
+
+    def _own_or_common(self, doing: str, own: Name, record: Document) -> tuple[Name, Document]:
+        """A name that this person has never used may be one from before names had owners. In a
+        folder that was once served, earlier releases went on saving under such names."""
+        if record["version"] and not self.store.was_served:
+            return own, record
+        other = self._record(doing, common := Name(own.text, ""))
+        is_later = other["version"] > record["version"] and other["arrays"] is not None
+        is_meant = not record["version"] or (is_later and other.get("owner") == own.space)
+        return (common, other) if is_meant else (own, record)
 
     def _readers(self, doing: str, name: Name) -> list[str] | None:
         """None if they have no record of their own."""

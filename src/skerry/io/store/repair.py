@@ -162,6 +162,7 @@ def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
     """Each unsound `zarr.json` that other programs would read, with its text or its error."""
     if not (described := _headers(catalog, version)):
         return {}
+    catalog.fleet.ask(catalog.answering(), "uncache", list(described))
     calls = [(disk, "get", key) for disk in catalog.answering() for key in described]
     return {
         key: text
@@ -248,12 +249,19 @@ def repair(
     """
     if not catalog.persist("repair the store", catalog.view).roster.epoch:
         return {}
+    if deep:
+        catalog.uncache()
     with contextlib.suppress(NoQuorum):
         catalog.note_unfit()
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
+    if catalog.salvages and (incomplete := catalog.reach().incomplete):
+        _log.warning("skerry: this copy of the store lacked records, and will do without them")
+        catalog.fleet.ask(incomplete, "recount")
+        catalog.stop_hurrying()
     healths, current = dict[str, Health](), catalog.recorded()
+    catalog.spread_readers({key: x["record"] for key, x in catalog.census.entries.items()})
     doubted = catalog.persist("repair the store", partial(catalog.in_doubt, catalog.census))
     catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
     # To copy such a version back would hide that it may have been removed.

@@ -128,7 +128,7 @@ class Retention(Access):
         roster = self.view().roster
         replies = self.fleet.ask(roster.members, "pins", this_holder())
         names = sorted({pin for reply in replies.values() for pin in reply if pin not in wanted})
-        reached = self.fleet.ask(list(replies), "unpin", names) if names else replies
+        reached = self.fleet.ask(list(replies), "unpin", names, True) if names else replies
         if names:  # A repair may have copied one just now; see `spread_pins`.
             self.fleet.ask(list(reached), "unpin", names)
         for key, stamp in {split_version(pinned_version(name)) for name in names}:
@@ -188,7 +188,9 @@ class Retention(Access):
                 ages[name] = min(age, ages.get(name, age))
         lacking = {disk: sorted(ages.keys() - reply.keys()) for disk, reply in before.items()}
         if calls := [(d, "pin", x, [ages[name] for name in x]) for d, x in lacking.items() if x]:
-            self.fleet.each(calls)
+            answers = (x for x in self.fleet.each(calls) if not isinstance(x, OSError))
+            if let_go := sorted(set[str]().union(*answers)):
+                self.fleet.ask(list(before), "unpin", let_go)
             after = self.fleet.ask(list(before), "pins")
             gone = {name for disk in after for name in before[disk].keys() - after[disk].keys()}
             taken_back = {disk: sorted(gone.intersection(x)) for disk, x in lacking.items()}

@@ -39,6 +39,7 @@ _log = logging.getLogger("skerry")
 SCHEME, PORT = "disks://", 7390
 VARIABLE = "SKERRY_STORE_CREDENTIALS"
 _ENTRY = re.compile(r"(?:([^=]+)=)?([^=:/]+)(?::(\d{1,5}))?")
+_SHORT_LIST = 32  # disks. A longer one has enough to vote, and is not sent with every seat
 _RETURNING = 0.2  # seconds for a disk that was silent last time to show that it is back
 
 
@@ -203,6 +204,8 @@ def serve(
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
+    if len(places) <= _SHORT_LIST:
+        labels["knows"] = [place.name for place in places]
     DiskServer(own.name, str(folder), key, listener, services, labels=labels)
     repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))

@@ -1,6 +1,7 @@
 """What one save wrote, and the copies of the manifest that lists its arrays."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -181,6 +182,20 @@ def manifest_risk(fleet: Fleet, view: View, version: Version, copies: int) -> st
     if manifests.is_in_one_rack([disk for disk in held if held[disk]], view.roster, view.racks):
         return "its manifest is in one rack"
     return ""
+
+
+def find_digest(fleet: Fleet, disks: Sequence[str], folder: str) -> Digest | None:
+    """That of a manifest whose record has gone, by most of the copies that make sense."""
+    texts = Counter[bytes]()
+    for disk, first in fleet.ask(disks, "get_manifest", folder, 0, "").items():
+        parts = [bytes(first)]
+        with contextlib.suppress(OSError):
+            while len(parts[-1]) == format2.PART:
+                parts.append(bytes(fleet.call(disk, "get_manifest", folder, len(parts), "")))
+        with contextlib.suppress(ValueError):
+            format2.decode(text := b"".join(parts), folder)
+            texts[text] += 1
+    return format2.digest_of(texts.most_common(1)[0][0]) if texts else None
 
 
 def _digests(fleet: Fleet, view: View, folder: str, digest: Digest) -> dict[str, str]:

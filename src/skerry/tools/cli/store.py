@@ -19,6 +19,7 @@ from skerry.cluster.remote.finding import AUTO, Finder
 from skerry.cluster.remote.protocol import parse_places
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store import repair, standalone
+from skerry.io.store.access import INCOMPLETE
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.cluster import ClusterStore, store_at
 from skerry.io.store.disks.keys import is_owned_by, split_version
@@ -260,6 +261,8 @@ def _show(
         print(_line(version, state, note))
         states.append(state)
 
+    if deep:
+        catalog.uncache()
     versions = [catalog.find(name) for name in names] or catalog.versions()
     unreadable = {} if names else catalog.ruins_met()
     removals = [] if names else catalog.unsafe_removals()
@@ -289,6 +292,9 @@ def _show(
 def _show_unlisted(catalog: Catalog, ruins: Mapping[str, str], removals: list[str]) -> list[str]:
     """The keys that have no version to show, and yet are not in order. Returns their states."""
     person, states = catalog.person, []
+    if catalog.reach().incomplete:
+        states.append(f"NOT CHECKED: {INCOMPLETE}")
+        print("?", "?", "?", states[-1], sep="\t")
     for key in *ruins, *removals:
         if not person.is_guest or is_owned_by(key, person.name):
             state = "AT RISK: only one machine knows that it was removed, or who may read it"
@@ -382,6 +388,10 @@ def _state_of_files(catalog: Catalog, version: Version, deep: bool) -> str:
     if state == _SAFE and (bad := repair.bad_metadata(catalog, version)):
         file = min(bad).partition("/")[2]
         return f"AT RISK: other programs cannot read it, for want of a sound {file}"
+    if state == _SAFE and deep and catalog.store.shows_another(version):
+        catalog.store.publish(version.name, version.folder)  # Its commit may be just about to.
+        if catalog.store.shows_another(version):
+            return "AT RISK: its link shows other programs another version"
     return state
 
 

@@ -6,6 +6,7 @@ manifests/<key>-<stamp>/          the list of that version's arrays, in numbered
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
+readers/<key>                     with whom a name was last shared; see guard.py
 folders                           more folders for versions, or whose this one is; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
 .skerry-scrubbed                  rewritten when every chunk of the store has been read
@@ -18,14 +19,14 @@ import hashlib
 import itertools
 import math
 import os
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from skerry.io.store.disks import arrivals
-from skerry.io.store.disks.documents import RETIRED, StoredDocuments
+from skerry.io.store.disks.documents import READERS, RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
     DRAFT,
@@ -42,10 +43,12 @@ from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
+from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
+_MOST_LET_GO = 10_000  # pins whose end is remembered, for a disk that was away then
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -60,13 +63,15 @@ class Disk:
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired", "append", "abandon"}
         | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest", "many"}
+        | {"uncache", "note_readers", "readers", "recount"}
     )
 
     def __init__(self, where: str, is_private: bool = False) -> None:
         self._volume = _volume_at(where, is_private)
-        self._documents = StoredDocuments(self._volume, has_copies=is_private)
+        self._documents = StoredDocuments(self._volume, is_private, partial(_place, where))
         self._voter = Voter(self._documents, arrivals.noted)
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
+        self._let_go = deque[str](maxlen=_MOST_LET_GO)
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -84,8 +89,9 @@ class Disk:
         if method == "contents":
             versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
-        if method == "seat" and isinstance(self._volume, Folders) and self._volume.away():
-            return self._voter.seat() | {"lacks_a_drive": True}
+        if method == "seat":
+            with browsing():
+                return self._seat()
         if method in Voter.READS:
             with browsing():
                 return self._voter.answer(method, *arguments)
@@ -95,6 +101,14 @@ class Disk:
             return self._accept(*arguments)
         reply = atomically(self._volume, partial(self._voter.answer, method, *arguments))
         return reply | arrivals.ages(reply) if method == "reserve" and reply != MOVED else reply
+
+    def _seat(self) -> Document:
+        seat = self._voter.seat()
+        if isinstance(self._volume, Folders) and self._volume.away():
+            seat = seat | {"lacks_a_drive": True}
+        if self._documents.lacking():
+            seat = seat | {"lacks_records": True}
+        return seat | {"has_moved": True} if self._documents.is_from_elsewhere(seat) else seat
 
     def _get(
         self,
@@ -117,13 +131,13 @@ class Disk:
         def change() -> Any:
             with contextlib.suppress(Refused):
                 old = (self._documents.get(key) or {}).get("record")
-                if old and old["arrays"] is not None:
+                if old:
                     replaced[old["version"]] = old
             return self._voter.answer("accept", roster, key, stamp, record)
 
         replaced: dict[str, Document] = {}
         reply = atomically(self._volume, change)
-        for version, old in replaced.items():
+        for version, old in (x for x in replaced.items() if x[1]["arrays"] is not None):
             with self._after_a_commit():  # repair brings it from another disk
                 is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
                 pins = filter(PIN.fullmatch, self._volume.sizes("pins") if is_gone else ())
@@ -132,7 +146,11 @@ class Disk:
                     if own_stamp == version and key in (own_key, kept_key(folder)):
                         self.retire(folder, old)
         with self._after_a_commit():
-            if not self._timeouts and self._documents.age(SEAT) > _FRESH_SEAT:
+            if not self._timeouts and (
+                (self._documents.counted and not replaced)
+                or self._documents.age(SEAT) > _FRESH_SEAT
+                or self._documents.is_from_elsewhere(self._voter.seat())
+            ):
                 atomically(self._volume, self._rewrite_seat)
         return reply
 
@@ -146,10 +164,13 @@ class Disk:
         except OSError:
             pass
 
-    def _rewrite_seat(self) -> None:
+    def _rewrite_seat(self, forgives: bool = False) -> None:
         """Every save needs the roster, so a purge of old files must not find it older than they."""
         if seat := self._documents.get(SEAT):
-            self._documents.put(SEAT, seat)
+            self._documents.put(SEAT, seat, forgives)
+
+    def recount(self) -> None:
+        atomically(self._volume, partial(self._rewrite_seat, forgives=True))
 
     def close(self) -> None:
         """Like a link, but there is nothing to close."""
@@ -248,17 +269,40 @@ class Disk:
                     records[version] = record
         return records
 
-    def pin(self, names: Iterable[str], ages: Sequence[float] = ()) -> None:
-        """`ages` are for copies of other disks' pins, which making a copy must not renew."""
+    def note_readers(self, lists: Mapping[str, tuple[str, Sequence[str]]]) -> None:
+        """Keep each version of a list of readers, by its record's key, unless a later is here."""
+
+        def is_news(key: str) -> bool:
+            return bool(self.readers(key)["version"] < lists[key][0])
+
+        def change(key: str) -> None:
+            if is_news(key):
+                self._documents.put(READERS + key, dict(zip(("version", "readers"), lists[key])))
+
+        for key in filter(is_news, lists):
+            atomically(self._volume, partial(change, key))
+
+    def readers(self, key: str) -> Document:
+        with contextlib.suppress(Refused):  # Repair writes it again.
+            return self._documents.get(READERS + key) or NOTHING
+        return NOTHING
+
+    def pin(self, names: Iterable[str], ages: Sequence[float] = ()) -> list[str]:
+        """`ages` are for copies of other disks' pins, which making a copy must not renew.
+
+        It returns those that their holders are known to have let go.
+        """
         self._volume.make_folder("pins")
         for name, age in zip(names, itertools.chain(ages, itertools.repeat(0.0))):
             self._volume.create(f"pins/{checked(PIN, name)}", b"%d" % age if age >= 1 else b"")
             advance()
+        return sorted(set(names).intersection(self._let_go.copy()))
 
-    def unpin(self, names: Sequence[str]) -> None:
+    def unpin(self, names: Sequence[str], is_by_holder: bool = False) -> None:
         for name in names:
             self._volume.remove(f"pins/{checked(PIN, name)}")
             advance()
+        self._let_go.extend(names if is_by_holder else ())
 
     def pins(self, holder: str = "") -> dict[str, float]:
         """Each pin here, or each of one holder's, and the seconds since it was renewed."""
@@ -355,6 +399,19 @@ class Disk:
             self._volume.uncache(_path(key))
         return shards.is_sound(file, partial(self._get, None, key, ""), advance)
 
+    def uncache(self, paths: Sequence[str] = ()) -> None:
+        """The next read of these files of versions, or else of every record and manifest, is to
+        show what is on the drive."""
+        if not isinstance(volume := self._volume, Folder):
+            return
+        with browsing():
+            if not (keys := list(map(_path, paths))):
+                folders = "records", RETIRED, *map(_manifest, self._named(MANIFESTS, ""))
+                keys = [f"{folder}/{name}" for folder in folders for name in volume.names(folder)]
+            for key in keys:
+                volume.uncache(key)
+                advance()
+
     def _need_room(self, data: Bytes) -> None:
         if self.room() < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")
@@ -371,6 +428,10 @@ def _path(key: str) -> str:
 
 def _manifest(version: str) -> str:
     return f"{MANIFESTS}/{checked(VERSION, version)}"
+
+
+def _place(where: str) -> str:
+    return hashlib.sha256(os.fsencode(os.path.realpath(where))).hexdigest()[:16]
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:

@@ -4,25 +4,37 @@ import contextlib
 import errno
 import json
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Folder, Volume
-from skerry.io.store.protocol.terms import Document
+from skerry.io.store.protocol.terms import Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Unread
 
 _MOST_SPACES = 1024
-_FOLDER, RETIRED = "records", "retired"
+_FOLDER, RETIRED, READERS = "records", "retired", "readers/"
 
 
 class StoredDocuments:
-    """`has_copies` says that other disks have them too, so one that is damaged can be mended."""
+    """`has_copies` says that other disks have them too, so one that is damaged can be mended.
 
-    def __init__(self, volume: Volume, has_copies: bool = False) -> None:
-        self._volume, self._has_copies = volume, has_copies
+    `place` stands for where the disk is now, and is written with its seat.
+    """
+
+    def __init__(
+        self, volume: Volume, has_copies: bool = False, place: Callable[[], str] = str
+    ) -> None:
+        self._volume, self._has_copies, self._place = volume, has_copies, place
+        # A folder may be copied, or opened, at any moment. A machine's own disk has a server.
+        self.counted = volume if isinstance(volume, Folder) and not has_copies else None
 
     def get(self, key: str) -> Document | None:
+        if (document := self._get(key)) and key == SEAT:
+            document.pop("names", None)
+        return document
+
+    def _get(self, key: str) -> Document | None:
         advance()
         try:
             checksum, _, text = self._read(key).partition(b"\n")
@@ -46,14 +58,31 @@ class StoredDocuments:
             raise Refused(f"{_path(key)} is damaged")
         raise Unread(errno.EIO, f"Input/output error in {_path(key)}")
 
-    def put(self, key: str, document: Document) -> None:
+    def put(self, key: str, document: Document, forgives: bool = False) -> None:
+        """A seat that `forgives` counts only the entries that are here."""
+        if key == SEAT and self.counted:
+            count = len(list(self.names())) + (0 if forgives else self.lacking())
+            document = document | {"names": count}
+        if key == SEAT and len(Roster.of(document["roster"]).members) > 1:
+            document = document | {"place": self._place()}
         text = json.dumps(document, separators=(",", ":")).encode()
         if isinstance(self._volume, Folder):
             text = self._outgrowing(self._volume, key, text)
         self._volume.make_folder(_path(key).partition("/")[0])
         self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
         if key == SEAT:
+            if self.counted:
+                self.counted.mark_as_original(_path(SEAT))
             self._volume.sync_folder("")
+
+    def lacking(self) -> int:
+        """How many entries a copy of a folder has yet to be given, by its seat. Those that the
+        original lacks have been purged or deleted, and no other name need wait for them."""
+        with contextlib.suppress(FileNotFoundError, Refused):
+            if self.counted and not self.counted.is_original(_path(SEAT)):
+                count: int = (self._get(SEAT) or {}).get("names", 0)
+                return max(0, count - len(list(self.names())))
+        return 0
 
     @staticmethod
     def _outgrowing(folder: Folder, key: str, text: bytes) -> bytes:
@@ -65,6 +94,9 @@ class StoredDocuments:
                 return text.ljust(size)
         return text
 
+    def is_from_elsewhere(self, seat: Document) -> bool:
+        return "place" in seat and seat["place"] != self._place()
+
     def age(self, key: str) -> float:
         return self._volume.age(_path(key))
 
@@ -73,6 +105,8 @@ class StoredDocuments:
 
 
 def _path(key: str) -> str:
+    if key.startswith(READERS):
+        return READERS + checked(NAME_KEY, key.removeprefix(READERS))
     if VERSION.fullmatch(key):
         return f"{RETIRED}/{key}"
     return f"{_FOLDER}/{key if key == SEAT else checked(NAME_KEY, key)}"

@@ -14,7 +14,9 @@ from typing import Any
 from skerry.io.store.disks import beneath
 from skerry.io.store.disks.keys import VERSION, draft_of
 from skerry.io.store.disks.volume import Append, Bytes, Folder
+from skerry.units import GiB
 
+_AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
 _OTHERS = "folders"
 _OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
@@ -155,7 +157,7 @@ class Folders(Folder):
         if where.start:
             own = next((part for part in parts[1:] if (part._root / draft).exists()), parts[0])
         else:
-            own = self._choose(key, len(data))
+            own = self._choose(key, len(data), has_more=not where.is_last)
         token = Folder.append(own, key, where, data)
         for part in parts if where.is_last else ():
             if part is not own and (part._root / key).exists():
@@ -224,12 +226,15 @@ class Folders(Folder):
         owners = [line.removeprefix(_OWNER) for line in listed if line.startswith(_OWNER)]
         return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
 
-    def _choose(self, key: str, size: int) -> Folder:
+    def _choose(self, key: str, size: int, has_more: bool = False) -> Folder:
         """In turns that go by their room, so that the drives work at once and fill up together."""
         if len(parts := self._parts(key)) == 1:
             return parts[0]
         parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
         rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
+        if has_more:  # Its length is not known, nor that of the others that are being written.
+            least = min(_AMPLE, max(rooms) / 2)
+            rooms = [room * (room >= least) for room in rooms]
         if not any(rooms):
             return parts[0]
         with self._choosing:

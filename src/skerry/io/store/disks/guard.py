@@ -1,7 +1,8 @@
 """What a disk's server does for a person whose certificate it has checked.
 
 Every key begins with its owner's hash, so a request shows by itself whose data it touches. Chunks
-of another's save need a *ticket*, which a voting disk gives out with a record that is shared. No
+of another's save need a *ticket*, which a voting disk gives out with a record that is shared. It
+lapses on each disk that is given a later list of readers, if its holder is not among them. No
 disk has to ask another, and whatever is not listed here is refused.
 """
 
@@ -45,11 +46,13 @@ class Guard:
 
     def call(self, method: str, *arguments: Any) -> Any:
         match method, *arguments:
-            case ["seat" | "room" | "is_busy"]:
+            case ["seat" | "room" | "is_busy" | "uncache"]:
                 pass
             case ["pin", dict(tickets)]:
-                self._admit_pins(tickets)
-            case ["unpin", list(pins)]:
+                return self._call(method, self._admit_pins(tickets))
+            case ["note_readers", dict(lists)]:
+                self._admit_readers(lists)
+            case ["unpin", list(pins), *_]:
                 self._need(all(map(self._is_concerned, pins)))
             case ["versions" | "retired" | "pins", *_]:
                 reply = self._call(method, *arguments)
@@ -85,11 +88,20 @@ class Guard:
                 self._need(False)
         return self._call(method, *arguments)
 
-    def _admit_pins(self, tickets: dict[str, str]) -> None:
+    def _admit_pins(self, tickets: dict[str, str]) -> list[str]:
+        """One ticket that has lapsed must not stop the renewal of the other pins."""
         for pin, ticket in tickets.items():
             self._need(
-                self._may_read(pinned_version(pin), ticket) and is_made_by(pin, self._person)
+                self._was_let_in(pinned_version(pin), ticket) and is_made_by(pin, self._person)
             )
+        pins = [pin for pin in tickets if self._may_read(pinned_version(pin), tickets[pin])]
+        self._need(pins)
+        return pins
+
+    def _admit_readers(self, lists: dict[str, Any]) -> None:
+        self._need(len(msgspec.msgpack.encode(lists)) <= _LONGEST_HEAD)
+        for key, (version, _) in msgspec.convert(lists, dict[str, tuple[str, list[str]]]).items():
+            self._need(self._owns(key) and _STAMP.fullmatch(version))
 
     def _admit_many(self, method: str, requests: list[Any]) -> None:
         """The disk takes only methods that read, and whose first argument is a path."""
@@ -118,9 +130,18 @@ class Guard:
     def _owns(self, path: str) -> bool:
         return is_owned_by(path, self._person)
 
-    def _may_read(self, version: str, ticket: str) -> bool:
-        is_shared = hmac.compare_digest(ticket, self._ticket(version))
+    def _was_let_in(self, version: str, ticket: str) -> bool:
+        is_shared = hmac.compare_digest(ticket, self._ticket(version, ticket.partition(" ")[0]))
         return is_shared or self._owns(version) or _is_common(version)
+
+    def _may_read(self, version: str, ticket: str) -> bool:
+        if self._owns(version) or _is_common(version):
+            return True
+        if not self._was_let_in(version, ticket):
+            return False
+        latest = self._call("readers", readers_key(split_version(version)[0]))
+        is_later = latest["version"] > ticket.partition(" ")[0]
+        return not (is_later and {self._person, EVERYONE}.isdisjoint(latest["readers"]))
 
     def _is_concerned(self, name: str) -> bool:
         """A pin concerns both the person who made it, and the owner of what it keeps."""
@@ -137,7 +158,8 @@ class Guard:
             return entry
         if {self._person, EVERYONE}.isdisjoint(readers_in_force(entry, sharing)):
             return entry | {"record": NOTHING}
-        ticket = self._ticket(version_folder(key, record["version"]))
+        since = ((sharing or {}).get("record") or NOTHING)["version"]
+        ticket = self._ticket(version_folder(key, record["version"]), since)
         return entry | {"record": record | {"ticket": ticket}}
 
     def _made_small(self, roster: Any, key: str, record: Document) -> Document:
@@ -153,10 +175,10 @@ class Guard:
             self._call("put_manifest", folder, store, number, part)
         return record | format2.digest_of(text).as_fields()
 
-    def _ticket(self, version: str) -> str:
-        return hmac.digest(
-            self._secret, f"ticket {version} {self._person}".encode(), "sha256"
-        ).hex()
+    def _ticket(self, version: str, since: str) -> str:
+        """`since` is the version of the list of readers by which it is given."""
+        text = f"ticket {version} {since} {self._person}"
+        return f"{since} {hmac.digest(self._secret, text.encode(), 'sha256').hex()}"
 
     def _is_proper(self, key: str, record: Document) -> bool:
         """Repair acts on records with every right, so one must speak only of its own version."""

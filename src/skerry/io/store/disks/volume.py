@@ -267,6 +267,16 @@ class Folder(Tree):
                 pass
             return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
+    def mark_as_original(self, key: str) -> None:
+        with contextlib.suppress(OSError), self._entry(key) as (folder, name):
+            os.utime(name, dir_fd=folder, follow_symlinks=False)
+
+    def is_original(self, key: str) -> bool:
+        """A copy may keep a file's date, but has another time of change."""
+        with self._entry(key) as (folder, name):
+            status = os.lstat(name, dir_fd=folder)
+        return status.st_mtime_ns == status.st_ctime_ns
+
     def room(self) -> float:
         disk = os.statvfs(self._nearest())
         kept = min(_HEADROOM, disk.f_blocks * disk.f_frsize // 100)

@@ -47,6 +47,11 @@ class View(NamedTuple):
         return [member for member in self.roster.members if member not in self.seats]
 
     @property
+    def incomplete(self) -> list[str]:
+        """The disks that are copies, with fewer entries than their originals had."""
+        return [disk for disk, seat in self.seats.items() if "lacks_records" in seat]
+
+    @property
     def racks(self) -> dict[str, str]:
         """Of the disks whose servers name one with their seat. No disk stores its own."""
         return {disk: seat["rack"] for disk, seat in self.seats.items() if seat.get("rack")}
@@ -70,7 +75,7 @@ class View(NamedTuple):
         members = [member for member in self.roster.members if member not in without]
         members.sort(key=lambda member: member not in self.seats)
         by_machine: dict[str, str] = {}
-        others = sorted(self.seats)
+        others = sorted(x for x in self.seats if len(members) < 2 or self._is_listed(x))
         if self.racks:  # Racks are often given in order of name, and the votes must not run ahead.
             others.sort(key=lambda disk: zlib.crc32(disk.encode()))
         for disk in (*members, *others):
@@ -79,6 +84,11 @@ class View(NamedTuple):
         if len(kept := list(by_machine.values())) < 2 and unfit:
             return self.wanted(without, (), machine_of)
         return tuple(sorted(self._spread(kept) if len(kept) > 1 else self.roster.members or kept))
+
+    def _is_listed(self, disk: str) -> bool:
+        """Whether a script would be told its address, whichever member's server it asked."""
+        lists = (self.seats.get(member, {}).get("knows") for member in self.roster.members)
+        return disk in self.roster.members or all(disk in names for names in lists if names)
 
     def _spread(self, disks: Sequence[str]) -> list[str]:
         """The racks take turns to give their first disks. Six members can spare as many as seven
@@ -121,6 +131,7 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
             f"these have answered too: {', '.join(unheard)}"
         )
     yield from _need_one_history(view := View(newest, seats))
+    yield from _need_no_copy(view)
     return view
 
 
@@ -162,6 +173,30 @@ def _need_one_history(view: View) -> Procedure[None]:
                 f"the roster was made again without {', '.join(disks)}, so these disks and the "
                 f"rest may be different stores, each with saves of its own. Take the strangers "
                 f"away. Empty one only if you are sure that it is just an old backup"
+            )
+
+
+def _need_no_copy(view: View) -> Procedure[None]:
+    """A copy of a store has its identity. So a disk that was last written to elsewhere, while
+    most were not, may be a copy's. That matters only if it has a record that they lack."""
+    seats = {
+        x: view.seats[x] for x in view.roster.members if view.seats.get(x, {}).get("caught_up")
+    }
+    moved = [disk for disk, seat in seats.items() if "has_moved" in seat]
+    if not moved or 2 * len(moved) > len(seats):
+        return
+    # The moved are asked first, or a save that is being committed would pass for theirs alone.
+    theirs = yield from ask(moved, "entries", view.roster)
+    rest = yield from ask([x for x in seats if x not in moved], "entries", view.roster)
+    known = merged_by_key(reply["entries"] for reply in rest.values())
+    damaged = {key for reply in rest.values() for key in reply["damaged"]}
+    for key, entry in merged_by_key(reply["entries"] for reply in theirs.values()).items():
+        if rest and key not in damaged and entry["stamp"] > known.get(key, {}).get("stamp", ""):
+            raise NoQuorum(
+                f"{', '.join(moved)} came from another folder, with changes that the other disks "
+                f"lack, and so may be of a copy of this store. If so, put an empty disk in its "
+                f"place. If it has only been moved, start any disk that is away, or delete its "
+                f"records/roster, and its changes will be kept"
             )
 
 
