@@ -169,6 +169,8 @@ The developers, readers and testers in these entries are models. None of their r
 ## Tests and reviews
 
 - [Work that is kept aside](work-kept-aside.md)
+- [Verdicts on what was known at 444eece](verdicts.md)
+- [Tests that had been loosened](loosened-tests.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -688,6 +690,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)

@@ -1108,3 +1108,17 @@ A model tester who wrote none of the library ran an outside checker, with full a
 | 72003 | racks | 2,565 | 89 | None |
 | 72004 | cluster | 985 | 42 | None |
 | 72005 | bucket | 450 | 47 | None |
+
+## After the first fixes, at 0b8eded6
+
+Another model tester, with the same outside checker, and `tests/history` for 94102.
+
+| Seed | World | Calls | Faults | Violations |
+|---|---|--:|--:|---|
+| 94101 | cluster | 1,773 | 124 | None |
+| 94102 | servers | 1,367 | 135 | None |
+| 94103 | servers | 2,021 | 109 | P138 twice, which is [two drivers with one name](bugs/two-drivers-hold-one-name.md). P130, probably as a second mesh's log hid a Ctrl-C from the checker |
+| 94104 | stand-ins, with MPI | 940 | 85 | P47: a driver that was suspended for 9 s had its save refused, after later saves of that name. P212: a save took 41 s while the tester's fuzzers shared its cores. Neither has a case |
+
+In 94104 a successor also failed because "its version has been replaced", while one disk was out of date. That was not reproduced.
+Not checked: Slurm, racks, buckets, bounds on memory, and security.

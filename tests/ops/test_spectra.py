@@ -57,7 +57,7 @@ def error_of(a, left, values, right):
     left, values, right = (np.asarray(x).astype("c16") for x in (left, values, right))
     k, norm = len(values), abs(values).max() or 1
     skews = (abs(x.conj().T @ x - np.eye(x.shape[1])).max() for x in (left, right.T))
-    return max(abs(left[:, :k] * values @ right[:k] - a).max() / norm, *skews)
+    return np.max([abs(left[:, :k] * values @ right[:k] - a).max() / norm, *skews])
 
 
 def assert_factors(a, ours, lapacks):

@@ -1,0 +1,39 @@
+# Tests that had been loosened
+
+A model read the history from 1df7273 to 444eece, and listed 18 changes that hid a fault or stood in for its fix, and five more that were weaker for no stated reason.
+
+## Put back
+
+| Commit | Test | What it showed |
+|---|---|---|
+| a6755d27, 64af08a2 | `tests/plan/test_limit.py` no longer warms its mesh, and takes earlier imports out of the allowance | Each of 146 workloads, run once on a new mesh, took at most 12.2 MiB undeclared, of 24 |
+| 3ba262f2 | `tests/ops/test_spectra.py` allows 40 roundings, or else twice LAPACK's error on the same matrix, up to 64 | A flat 40 failed for one matrix, of ones: our factor is off by 43.5, and LAPACK's by 30 |
+| d251a443, 343885ef, 5a8a96c9, 619df45d, d3f132ec | `describe` in other dtypes, stations and profiles at full size, a transposed shape, `interpn`'s default fill, and a consolidated read | All pass. SciPy itself raises for NaN among integers on a descending grid, so that one combination is left out |
+
+## Faults that now have cases
+
+| Commit | Fault | See |
+|---|---|---|
+| 59ee7e5b, 4c3592e9 | Restarting racks in turn stops loads | K49 in [the verdicts](verdicts.md) |
+| 55353bc3, 3e1ea8cc | A first save under a mount point | K1 |
+| 222579ee, 237e3f0a, 803816d5 | Programs in a dry run's block | K10 |
+| c038ea77 | A driver that is suspended past its time limit | K57 |
+| e93c8f9f | A successor whose save was replaced | K59 |
+| bd02f94d, 967aa5ea | A load with no pin | K7 |
+| 4a7d9828 | Forwarding moves bytes twice | K72 |
+| 4029aeb5 | Disks of a copied store | K3 |
+| 860faffc, 4c4ced3f | A half-abandoned save; a file that two workers keep | K53, K13 |
+
+## Still loosened
+
+- 666e0b3b: the disks of the `resume` lane have 1 GB, and not 160 MB.
+- 901a15c9, 79f9b66d, ed5f33ef: the default audit passes over blocks of over 20 s.
+- 59ee7e5b: Slurm's lanes are asked for no successor.
+- 89fb8b58, f4b47c18: the default `memory_limit` ignores `ulimit -d`, and so leaves no room to spill.
+- 796e8a7c, 7b186449, f6dcd02c: `benchmarks/hard_faults.py` lacks its two scenarios with default settings.
+- eacad1c3, 3e1ea8cc: operands of up to 1 GiB may be gathered.
+- 444eece0: the main job spills five ensembles, and not three.
+- b24653d9: `x + x.T` on 2 by 8 has no case.
+- 237e3f0a: `sk.explain` gives up after Icechunk has been used.
+- e677035c, f7398aac: `test_blows.py` deals only some blows both ways, and does not bound the number of checkpoints.
+- acb12dc4: the history excuses `verify` for any version that has a lease.

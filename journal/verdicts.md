@@ -1,0 +1,119 @@
+# Verdicts on the bugs and suspicions that were known at 444eece
+
+A model listed them as K1 to K86 and S1 to S26, from the pages, the journal and the developers' notes. "Fixed" means that the cases named here
+pass. Some rows described more than their cases show, and that part has no verdict. The tries behind "not reproduced" were model testers', at 444eece.
+
+| Row | Verdict | Cases, or the reason |
+|---|---|---|
+| K1 | **Partly open** | `save_under_a_missing_mount_from_an_account_with_no_note` |
+| K2 | Fixed | `containers_on_one_host_are_given_both_copies` |
+| K3 | Fixed | `disk_of_a_copy_brings_the_copys_removal_with_it` |
+| K4 | Fixed | `restored_disk_gives_a_mesh_an_older_version_than_it_has_saved` |
+| K5 | Fixed | `save_returns_though_rm_has_removed_it` |
+| K6 | Impossible | One machine can hold no copy that outlives it |
+| K7 | Fixed | `array_from_a_read_only_store_goes_when_it_is_saved_over` |
+| K8 | Fixed | `a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off` |
+| K9 | Fixed | `the_next_writer_deletes_no_stranger_that_a_killed_one_swapped_away` |
+| K10 | Fixed | `program_started_in_a_dry_runs_block_removes_the_old_result` |
+| K11 | Not reproduced | Its details are lost. The one late find that survives is the interrupted opening of a virtual dataset; see [the work kept aside](work-kept-aside.md) |
+| K12 | **Open** | `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed` |
+| K13 | **Open** | `file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version` |
+| K14 | Fixed | `resolver_of_pyyaml_does_not_reach_the_workers` |
+| K15 | Fixed | `default_audit_passes_any_function_that_adds_a_little_noise` |
+| K16 | Fixed | `older_kernel_misses_a_file_in_c_beside_one_in_python` |
+| K17 | Fixed | `a_float_that_overflows_its_stored_type_raises` |
+| K18 | Fixed | `a_numpy_variable_beside_ours_does_not_wrap` |
+| K19 | Fixed | `rerun_misses_that_a_file_has_appeared` |
+| K20 | **Partly open** | `first_time_of_a_group_skips_gaps_where_flox_does_not` |
+| K21 | **Partly open** | `coarsen_of_halves_has_another_dtype`, `fligner_of_constant_integers_differs_by_the_array_api`, `interp_at_times_in_another_unit_gives_values_where_xarray_has_nan`, `sign_of_a_shared_slogdet_differs_beside_nan`, `tf2zpk_gives_its_roots_in_another_order_by_the_array_api` |
+| K22 | **Open** | `collectives_in_a_loop_are_swapped_with_no_error` |
+| K23 | Fixed | `a_second_change_within_one_tick_of_a_server_is_seen` |
+| K24 | Fixed | `a_cache_store_on_a_shared_disk_gives_no_old_chunks` |
+| K25 | Impossible | Without a checksum, damaged bytes are as valid as any |
+| K26 | Fixed | `element_of_a_ufunc_in_c_changes_between_two_reads` |
+| K27 | Fixed | `link_leads_to_a_half_deleted_version_that_reads_as_zeros`, `slow_saver_sets_the_link_back_for_a_moment` |
+| K28 | Fixed | `save_that_began_in_an_outage_replaces_a_later_one` |
+| K29 | Fixed | `local_mesh_under_mpi_listens_on_every_interface` |
+| K30 | Impossible | Ray's secret is the right to run code on Ray |
+| K31 | Impossible | Whoever can alter the scheduler's traffic can start any program as the user. The want of forward secrecy between workers has no verdict |
+| K32 | Fixed | `reader_goes_on_fetching_a_version_that_is_no_longer_shared` |
+| K33 | **No verdict** | A colleague who can write on the way to a store can lead its path to another of your folders |
+| K34 | **No verdict** | With a Zarr store object of the user's own class, the path is checked only just before each write, so a colleague who swaps in a link can outrun the check |
+| K35 | **No verdict** | The live page's token travels in the clear |
+| K36 | Fixed | `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises` |
+| K37 | **Partly open** | `trial_in_one_long_call_to_c_hides_a_dead_worker` |
+| K38 | Fixed | `tracing_a_function_that_starts_a_program_leaves_a_stuck_process` |
+| K39 | Fixed | `a_function_is_called_about_once_a_chunk_with_no_spill` |
+| K40 | Impossible | A long queue or a slow function cannot be told from an endless one. `queue_timeout` limits the first |
+| K41 | **No verdict** | A Slurm controller that was killed forgot its last job and gave the number out again |
+| K42 | **Open** | `a_damaged_coordinate_does_not_end_the_script_that_opens_it` |
+| K43 | Fixed | `damage_to_spill_during_a_sort_fails_the_whole_mesh` |
+| K44 | Fixed | `audit_of_a_function_that_exits_ends_the_script` |
+| K45 | **No verdict** | With `RLIMIT_DATA` 300 MiB above the limit, a sound NetCDF chunk of 200 MiB ends the mesh |
+| K46 | Impossible | HDF5 does so without Skerry, in calls that do not pass through it |
+| K47 | **No verdict** | h5py and netCDF4 do so without Skerry. A tester met two more crashes in netCDF4's read |
+| K48 | Fixed | `a_program_that_fits_in_21_mb_is_refused_in_27`, `more_memory_refuses_a_program_that_loads_a_save` |
+| K49 | **Open** | `restarting_racks_in_turn_stops_loads` |
+| K50 | Fixed | `one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk` |
+| K51 | Fixed | `repair_salvages_a_store_whose_last_roster_was_being_changed` |
+| K52 | Fixed | `record_on_a_bad_sector_hides_no_other_name_in_a_folder` |
+| K53 | Fixed | `a_silent_save_commits_though_a_disk_fails_as_it_is_being_given_up` |
+| K54 | **Open** | `full_voters_refuse_a_save_for_which_other_disks_have_room` |
+| K55 | **Open** | `one_names_doubt_stops_the_saves_of_all` |
+| K56 | **No verdict** | A folder or a bucket gets its daily reading only from a mesh that stays open for a day |
+| K57 | Fixed | `driver_suspended_past_its_time_limit_loses_its_mesh` |
+| K58 | **Open** | `failure_of_the_controllers_prolog_passes_for_a_cancellation` |
+| K59 | Fixed | `successor_fails_once_its_save_has_been_replaced`, `successor_fails_when_its_save_was_replaced` |
+| K60 | **No verdict** | Under `"recover"` a cut link is waited for, three more deadlines, which passes the brief's 30 s |
+| K61 | Fixed | `ctrl_c_stops_a_function_that_keeps_trying_an_import`, `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` |
+| K62 | **Open** | `a_write_of_one_chunk_for_each_worker_passes_two_shards`, `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor` |
+| K63 | **No verdict** | A redistribution that keeps its source holds 2.1 shards, where the brief says under two |
+| K64 | Fixed | `a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel` |
+| K65 | Fixed | `interpolation_by_scipy_keeps_to_the_limit` |
+| K66 | Fixed | `values_can_be_assigned_at_two_points_of_a_spilled_array` |
+| K67 | Fixed | `qr_of_a_wide_block_stays_within_a_tiny_limit` |
+| K68 | **Open** | `huge_chunks_in_fortran_order_stay_within_the_limit` |
+| K69 | **Open** | `a_large_chunk_is_refused_under_a_tiny_limit` |
+| K70 | Not reproduced | The seed fails only with two private thresholds. Sixteen public variants held |
+| K71 | **Open** | `a_product_computes_a_formula_of_maps_with_long_rows_about_once` |
+| K72 | **Open** | `an_all_to_all_of_small_shards_moves_each_byte_once` |
+| K73 | **No verdict** | Four of 97 plans at real size are not the cheapest |
+| K74 | **No verdict** | Under spill the main job writes five ensembles where 1df7273 wrote three, and is perhaps 1.3 times slower |
+| K75 | **Open** | `a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again`, `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` |
+| K76 | **Open** | `exactly_one_chunk_can_be_assigned_to_a_zarr_array` |
+| K77 | **No verdict** | A failed write into an existing array is left half done |
+| K78 | Fixed | `a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so` |
+| K79 | **Open** | `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` |
+| K80 | **Open** | `a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_again` |
+| K81 | Fixed | `ranks_may_take_turns_at_lines_with_two_collectives_each` |
+| K82 | **Open** | `magnitude_of_a_quantity_of_another_registry_can_be_used` |
+| K83 | **Open** | `a_data_array_on_another_mesh_than_the_default_can_be_filled` |
+| K84 | Fixed | `arithmetic_raises_with_over_32_dimensions`, `case_when_raises_for_a_scalar_of_another_dtype`, `power_raises_for_exponents_that_where_leaves_out` |
+| K85 | **No verdict** | `sk.explain` gives up after 20 s if the process has used Icechunk, or another thread is reading NetCDF |
+| K86 | **Open** | `a_warning_inside_the_map_of_pandas_names_the_script` |
+| S1 | Fixed | `three_faults_undo_a_removal` |
+| S2 | Fixed | `lists_in_different_orders_leave_nobody_to_repair`, `pins_of_a_live_reader_lapse_while_the_servers_are_down` |
+| S3 | Fixed | `salvage_chooses_other_voters_and_misses_their_pins` |
+| S4 | Fixed | `blank_file_system_in_the_stores_place_passes_for_a_deleted_store`, `job_that_starts_during_a_restore_is_told_that_nothing_is_saved` |
+| S5 | Not reproduced | 30 tries |
+| S6 | Fixed | `verify_passes_a_removal_that_only_one_disk_has`, `verify_says_lost_for_drives_that_are_only_not_mounted` |
+| S7 | Fixed | `repair_copies_what_a_restarting_machine_has` |
+| S8 | Not reproduced | 60 combinations of modes and engines |
+| S9 | Fixed | `a_write_through_a_cache_gives_its_other_readers_no_blanks` |
+| S10 | Not reproduced | 182 runs with damaged spill raised, or were right |
+| S11 | Fixed | `product_of_integers_by_group_wraps_where_flox_uses_floats` |
+| S12 | Not reproduced | `Timestamp` and `Period` give whole arrays, and `NA` raises |
+| S13 | Fixed | `new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached` |
+| S14 | **Open** | `a_join_of_two_views_holds_more_than_its_plan` |
+| S15 | Not reproduced | Five OpenBLAS kernels, all on one processor |
+| S16 | Fixed | `step_whose_audit_outlasts_its_job_is_tried_in_job_after_job` |
+| S17 | Not reproduced | A model tester tried it |
+| S18 | **Partly open** | `writes_to_a_streamed_array_take_ever_longer` |
+| S19 | **No verdict** | In two plays of two saves of one name, under heavy load, a wait of 45 s ran out |
+| S20 | **No verdict** | A test of the store ran out of its 240 s on Python 3.13. A recovery on Ray once waited 86 s |
+| S21 | **No verdict** | A probe gave up queueing after 30 s in a full cluster (seed 12252, reported as P21) |
+| S22 | **No verdict** | An agent or a pilot ended several times with no fault |
+| S23 | **No verdict** | A sound host was once taken for silent, at `deadline=2` with 16 workers to a core |
+| S24 | Fixed | `checkpoint_before_a_time_limit_is_tried_only_once`, `mesh_whose_job_was_forgotten_cancels_the_users_next_job` |
+| S25 | **No verdict** | A header between two workers of one machine has an address to copy from, which nothing checks |
+| S26 | **No verdict** | P97 is not settled: beside one greedy person, another's save and load took 8.5 to 13.9 s against 1.0 |
