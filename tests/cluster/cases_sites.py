@@ -396,11 +396,10 @@ def what_one_function_has_printed_fails_other_peoples_meshes():
     assert last_line(python("second.py", code.format(100))) == "[1.]", "the next mesh fails too"
 
 
-@known_bug
 @case("security", seconds=90)
 @isolated
 def local_mesh_under_mpi_listens_on_every_interface():
-    """K29. P64 and P68. Plain use of `transport="mpi"`; docs/transports.md admits it as a limit.
+    """K29. P64 and P68. Plain use of `transport="mpi"`.
 
     Expected: a local mesh listens on loopback alone. Got: ports on every address. The case only
     reads the kernel's table of listeners, in a network of its own.
@@ -440,11 +439,10 @@ def serve_disks(*people):
     return f"disks://{disks}", own
 
 
-@known_bug
 @case("security", seconds=120)
 @isolated
 def reader_goes_on_fetching_a_version_that_is_no_longer_shared():
-    """K32. P67. Plain use; docs/own-disks.md admits it as a limit.
+    """K32. P67. Plain use.
 
     Bob loads Ann's array, but has no room to keep it, and reads nothing. She stops sharing it.
     Expected: the disks now refuse him. Got: he reads all of it from them.
