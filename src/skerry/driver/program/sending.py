@@ -79,9 +79,7 @@ def send(
             (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
         )
         _expect_verdicts(program, nodes, planned)
-        sent = (nodes[k] for x in planned.instructions for k in x.calls)
-        session.last_calls = [node.serial for node in sent if runs_users_code(node.step)]
-        session.last_site = program.site
+        session.last_site, session.last_calls = program.site, _users_calls(nodes, planned)
         try:
             drops, limit = (before, after), ledger.limit or 0
             batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
@@ -91,6 +89,11 @@ def send(
             raise
         if program.checkpoints:
             program.checkpoints.note_batch(len(nodes), len(batch))
+
+
+def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
+    sent = (nodes[k] for x in planned.instructions for k in x.calls)
+    return [node.serial for node in sent if runs_users_code(node.step)]
 
 
 def _expect_verdicts(program: "Program", nodes: list[Node], planned: Schedule) -> None:
