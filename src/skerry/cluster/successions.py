@@ -64,8 +64,10 @@ class _Case:
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
     calls: list[Channel | OSError] | None = None  # to those, set by another thread
+    is_only_slow: bool = False  # that cause is no failure
+    is_cleared: bool = False  # to run users' code again
     is_told: bool = False  # the user has been warned of the cause
-    is_held: bool = False  # the next batch runs users' code again, so it awaits the promotion
+    is_held: bool = False  # the next batch runs users' code again, so it must wait
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
     handover: Handover | None = None  # while it is being gathered from those
@@ -102,6 +104,8 @@ class Successions:
         self.recoveries = 0  # Successions that overlap count as one.
         self.cause: str | None = None  # of the last
         self.on_fault: Callable[[], None] = lambda: None
+        self.needed_calls: Callable[[], set[int]] = set  # that a restart would make again
+        self.is_awaited = False  # The script is waiting for the workers.
 
     @property
     def counts(self) -> Counter[str]:
@@ -110,13 +114,19 @@ class Successions:
     @property
     def is_starting(self) -> bool:
         return any(
-            not x.successors or (x.cause and x.repeats is None) for x in self._cases.values()
+            not x.successors or (x.cause and (x.repeats is None or x.is_held))
+            for x in self._cases.values()
         )
 
     @property
     def pending(self) -> Failed | None:
         """A failure that is still being recovered from."""
         return next((case.cause for case in self._cases.values() if case.cause), None)
+
+    @property
+    def has_loss(self) -> bool:
+        """Whether any machine that is being replaced is more than slow."""
+        return any(case.cause and not case.is_only_slow for case in self._cases.values())
 
     def keep(self, work: Work) -> Work:
         """Gives the batch as it is to be sent."""
@@ -226,6 +236,7 @@ class Successions:
             case.trial.note(case.finished, case.fed)
             if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
+                case.is_only_slow = True
                 self.counts["slow machines"] += 1
         if case.cause and case.repeats is None and case.calls is not None:
             self._promote(case, case.cause)
@@ -264,6 +275,13 @@ class Successions:
         if any(agent in case.successors.values() for case in self._cases.values()):
             return False
         return history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
+
+    def _clear(self, case: _Case, history: History) -> None:
+        """Users' code may write files, and one that is repeated halfway leaves them as they once
+        were. So it is repeated only as a restart would: if it is needed, and is being waited for."""
+        if not history.users_calls <= self.needed_calls():
+            raise MeshError("it would run a function again whose result is no longer needed")
+        case.is_held, case.is_cleared = False, True
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
@@ -349,10 +367,12 @@ class Successions:
     def _feed(self, case: _Case, history: History) -> None:
         last = history.finished if case.repeats is None or case.handover else history.sent
         window = max(case.finished, history.before) + _WINDOW
+        if case.is_held and case.repeats is not None and self.is_awaited:
+            self._clear(case, history)
         while case.fed < min(last, window) and not case.is_held and self._is_behind(case):
             work = history.work(case.fed + 1)
             notes = (work.notes or {}).values()
-            if case.repeats is None and any(note.runs_users_code for note in notes):
+            if not case.is_cleared and any(note.runs_users_code for note in notes):
                 case.is_held = True
                 return
             for child in case.successors:

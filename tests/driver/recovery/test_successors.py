@@ -31,6 +31,7 @@ def calm(turns, ranks=4):
 @pytest.fixture(autouse=True)
 def nothing_by_the_clock(monkeypatch):
     monkeypatch.setattr(baselines, "_MOST_BYTES", -1)
+    monkeypatch.setattr("skerry.driver.recovery.policy._HARVEST_EVERY", 1e9)
     monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1e9)
     monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
 
@@ -273,7 +274,8 @@ def test_uploads_files_and_functions_are_repeated(tmp_path):
     data = np.random.default_rng(0).random((800, 700))
     with recovering() as mesh:
         sk.to_zarr(x := sk.asarray(data, placements=ROWS), tmp_path / "x.zarr")
-        y = sk.apply_along_axis(np.sort, 1, sk.open_zarr(tmp_path / "x.zarr") + x).persist()
+        y = sk.apply_along_axis(np.sort, 1, sk.open_zarr(tmp_path / "x.zarr") + x)
+        y = y.persist(copy=False)
         z = sk.local_map(lambda comm, a: a * comm.all_reduce(1), x, placements=ROWS)
         float((total := sk.sort(y + z, axis=0)).max())
         lose(mesh, 2)
@@ -401,7 +403,7 @@ def test_one_lost_log_among_many_matters_only_to_its_peers(monkeypatch, machine,
     data = np.random.default_rng(0).random((240, 500))
     with recovering() as mesh:
         x = sk.local_map(shorten_a_log, sk.asarray(data, placements=ROWS), placements=ROWS)
-        x = (x + sk.roll(x, 1, axis=0)).persist()
+        x = (x + sk.roll(x, 1, axis=0)).persist(copy=False)
         mesh.wait()
         lose(mesh, machine)
         np.testing.assert_array_equal(x.to_numpy(), data + np.roll(data, 1, axis=0))
