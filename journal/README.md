@@ -169,6 +169,8 @@ The developers, readers and testers in these entries are models. None of their r
 ## Tests and reviews
 
 - [Work that is kept aside](work-kept-aside.md)
+- [Verdicts on what was known at 444eece](verdicts.md)
+- [Tests that had been loosened](loosened-tests.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -292,18 +294,21 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save returned though `rm` had removed it](bugs/save-returned-after-rm.md)
 - [A second `rsync` missed a commit](bugs/rsync-missed-a-commit.md)
 - [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
-- [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
+- [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md)
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A successor put a function's files back to an earlier turn](bugs/successor-rolled-files-back.md).
+- [Two jobs that made one coordinate relabelled each other's values](bugs/two-jobs-make-one-coordinate.md)
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
+- [`verify` read records and manifests from the page cache](bugs/verify-read-records-from-the-cache.md)
+- [A disk of a copy brought the copy's changes with it](bugs/disk-of-a-copy-brought-its-changes.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
 - [A dry run's block destroyed files through programs and Arrow](bugs/dry-run-programs-and-arrow.md)
 - [An older record came back in the place of a damaged or restored one](bugs/doubted-record-was-written-over.md)
 - [A damaged spare copy passed `verify`, and then stood in for a lost one](bugs/damaged-spare-copy.md)
 - [A worker's copy of a store emptied it, or read something else](bugs/copy-of-a-store-is-another-store.md)
-- [A half-restored store, or a disk of a copy, passes for the store](bugs/copies-that-pass-for-the-store.md). **Open.**
+- [A half-restored store passes for the store](bugs/copies-that-pass-for-the-store.md)
 - [Containers on one host were given both copies](bugs/containers-passed-for-machines.md)
 - [Two buckets' paths that differed after a `#` were one store](bugs/bucket-url-with-a-hash.md)
 - [Opening a backup removed its only whole version](bugs/backup-lost-its-only-version.md)
@@ -384,6 +389,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
+- [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
+- [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
@@ -403,6 +410,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md).
+- [The masks in a list of maps were dropped](bugs/masks-in-a-list-were-dropped.md).
 - [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
 - [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
@@ -421,7 +429,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
-- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md). **Open.**
+- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
+- [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
+- [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
@@ -559,8 +569,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Security
 
-- [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
 - [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md)
+- [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md)
 - [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bugs/endless-handshake.md)
@@ -594,8 +604,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -680,15 +690,19 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
 - [Arrow's CSV and ORC writers overwrote older files in a dry run's block](bugs/arrows-other-writers-in-a-dry-run.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
+- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
+- [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
+- [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
-- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
-- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md). **Open.**
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
+- [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
 - [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
 - [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
@@ -698,6 +712,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
 - [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
+- [A load that could not pin its version lost it](bugs/unpinned-load-lost-its-version.md)
+- [A pin that was let go came back with its disk](bugs/pin-came-back-with-its-disk.md)
+- [A file was begun on a drive that had no room for it](bugs/file-begun-on-a-full-drive.md)
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
 - [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md).
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
@@ -711,12 +728,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md).
 - [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md).
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
-- [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
+- [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md)
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
-- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md). **Open.**
 - [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md).
 - [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md).
-- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md). **Open.**
+- [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
+- [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
@@ -734,7 +751,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
 - [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md).
 - [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md).
-- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
+- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md)
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
