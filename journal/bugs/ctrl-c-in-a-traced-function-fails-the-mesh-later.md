@@ -28,3 +28,4 @@ Nor does it land where `logging` takes or frees a lock, which a function that lo
 ## Tests
 
 `tests/driver/recovery/cases_recoveries.py`: `ctrl_c_in_a_traced_function_fails_the_mesh_later`.
+That case meets the fork only by chance. `tests/worker/test_delicate_moments.py` does every time.
