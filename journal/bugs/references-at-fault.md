@@ -30,3 +30,5 @@ None.
 ## Tests
 
 `first_time_of_a_group_skips_gaps_where_flox_does_not`, `interp_at_times_in_another_unit_gives_values_where_xarray_has_nan`, `fligner_of_constant_integers_differs_by_the_array_api`, `tf2zpk_gives_its_roots_in_another_order_by_the_array_api`, `coarsen_of_halves_has_another_dtype`, `sign_of_a_shared_slogdet_differs_beside_nan`.
+
+`tests/scipy/test_references_at_fault.py` holds the first two to answers that were worked out by hand.
