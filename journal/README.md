@@ -295,6 +295,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md). **Open.**
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
+- [A successor put a function's files back to an earlier turn](bugs/successor-rolled-files-back.md).
+- [Two jobs that made one coordinate relabelled each other's values](bugs/two-jobs-make-one-coordinate.md)
 - [A save that was held up replaced one that began later](bugs/late-save-replaced-a-later-one.md)
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
@@ -382,6 +384,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
@@ -400,10 +403,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
 - [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md).
 - [The masks in a list of maps were dropped](bugs/masks-in-a-list-were-dropped.md).
 - [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
 - [Threads lost updates in `np.add(times, ..., out=, where=)`](bugs/threads-lost-updates-of-times.md).
-- [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md). **Open.**
 - [A worker with other software gave other values](bugs/other-software-on-a-worker.md)
 - [A NetCDF file that was copied over and opened again gave its old values](bugs/old-handle-answers-for-a-new-file.md)
 - [Numpys polynomial evaluators pair points with coefficients](bugs/numpys-polynomial-evaluators-pair-points-with-coefficients.md).
@@ -420,7 +423,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
 - [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
-- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md). **Open.**
+- [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
+- [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
+- [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
@@ -559,7 +564,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Security
 
 - [Reader goes on fetching a version that is no longer shared](bugs/reader-goes-on-fetching-a-version-that-is-no-longer-shared.md). **Open.**
-- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md). **Open.**
+- [A local mesh under MPI listens on every interface](bugs/local-mpi-listens-everywhere.md)
 - [A function that held `environ` took every credential along](bugs/environ-sent-by-value.md)
 - [One person's huge records slow repair for everybody](bugs/huge-records-slow-repair.md)
 - [A stranger could fail a mesh, or stop the store, with junk sent once](bugs/endless-handshake.md)
@@ -593,8 +598,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
-- [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md). **Partly fixed.**
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
@@ -621,7 +626,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mesh cancelled the job that had been given its number](bugs/slurm-number-given-again.md)
 - [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
-- [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md). **Open.**
+- [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md).
 - [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
 - [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
@@ -681,36 +686,43 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
+- [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
+- [Arrow's CSV and ORC writers overwrote older files in a dry run's block](bugs/arrows-other-writers-in-a-dry-run.md)
 - [A mesh waited too long, gave up too soon, or left things behind](bugs/waits-and-leavings-of-a-mesh.md)
+- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
+- [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
+- [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
-- [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md). **Open.**
+- [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md).
-- [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md). **Open.**
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
+- [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
+- [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
 - [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
-- [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md). **Open.**
+- [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md).
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
 - [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
 - [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
 - [The store refuses or wastes where it need not](bugs/store-refuses-what-it-could-do.md). **Open.**
-- [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md). **Open.**
+- [Step whose audit outlasts its job is tried in job after job](bugs/step-whose-audit-outlasts-its-job-is-tried-in-job-after-job.md).
 - [Some ufuncs refuse dtype where and reduceat](bugs/some-ufuncs-refuse-dtype-where-and-reduceat.md).
 - [A spectrum's segments passed the memory limit](bugs/segments-passed-the-limit.md).
-- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md). **Open.**
+- [Run closes the mesh under a thread if the script ends with sys exit](bugs/run-closes-the-mesh-under-a-thread-if-the-script-ends-with-sys-exit.md)
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
+- [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md).
 - [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
-- [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md). **Open.**
 - [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
+- [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md).
+- [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md).
 - [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md).
-- [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md). **Open.**
-- [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md). **Open.**
 - [Arithmetic raised with over 32 dimensions](bugs/over-32-dimensions.md).
 - [One lost machine stops all loads while two are being added](bugs/one-lost-machine-stops-all-loads-while-two-are-being-added.md). **Open.**
 - [Two settings of zarr 3.2 were not heeded](bugs/newer-settings-of-zarr.md)
+- [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md).
+- [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md).
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
-- [Mistake in an edit replaces the checkpoint with an empty one](bugs/mistake-in-an-edit-replaces-the-checkpoint-with-an-empty-one.md). **Open.**
-- [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md). **Open.**
 - [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
@@ -719,7 +731,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
-- [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md). **Open.**
+- [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
@@ -727,13 +739,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md).
 - [A damaged chunk failed reads of sound ones](bugs/damaged-chunk-fails-its-neighbours.md)
 - [`skerry run` and `explain` ended well when they had not](bugs/commands-that-said-all-was-well.md)
-- [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md). **Open.**
-- [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md). **Open.**
-- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md). **Open.**
+- [Cancel stops only one of the threads that wait](bugs/cancel-stops-only-one-of-the-threads-that-wait.md).
+- [Cancel as a slow machine is replaced loses a finished array](bugs/cancel-as-a-slow-machine-is-replaced-loses-a-finished-array.md).
+- [A missing value beyond the stored type forbids no number](bugs/a-missing-value-beyond-the-stored-type-forbids-no-number.md)
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
-- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
+- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md).
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)
@@ -763,7 +775,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A compiled function with a lookup table is refused](bugs/sample-reads-past-a-table.md)
 - [A save waits twice for a bucket that fails just after the commit](bugs/save-waits-twice-after-its-commit.md)
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
-- [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md). **Open.**
+- [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md).
 - [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md).
 - [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)

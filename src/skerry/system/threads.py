@@ -6,12 +6,10 @@ All of them are daemons, so that such a call cannot keep a process from ending.
 import contextlib
 import contextvars
 import queue
-import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
-from types import FrameType
 from typing import Any, TypeVar
 
 from skerry.system.signals import held_back
@@ -88,11 +86,3 @@ def thread_time(clock: int) -> float:
     with contextlib.suppress(OSError):  # It has just ended.
         return time.clock_gettime(clock)
     return 0.0
-
-
-def stacks_of_others() -> dict[int, FrameType]:
-    """The innermost frame of each other thread. A function that held its own frame would keep all
-    its callers' variables alive, until the garbage collector ran."""
-    stacks = sys._current_frames()
-    del stacks[threading.get_ident()]
-    return stacks
