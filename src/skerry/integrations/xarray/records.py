@@ -28,7 +28,7 @@ from skerry.integrations.xarray import layers, unrecorded
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf import reader as netcdf
-from skerry.io.formats.reading import reader_process
+from skerry.io.formats.reading import reader_process, web
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
 from skerry.io.formats.zarr import stores
@@ -423,7 +423,8 @@ def _open_again(pickled: bytes, places: list[Any], reads: Any) -> tuple[list[Any
     """The outlines at these places, the digests of these reads, and how many places there are."""
     store, outlines, arrays = pickle.loads(pickled), dict[Any, _Outline](), dict[Any, Any]()
     store._manager._mode = "r"
-    with contextlib.closing(store), warnings.catch_warnings(action="ignore"):
+    heard = web.heard(layers.opened_by(store))
+    with heard, contextlib.closing(store), warnings.catch_warnings(action="ignore"):
         for group in {group for group, _ in places}:
             own = copy.copy(store)
             if hasattr(own, "_group"):

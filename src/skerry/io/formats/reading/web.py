@@ -4,11 +4,12 @@ A second request may be answered by another cache or mirror. So a version is tak
 that has the bytes, which must also be the ones that were asked for.
 """
 
+import asyncio
+import concurrent.futures
 import contextlib
-import functools
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.reading import timeouts
+from skerry.system.watchdog import TICK, Watchdog
 
 _WHOLE, _PART = 200, 206
 
@@ -106,11 +108,26 @@ def _fetcher_of(file: Any, note: Callable[[int], object]) -> Callable[[int, int]
     """A thread that waits within h5py has its lock, and cannot be left behind. So the request
     itself is given up, unless the script has chosen a limit."""
     import aiohttp
-    from fsspec.asyn import sync
 
     options = listening(file.kwargs, note)
     if "timeout" not in options | file.fs.client_kwargs:
         patience = timeouts.PATIENCE
         options["timeout"] = aiohttp.ClientTimeout(sock_connect=patience, sock_read=patience)
     twin = type(file)(file.fs, file.url, file.session, size=file.size, cache_type="none", **options)
-    return functools.partial(sync, file.loop, twin.async_fetch_range)
+    return lambda start, end: _answer_to(twin.async_fetch_range(start, end), file.loop)
+
+
+def _answer_to(request: Coroutine[Any, Any, Any], loop: asyncio.AbstractEventLoop) -> Any:
+    """If the loop's thread collects one of h5py's objects, it waits for the lock that ours holds.
+    It then keeps no time limit of its own."""
+    future, watchdog = asyncio.run_coroutine_threadsafe(request, loop), Watchdog(timeouts.PATIENCE)
+    signs = list[bool]()
+    try:
+        while not concurrent.futures.wait([future], TICK).done:
+            if watchdog.expired(alive=bool(signs)):
+                raise TimeoutError("fsspec's thread has stopped")
+            signs.clear()
+            loop.call_soon_threadsafe(signs.append, True)
+        return future.result()
+    finally:
+        future.cancel()
