@@ -299,7 +299,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [`verify` read records and manifests from the page cache](bugs/verify-read-records-from-the-cache.md)
 - [A disk of a copy brought the copy's changes with it](bugs/disk-of-a-copy-brought-its-changes.md)
-- [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Open.**
+- [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Partly fixed.**
 - [A dry run's block destroyed files through programs and Arrow](bugs/dry-run-programs-and-arrow.md)
 - [An older record came back in the place of a damaged or restored one](bugs/doubted-record-was-written-over.md)
 - [A damaged spare copy passed `verify`, and then stood in for a lost one](bugs/damaged-spare-copy.md)

@@ -1,6 +1,6 @@
 # An account's first save can go under a mount point
 
-Kind: lost. State: open.
+Kind: lost. State: partly fixed.
 
 Found by a model tester.
 
@@ -12,10 +12,22 @@ A job with no note of the store saved while the drive was not mounted, and the m
 
 An empty mount point looks like any new folder.
 
+## Fix
+
+A save begins no store in an empty folder, or just inside one, unless something is mounted there. That takes `skerry store init`. The current folder, a store in it, and a folder that is closed to all but its owner, as those of `mkdtemp` are, need no such step.
+
 ## What else was tried
 
-Requiring `init` at or just inside any empty folder, but for the current one and private ones, passes this case. It also refuses the first save to a group's new folder, which the manual describes, and so failed 20 tests of the store. It was taken out. A mount that `/etc/fstab` lists is now checked.
+A folder that its group may write to is trusted too. Refusing it was tried twice. It has the same rights and contents as the new folder that the manual tells a group to make, so that refuses the group's first save, and failed the tests of shared folders.
+
+## Cost
+
+That step, once, for a folder that was made by hand.
 
 ## Tests
 
 - `tests/io/store/cases_mounts.py`: `save_under_a_missing_mount_from_an_account_with_no_note`
+
+## Still failing
+
+- `tests/io/store/cases_mounts.py`: `save_under_a_mount_point_that_a_group_may_write_to`

@@ -300,7 +300,7 @@ def save_takes_over_the_link_of_a_store_within_its_folder():
     Cause: `Folder._link` in io/store/disks/volume.py takes any link with ".skerry/versions/" in its
     text for its own. It does so for every change to a link.
     """
-    os.mkdir("lab")
+    os.makedirs("lab/notes")
     with sk.Mesh(2, store="lab/ann"):
         sk.save(sk.full(10, 1), "result")
     with sk.Mesh(2, store="lab"), contextlib.suppress(sk.StoreError):

@@ -369,7 +369,6 @@ def hidden_save(stand_in, home):
         assert not (is_confirmed and gives("x", first)), "a save returned; a load gives the older"
 
 
-@known_bug
 @case("lost", seconds=60)
 def save_under_a_missing_mount_from_an_account_with_no_note():
     """K1. A job with no lasting home saves while the drive is not mounted. The mount then hides
@@ -381,6 +380,16 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
     """
     at_home()
     hidden_save(contextlib.nullcontext(), "container-home" if TRIGGER else "home")
+
+
+@known_bug
+@case("lost", seconds=60)
+def save_under_a_mount_point_that_a_group_may_write_to():
+    """The same, where the bare mount point looks like a folder that was made for a group."""
+    at_home()
+    os.mkdir("scratch")
+    os.chmod("scratch", 0o775 if TRIGGER else 0o755)
+    hidden_save(contextlib.nullcontext(), "container-home")
 
 
 @case("lost", seconds=60)

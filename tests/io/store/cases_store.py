@@ -981,7 +981,7 @@ def unmounted_store_is_not_taken_for_a_new_one():
         store = f"scratch/ann/{machines}"
         with contextlib.ExitStack() as stack:
             with mounted():
-                os.makedirs("scratch/ann", exist_ok=True)
+                os.makedirs("scratch/ann/notes", exist_ok=True)
                 mesh = stack.enter_context(sk.Mesh(2, machines=machines, store=store))
                 sk.save(sk.asarray(field(0)), "x")
                 unread = sk.load("x")
@@ -989,7 +989,7 @@ def unmounted_store_is_not_taken_for_a_new_one():
             assert is_refused(sk.load, "x") and is_refused(unread.to_numpy)
             assert is_refused(sk.save, sk.ones(3), "x")
             shutil.rmtree("scratch/ann", ignore_errors=True)
-            os.mkdir("scratch/ann")
+            os.makedirs("scratch/ann/notes")
             with mock.patch.dict(os.environ, XDG_STATE_HOME=os.path.abspath("a-colleagues")):
                 save("other", field(1), store, machines)
             assert is_refused(sk.load, "x") and is_refused(sk.save, sk.ones(3), "x")
@@ -1003,7 +1003,7 @@ def store_that_is_opened_while_unmounted_is_not_called_empty():
     """P4: "Once `save` has returned, every later load [...] never says that nothing is saved"."""
     for machines in 1, 2:
         with mounted():
-            os.makedirs("scratch/ann", exist_ok=True)
+            os.makedirs("scratch/ann/notes", exist_ok=True)
             save("x", field(0), store := f"scratch/ann/{machines}", machines)
         assert is_refused(load, "x", store, machines)
         assert is_refused(save, "x", field(1), store, machines) and not os.listdir("scratch")
@@ -1032,7 +1032,7 @@ def a_missing_mount_is_noticed_under_another_name_for_the_store():
 def a_mount_that_hides_a_save_is_reported_until_its_store_is_chosen():
     for machines in 1, 2:
         store = f"scratch/{machines}"
-        os.makedirs("real", exist_ok=True), os.makedirs("scratch", exist_ok=True)
+        os.makedirs("real/notes", exist_ok=True), os.makedirs("scratch/notes", exist_ok=True)
         save("x", field(0), f"real/{machines}", machines)
         save("x", field(1), store, machines)
         with mounted():

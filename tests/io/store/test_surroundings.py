@@ -29,7 +29,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
 @pytest.mark.parametrize("moved", ["lab", "lab/saves", "link"])
 def test_a_store_that_is_moved_aside_is_waited_for_and_not_begun_again(tmp_path, moved):
-    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/notes").mkdir(parents=True)
     (tmp_path / "link").symlink_to("lab")
     save(store := open_store(tmp_path / "link/saves"), 1)
     (tmp_path / moved).rename(tmp_path / f"{moved}.away")
@@ -54,7 +54,7 @@ def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
         (tmp_path / moved).rename(tmp_path / f"{moved}.away")
         Draft.begin(*arguments)
 
-    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/notes").mkdir(parents=True)
     with contextlib.closing(open_store(tmp_path / "lab/saves", machines)) as store:
         save(store, 1)
         store.deadline = 0.2

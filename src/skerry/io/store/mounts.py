@@ -13,7 +13,9 @@ from pathlib import Path
 
 from skerry.errors import StoreError
 from skerry.system.linux import mount_of
+from skerry.system.watchdog import comes_true
 
+_FOUNDING = 2.0  # seconds for another save to fill the folder that it has just made
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
 
@@ -46,6 +48,30 @@ def check_new(root: str, how_to_begin: str) -> None:
             f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
         )
     check_mounted(root, how_to_begin)
+    if not comes_true(lambda: not _could_be_unmounted(root), _FOUNDING):
+        raise StoreError(
+            f"there is no store at {root}, only an empty folder, as where a drive is not mounted. "
+            f"If one should be, mount it. Otherwise {how_to_begin}"
+        )
+
+
+def _could_be_unmounted(root: str) -> bool:
+    """Whether it, or else its parent, is an empty folder with nothing mounted on it.
+
+    The current folder and a store in it are trusted, and so is a folder that this account has made
+    for itself alone, as `mkdtemp` does, or that has been opened to a group, as the manual says.
+    """
+    for near in root, os.path.dirname(root):
+        with contextlib.suppress(OSError):
+            if os.path.samefile(near, "."):
+                return False
+    folder = os.path.realpath(root if os.path.exists(root) else os.path.dirname(root))
+    status = os.stat(folder)
+    if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or status.st_mode & 0o020:
+        return False
+    with contextlib.suppress(PermissionError):
+        return not os.listdir(folder) and _mount_point(folder) != folder
+    return False
 
 
 def check_mounted(root: str, how_to_begin: str) -> None:
