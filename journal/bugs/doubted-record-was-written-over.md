@@ -24,8 +24,11 @@ A mesh must be opened again after its store is restored. A removal whose version
 
 The first fix failed, since repair copied the removed version back to the voter that lacked it, and so ended the doubt. It now leaves doubted names alone.
 
+The case then failed once under load. A disk that starts between the survey and the census was not asked for its versions, so nothing was doubted. Every doubtful name now is, if that happens.
+
 ## Tests
 
 - `tests/io/store/cases_commits.py`: `three_faults_undo_a_removal`
 - `tests/io/store/cases_backups.py`: `one_failed_listing_lets_an_older_save_replace_a_damaged_record`
 - `tests/io/store/cases_backups.py`: `restored_disk_gives_a_mesh_an_older_version_than_it_has_saved`
+- `tests/io/store/test_identity.py`: `test_a_damaged_record_stays_in_doubt_if_its_disk_starts_just_after_the_survey`

@@ -447,3 +447,15 @@ def test_a_disk_that_was_saved_to_elsewhere_is_refused_until_somebody_chooses(
         catalog.ready()
     folders = {cluster(own, disks).find("x").folder, cluster(copy, disks[1:]).find("x").folder}
     assert len(folders) == 2 - is_kept
+
+
+def test_a_damaged_record_stays_in_doubt_if_its_disk_starts_just_after_the_survey(tmp_path):
+    save(cluster(tmp_path, "ABC"), 1)
+    cluster(tmp_path, "AB").remove("x")
+    shutil.rmtree(tmp_path / "B")
+    (record := next(tmp_path.glob("A/records/[0-9a-f]*"))).write_text("damaged")
+    with cluster(tmp_path, "BC").catalog() as catalog:
+        catalog.view()
+        cluster(tmp_path, "ABC").locate(catalog.fleet)
+        repair.tidy(catalog)
+    assert record.read_text() == "damaged"

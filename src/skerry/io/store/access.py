@@ -356,7 +356,7 @@ class Access:
         roster, seats = self.view()
         held = self.fleet.ask(list(seats), "versions")
         voters = [x for x in roster.members if x in seats and has_records_of(seats[x], roster)]
-        if not held.keys() >= set(voters):
+        if not held.keys() >= {*voters, *census.heard}:  # One may have started since the survey.
             return census.doubtful
         versions = (split_version(folder) for folders in held.values() for folder in folders)
         keys = {k for k, at in versions if k in census.doubtful and at > census.entries[k]["stamp"]}

@@ -162,6 +162,7 @@ class Census(NamedTuple):
     ruined: set[str]  # there are only damaged copies of the entry
     doubtful: set[str]  # there are too few sound ones for a read
     unread: Mapping[str, str] = {}  # the errors of copies that count as damaged, but may not be
+    heard: frozenset[str] = frozenset()  # the disks that answered
 
 
 def look_up_all(roster: Roster) -> Procedure[Census]:
@@ -179,7 +180,8 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
     }
     doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
     unread = {k: why for reply in replies.values() for k, why in reply.get("unread", {}).items()}
-    return Census(entries, uneven, damaged.keys() - entries.keys(), doubtful, unread)
+    ruined = damaged.keys() - entries.keys()
+    return Census(entries, uneven, ruined, doubtful, unread, frozenset(replies))
 
 
 def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
