@@ -3,13 +3,13 @@
 All of them are daemons, so that such a call cannot keep a process from ending.
 """
 
+import contextlib
 import contextvars
 import queue
-import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
-from types import FrameType
 from typing import Any, TypeVar
 
 from skerry.system.signals import held_back
@@ -81,9 +81,8 @@ def in_parallel(
     return results
 
 
-def stacks_of_others() -> dict[int, FrameType]:
-    """The innermost frame of each other thread. A function that held its own frame would keep all
-    its callers' variables alive, until the garbage collector ran."""
-    stacks = sys._current_frames()
-    del stacks[threading.get_ident()]
-    return stacks
+def thread_time(clock: int) -> float:
+    """What a thread's clock of processor time shows."""
+    with contextlib.suppress(OSError):  # It has just ended.
+        return time.clock_gettime(clock)
+    return 0.0

@@ -29,8 +29,9 @@ from skerry.driver.data import sinks
 from skerry.driver.program import interrupts
 from skerry.integrations.wrapping import Function, array_in, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
+from skerry.integrations.xarray import meanings
 from skerry.integrations.xarray.dry_writing import unless_dry_run
-from skerry.integrations.xarray.encoding import checked, checked_for_encoding
+from skerry.integrations.xarray.encoding import checked, checked_for_encoding, passed_through
 from skerry.integrations.xarray.layers import path_behind
 from skerry.integrations.xarray.pending_fills import close_writers
 from skerry.integrations.xarray.without_dask import even_without_dask
@@ -39,7 +40,7 @@ from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import drafts as file_drafts
 from skerry.io.formats.netcdf import openers
 from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.zarr import groups, stores
+from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
 
 _WRITERS = "xarray.backends.writers"
@@ -280,15 +281,27 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         target, "variable_name"
     ):  # An old one keeps its type.
         source = checked(source, target.dtype, repr(target.variable_name))
-    return original(self, source, target, *args, **kwargs)
+    if is_writing.get() and array_in([source]) is None and (check := filters.check_for(target)):
+        source = passed_through(check, source)  # as `write_into` does for ours
+    with publish_steps.moving(getattr(source, "nbytes", 0)):
+        return original(self, source, target, *args, **kwargs)
 
 
-@wraps("xarray.coding.variables:CFMaskCoder.encode", always=True)
+@wraps("xarray.coding.variables:CFScaleOffsetCoder.encode", always=True)
 def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
     """It comes before every cast of a variable to the dtype of its encoding."""
+    packed = original(self, variable, name)
     if is_writing.get() or array_in([variable]) is not None:
-        variable = checked_for_encoding(variable, name)
-    return original(self, variable, name)
+        return checked_for_encoding(packed, name, variable.encoding)
+    return packed
+
+
+@wraps("xarray.backends.common:AbstractWritableDataStore.set_variables", always=True)
+def _set_in_netcdf(original: Function, self: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
+    if not is_writing.get() and array_in(variables.values()) is None:
+        return original(self, variables, *args, **kwargs)
+    with meanings.kept_in_netcdf(self, variables) as given:
+        return original(self, given, *args, **kwargs)
 
 
 @wraps("xarray.backends.file_manager:CachingFileManager.__init__", always=True)
@@ -299,6 +312,8 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
         is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
         if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
             args[0].draft.closers.append(manager.close)
+        if is_original and isinstance(args[1], str) and (draft := file_drafts.drafts.get(args[1])):
+            draft.watch(manager)
         if is_original and kwargs.get("share"):  # xarray would share by the name alone.
             kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
     return original(manager, *args, **kwargs)
