@@ -390,7 +390,8 @@ def _state_of_files(catalog: Catalog, version: Version, deep: bool) -> str:
         return f"AT RISK: other programs cannot read it, for want of a sound {file}"
     if state == _SAFE and deep and catalog.store.shows_another(version):
         catalog.store.publish(version.name, version.folder)  # Its commit may be just about to.
-        if catalog.store.shows_another(version):
+        is_astray = catalog.store.shows_another(version)
+        if is_astray and catalog.current_folder(version.name) == version.folder:
             return "AT RISK: its link shows other programs another version"
     return state
 
