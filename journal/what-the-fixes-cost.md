@@ -91,3 +91,20 @@ xarray's `to_zarr`, with two workers and a local disk on a busy machine, with an
 |---|---|---|---|
 | 400 MB in 50 chunks | 1.2, against 0.4 | 0.8, against 0.3 | 0.6, against 0.5 |
 | 4,000 tiny chunks | 13, against 9 | 13, against 7 | 12, against 12 |
+
+## The fixes from 444eece to 25683930
+
+The two commits ran in turn on an idle machine of 32 cores, three times each. These are seconds: the median, and the range.
+The main job is `benchmarks/main_job.py --size medium --mesh 4x8 --machines 4`, and had the same checksum in every run. The rest are from `benchmarks/costs_of_safety.py`.
+
+| | 444eece | 25683930 | What is new |
+|---|---|---|---|
+| The main job | 8.39 (8.27 to 9.98) | 9.06 (8.70 to 9.32) | |
+| Its start | 1.89 (1.78 to 1.96) | 2.27 (2.19 to 2.66) | Probably each local machine's sample of its arithmetic |
+| Five small meshes | 4.64 (4.60 to 5.98) | 4.69 (4.67 to 5.16) | The same |
+| 200 new names in a folder | 13.99 (13.73 to 14.28) | 14.44 (13.92 to 16.36) | The roster counts the names |
+| `persist()` of a function's 256 MiB | 1.28 (1.13 to 1.29) | 1.49 (1.36 to 1.53) | It keeps a copy |
+| `qr` of 600 columns | 1.74 (1.56 to 1.92) | 1.45 (1.39 to 1.46) | It takes less memory |
+
+Only the start, `persist()` and `qr` differ by more than the scatter. The warm-up of 444eece passed its limit of 90 s among the 200 saves, for no known reason.
+Not timed: `resume=` runs users' functions again, and all workers restart where a successor would repeat a function whose result is no longer needed.

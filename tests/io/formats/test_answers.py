@@ -9,6 +9,7 @@ from pathlib import Path
 
 import fsspec
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -222,3 +223,20 @@ def test_sound_chunks_can_be_read_after_a_damaged_one_has_failed_the_whole(mesh)
     with pytest.raises(sk.StoreError):
         x.to_numpy()
     assert_array_equal(x[0], 1)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+@pytest.mark.parametrize("encoding", [{}, {"chunksizes": (500,), "shuffle": True, "zlib": True}])
+def test_a_file_that_is_copied_over_is_read_anew_while_its_old_array_lives(mesh, engine, encoding):
+    def opened():
+        with xr.open_dataset("a.nc", engine=engine, **SKERRY) as ds:
+            return ds.sst.data
+
+    for path, value in ("a.nc", 1), ("b.nc", 2):
+        with netCDF4.Dataset(path, "w") as file:
+            file.createDimension("x", 1000)
+            file.createVariable("sst", "f8", "x", fill_value=np.nan, **encoding)[:500] = value
+    old = opened()
+    assert np.nanmean(old) == 1
+    shutil.copyfile("b.nc", "a.nc")
+    assert np.nanmean(opened()) == 2
