@@ -28,3 +28,5 @@ One more patch, which makes 80. A variable that is written over with another fil
 
 `tests/integrations/cases_encodings_and_operands.py`: `an_appended_noon_is_not_stored_as_another_day`.
 `tests/io/formats/test_meanings.py` has its siblings.
+
+A model tester found three that the first fix missed, which are in `tests/io/formats/cases_appended_numbers.py` and now raise: a calendar that only one side names, the proleptic calendar from an epoch before 1583, and `_Unsigned`.

@@ -63,3 +63,6 @@ Considered, and not built:
 - *A probe that syncs the file.* It could take a failed write's error away from the real sync.
 
 A hang that begins while the library is writing a header, between two of those calls, is still waited for until the folder falls silent too. All this was tested with stand-ins for the calls, and on no real Lustre or FUSE.
+
+A model tester then had a sound write given up, as it waited for xarray's lock behind another thread's long compression. That lock has no owner to ask. So time does not count while it is held and the process is busy.
+A hang under that lock is therefore told only once the script's other threads rest. `tests/io/formats/cases_appended_numbers.py`: `a_netcdf_write_waits_for_another_threads_long_write`.

@@ -5,6 +5,7 @@ See journal/bugs/an-appended-noon-is-not-stored-as-another-day.md.
 """
 
 import contextlib
+import re
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -19,14 +20,16 @@ from skerry.integrations.xarray.encoding import fill_values
 
 _Attributes = Mapping[Any, Any]
 _UNPACKED = {"scale_factor": 1, "add_offset": 0}
-_CALENDARS = {"365_day": "noleap", "366_day": "all_leap"}  # by their other names
-_CALENDARS |= dict.fromkeys(("gregorian", "proleptic_gregorian"), "standard")
+_CALENDARS = {"365_day": "noleap", "366_day": "all_leap", "gregorian": "standard"}  # synonyms
+_REFORM = 1582  # the last year in which the standard calendar differs from the proleptic one
 
 
 def check_zarr(store: Any, variables: Mapping[Any, Variable]) -> None:
     """For encoded variables that xarray is about to write. An old array keeps all attributes."""
     stored = {name: dict(array.attrs) for name, array in store.arrays()}
     _compare(_attributes_of(variables), stored)
+    for name in filter(stored.__contains__, variables):
+        _check_sign(name, variables[name], stored[name])
 
 
 @contextlib.contextmanager
@@ -44,6 +47,7 @@ def kept_in_netcdf(store: Any, variables: Mapping[Any, Variable]) -> Iterator[di
         _compare({name: meant[name] for name in old}, stored)
         for name in again:
             _check_gaps(name, given[name], stored[name])
+            _check_sign(name, given[name], stored[name])
 
 
 def _attributes_of(variables: Mapping[Any, Variable]) -> dict[Any, _Attributes]:
@@ -78,9 +82,16 @@ def _differences(meant: _Attributes, stored: _Attributes) -> Iterator[str]:
     is_time = "since" in ours or str(meant.get("dtype")).startswith("timedelta")
     if ours != theirs and (is_time or (ours and theirs)):
         yield "units"
-    calendars = (str(x["calendar"]).lower() for x in (meant, stored) if "calendar" in x)
-    if is_time and len({_CALENDARS.get(x, x) for x in calendars}) > 1:
+    if "since" in ours and _calendar(meant) != _calendar(stored):
         yield "calendar"
+
+
+def _calendar(attributes: _Attributes) -> str:
+    name = str(attributes.get("calendar", "standard")).lower()
+    year = re.search(r"since\s*(\d{1,4})", str(attributes.get("units")))
+    if name == "proleptic_gregorian" and year and int(year[1]) > _REFORM:
+        return "standard"
+    return _CALENDARS.get(name, name)
 
 
 def _units_of_time(attributes: _Attributes) -> str:
@@ -91,12 +102,23 @@ def _units_of_time(attributes: _Attributes) -> str:
 
 def _check_gaps(name: object, variable: Variable, stored: _Attributes) -> None:
     """It takes another pass over the values, but only if the fill values differ."""
-    if (mesh := mesh_of(variable)) and mesh.dry_run:
-        return
     known = fill_values(stored)
     for fill in fill_values(variable.attrs):
-        if fill == fill and fill not in known and (variable.data == fill).any():
+        if fill == fill and fill not in known and _any(variable.data == fill):
             raise _misread(name, "_FillValue", fill, next(iter(known), None))
+
+
+def _check_sign(name: object, variable: Variable, stored: _Attributes) -> None:
+    """Likewise. Integers without their highest bit are the same, signed or not."""
+    dtype, marks = variable.dtype, [x.get("_Unsigned") for x in (variable.attrs, stored)]
+    kinds = {"true": "u", b"true": "u", "false": "i", b"false": "i"}
+    differs = dtype.kind in "iu" and len({kinds.get(x or "", dtype.kind) for x in marks}) > 1
+    if differs and _any(variable.data.astype(f"i{dtype.itemsize}") < 0):
+        raise _misread(name, "_Unsigned", *marks)
+
+
+def _any(flags: Any) -> bool:
+    return not ((mesh := mesh_of(flags)) and mesh.dry_run) and bool(flags.any())
 
 
 def _misread(name: object, key: str, meant: object, stored: object) -> ValueError:

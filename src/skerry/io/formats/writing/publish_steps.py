@@ -8,6 +8,7 @@ lands on its thread, so none can cut it off half way, or leave another library's
 
 import contextlib
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -27,6 +28,7 @@ _T = TypeVar("_T")
 PATIENCE = 20.0  # seconds for which a file system may be silent
 # A mounted bucket uploads a whole file within one call, and shows no progress meanwhile.
 _SLOWEST = MiB  # bytes a second
+_BUSY = 0.05 * TICK  # seconds of a processor between two looks, which waiting does not take
 _TO_STOP = 15.0  # seconds to wait for an errand that was given up, while it is still busy
 _current = ContextVar["Errand | None"]("errand", default=None)
 # Each raises if a mesh that the write is from has failed.
@@ -44,7 +46,7 @@ class Errand:
         self._spent, self._idle_ticks = 0.0, 0
         self._moves: dict[object, tuple[int, int]] = {}  # each `moving`'s bytes, and thread's clock
         self._moved: dict[object, float] = {}  # what those clocks showed at the last look
-        self._files_watchdog = Watchdog(PATIENCE)
+        self._files_watchdog, self._spent_by_all = Watchdog(PATIENCE), time.process_time()
         self._busy, self._deciding = threading.Lock(), threading.Lock()
         self._is_given_up = self._is_publishing = self.is_silent = False
 
@@ -114,7 +116,15 @@ class Errand:
         moves, before = self._moves.copy(), self._moved
         self._moved = {key: thread_time(clock) for key, (_, clock) in moves.items()}
         self._files_watchdog.limit = PATIENCE + sum(n for n, _ in moves.values()) // _SLOWEST
-        return self._files_watchdog.expired(alive=not moves or self._moved != before)
+        is_alive = self._may_await_its_turn() or not moves or self._moved != before
+        return self._files_watchdog.expired(alive=is_alive)
+
+    def _may_await_its_turn(self) -> bool:
+        """xarray lets one thread at a time use HDF5, and another may be compressing for minutes."""
+        before, self._spent_by_all = self._spent_by_all, time.process_time()
+        module = sys.modules.get("xarray.backends.locks")
+        locks = (getattr(module, name, None) for name in ("HDF5_LOCK", "NETCDFC_LOCK"))
+        return self._spent_by_all - before > _BUSY and any(x and x.locked() for x in locks)
 
     def _fail(self, what: str, seconds: float) -> None:
         self._give_up()
