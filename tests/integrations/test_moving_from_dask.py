@@ -16,6 +16,10 @@ def assigned(x):
 WAYS = {
     "assigned": assigned,
     "at once": sk.asarray,
+    "in a list": lambda x: sk.asarray([x]),
+    "in an operand's list": lambda x: sk.ones(x.shape) * [x],
+    "beside blocks": lambda x: sk.map_blocks(np.add, sk.zeros(x.shape), x.rechunk(-1), dtype=float),
+    "as a filling": lambda x: sk.full_like(sk.zeros(x.shape), x),
     "as an operand": lambda x: sk.ones(x.shape, dtype=x.dtype) * x,
     "by the workers": lambda x: sk.asarray(x, unchanging=True),
 }

@@ -136,7 +136,7 @@ VALUES = {
         **among("gzscore.a boxcox_llf.data yeojohnson_llf.data", R),  # They round a constant badly.
         "wilcoxon.method": ["asymptotic", "exact"],
         "trim": [0.2],
-        "lmoment.sample": [R],  # A constant's ratios are 0 / 0, or not, as the processor rounds.
+        "lmoment.sample": [R, ROW],  # Rounding decides whether a constant's ratios are 0 / 0.
         "linregress.x": [R],  # It refuses a constant.
         "samples": [(P, Q, R)],
         "f_exp": [On(P.values[::-1])],

@@ -5,6 +5,7 @@ whose protocols hand it to the wrapper, which in turn calls us with what it hold
 """
 
 import functools
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -83,8 +84,9 @@ def refuse(items: Iterable[Any]) -> None:
 
 def unmasked(x: Any) -> Any:
     """`x`, unless making a NumPy array of it would lose something. Dask's is computed."""
-    x = x.compute() if is_dasks(x) else x  # Only its chunks say whether they are masked.
-    refuse(parts := list(unusual([x])))
+    if any(map(is_dasks, parts := list(unusual([x])))):  # Only its chunks can show a mask.
+        parts = list(unusual([x := sys.modules["dask"].compute(x)[0]]))
+    refuse(parts)
     if any(map(np.ma.is_masked, parts)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
     return x
