@@ -691,7 +691,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
+- [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)

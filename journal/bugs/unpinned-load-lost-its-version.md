@@ -14,7 +14,7 @@ The load went on with no pin, and stayed lazy.
 
 ## Fix
 
-A load whose pin no majority has taken reads its arrays at once, if they fit.
+A load whose pin no majority has taken reads its arrays at once, if they fit in a quarter of the free memory.
 
 ## Cost
 

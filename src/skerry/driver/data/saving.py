@@ -17,6 +17,7 @@ import numpy as np
 from skerry.cluster.session import Session
 from skerry.driver import dry_run, operations
 from skerry.driver.display import progress
+from skerry.driver.memory import residency
 from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -50,6 +51,7 @@ WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as wo
 _MOST_BLOCKS = 256  # that a shard may span, and still be worth finding a home for
 _FOR_A_PLACE = 0.5  # seconds that a save waits for its place in line, before it goes on meanwhile
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
+_UNPINNED_SHARE = 0.25  # of a worker's free memory, which a load with no pin may fill at once
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _Saves = dict[str, dict[Label, Spec]]  # by name
@@ -316,11 +318,20 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
     loaded = _restore_all(program, sources, choose, pin)
-    if pin and not pin.is_held:  # Nothing keeps the version, so it is read now if it fits.
-        with contextlib.suppress(PlanError):
-            program.compute([value for value, _ in loaded.values()])
-            program.ask(CHECK)
+    if pin and not pin.is_held:  # Nothing keeps the version.
+        _read_if_roomy(program, [value for value, _ in loaded.values()])
     return loaded
+
+
+def _read_if_roomy(program: Program, values: Sequence[Value]) -> None:
+    """In memory they give way to any later work. On the spill disk they would not."""
+    graph, ledger = program.graph, program.ledger
+    graph.collect()
+    limit = math.inf if ledger.limit is None else residency.usable_limit(graph, ledger)
+    if sum(x.spec.shard_bytes for x in values) <= _UNPINNED_SHARE * (limit - graph.nbytes):
+        with contextlib.suppress(PlanError):
+            program.compute(values, alone=True)
+            program.ask(CHECK)
 
 
 def _restore_all(

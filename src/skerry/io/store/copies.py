@@ -92,9 +92,11 @@ class _Copier:
     ) -> str | None:
         near = {*saved.homes[saved.block_of(index)], *self._site.group_of(taken[0])}
         size, barred = saved.file(index).size, refused | self._catalog.fleet.silent
-        for disks in self._site.choices(taken, near, self._room, wanted):
+        awaited = self._catalog.awaited
+        near |= {x for x in awaited if not self._site.group_of(x)}  # A small store is one group.
+        for disks in self._site.choices(taken, near, awaited.union(self._room), wanted):
             if fit := {x for x in disks if self._room.get(x, -1) >= size and x not in barred}:
-                best = next(saved.preference(index, fit | (self._catalog.awaited - set(taken))))
+                best = next(saved.preference(index, fit | awaited.intersection(disks)))
                 return best if best in fit else None
         return None
 

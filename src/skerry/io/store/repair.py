@@ -484,6 +484,7 @@ class Scrubber:
     ) -> None:
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._absences = Absences(own)
+        self._is_refilling = False
         self._scrubbed = self._due = time.monotonic()
         self._has_scrubbed = False
         self._was_safe = False  # The last pass left no copy to be made.
@@ -558,6 +559,8 @@ class Scrubber:
         unmended = [disk for disk in away if self._grace <= away[disk] < MENDED]
         catalog.excused = restarting.union(view.seats if self._grace else ())
         catalog.awaited = frozenset() if unmended else restarting
+        if catalog.awaited and view.racks:  # One whose rack is not on record may be no choice.
+            catalog.awaited &= {disk for group in catalog.groups() for disk in group}
         return restarting, unmended
 
     def _look(self, catalog: Catalog) -> None:
@@ -570,6 +573,9 @@ class Scrubber:
         if not has_cause and (now < self._due or (restarting and self._was_safe)):
             return
         self._disks, self._missed = disks, restarting
+        self._is_refilling = not all(held.values()) or (self._is_refilling and not self._was_safe)
+        if self._is_refilling:  # What is missing may have been on a disk that is now empty.
+            catalog.awaited = frozenset()
         start, longest = time.thread_time(), 10 * _INTERVAL
         try:
             self._was_safe, lost = False, [x for x in view.absent if x not in restarting]
