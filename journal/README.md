@@ -284,6 +284,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A job's own file hid a bare mount point](bugs/jobs-own-file-hid-a-bare-mount-point.md)
+- [A renamed store took a copy's disk](bugs/renamed-store-took-a-copys-disk.md)
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
 - [Held save replaces a returned one that began under a second later](bugs/held-save-replaces-a-returned-one-that-began-under-a-second-later.md)
 - [An append took a NetCDF 4 file from a writer that had no lock](bugs/writer-without-a-lock.md)
@@ -392,6 +394,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
+- [An uncounted entry stood for a missing one](bugs/uncounted-entry-stood-for-a-missing-one.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
 - [A write to a spline's breakpoints was lost](bugs/write-to-breakpoints-was-lost.md)
 - [A web server's failures passed for absence, and its versions came apart from the bytes](bugs/version-apart-from-its-bytes.md)
@@ -691,7 +694,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
+- [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).

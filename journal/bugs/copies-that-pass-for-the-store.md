@@ -14,7 +14,7 @@ A roster does not say which records there are.
 
 ## Fix
 
-A folder's roster counts its entries, and is written again at each name's first commit. If the roster is a copy and there are fewer, a name with no record can be neither loaded nor saved, and `verify` fails, until the rest arrive or somebody runs `repair`. That also fails a backup that listed the files before a new name was saved, as `rsync` reads the roster after the records.
+A folder's roster counts its entries, and is written again whenever it gains one. If the roster is a copy and there are fewer, a name with no record can be neither loaded nor saved, and `verify` fails, until the rest arrive or somebody runs `repair`. That also fails a backup that listed the files before a new name was saved, as `rsync` reads the roster after the records.
 
 A purge leaves the same files, and must not stop new saves. The two are told apart by the roster's times: the store leaves those of modification and change equal, and a copy that keeps dates cannot.
 

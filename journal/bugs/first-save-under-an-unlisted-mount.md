@@ -20,6 +20,8 @@ A save begins no store in an empty folder, or just inside one, unless something 
 
 A folder that its group may write to is trusted too. Refusing it was tried twice. It has the same rights and contents as the new folder that the manual tells a group to make, so that refuses the group's first save, and failed the tests of shared folders.
 
+A mount point that has files in it before the mesh opens cannot be told from any other folder.
+
 ## Cost
 
 That step, once, for a folder that was made by hand.

@@ -17,13 +17,101 @@ from tests.support.scenes.stores import (
     chunk_files,
     comes,
     drive_at,
+    gives,
+    loaded,
     mounted,
     noise,
+    saves,
+    script,
     state,
+    store,
     until,
 )
 
 warnings.simplefilter("ignore")
+
+
+@case("lost")
+def disk_of_a_copy_is_refused_by_a_store_that_has_been_renamed():
+    """saving.md: a disk that brings changes from another folder is refused.
+
+    Cause: until its next commit, every disk of a renamed store has moved, so `_need_no_copy`
+    gives up. It does not see that they came from different places.
+    """
+    at_home()
+    with sk.Mesh(2, machines=2, store="saves"):
+        assert saves(noise(10), "thesis")
+    shutil.copytree("saves", "backup")
+    assert not store("rm", "./backup", "thesis")[0]
+    os.rename("saves", own := "archive" if TRIGGER else "saves")
+    shutil.rmtree(f"{own}/machine-1")
+    shutil.copytree("backup/machine-1", f"{own}/machine-1")
+    status, _ = store("repair", f"./{own}")
+    assert chunk_files(f"{own}/machine-0"), f"the save has been deleted, and repair gave {status}"
+
+
+@case("lost")
+def save_under_a_missing_mount_is_refused_though_the_job_has_written_a_file_there():
+    """P4, K1. The job's own `to_zarr` goes under the bare mount point, and then its save does.
+
+    Cause: `mounts.check_new` suspected only a folder that is empty at the first save.
+    """
+    at_home()
+    with drive_at("scratch", "drive"), sk.Mesh(1, store="scratch/saves"):
+        assert saves(first := noise(9), "x")
+    os.mkdir("container-home")
+    os.environ["HOME"] = os.path.abspath("container-home")
+    with sk.Mesh(1, store="scratch/saves"):
+        if TRIGGER:
+            sk.to_zarr(sk.ones(3), "scratch/out.zarr")
+        is_confirmed = saves(noise(9, seed=1), "x")
+    at_home()
+    with drive_at("scratch", "drive"), sk.Mesh(1, store="scratch/saves"):
+        assert not (is_confirmed and gives("x", first)), "a save returned; a load gives the older"
+
+
+@case("wrong")
+def half_restored_store_is_refused_though_a_first_save_was_once_killed():
+    """P4, saving.md: a copy that lacks a record fails `verify`, and refuses that name.
+
+    Cause: entries are counted only at a name's first commit. A first save that was killed, or was
+    running during the backup, leaves an uncounted entry, which `lacking` takes for the missing one.
+    """
+    at_home()
+    with sk.Mesh(1, store="s"):
+        assert saves(noise(10), "state")
+    (record,) = Path("s/.skerry/records").glob("[0-9a-f]*")
+    code = """import skerry as sk
+with sk.Mesh(1, store="s"):
+    sk.save(sk.random.default_rng(0).random(10**8), "other")"""
+    if TRIGGER:
+        with script(code):
+            until(lambda: any(Path("s").glob(".skerry/leases/*")), pause=0.005)
+    shutil.copytree(record.parent, "t/.skerry/records", ignore=lambda *_: [record.name])
+    with sk.Mesh(1, store="t"):
+        assert not isinstance(loaded("state"), FileNotFoundError), store("verify", "./t")
+
+
+@case("promise")
+def save_made_while_machines_are_being_added_outlives_one_lost_machine():
+    """P5, P47, P213. Only `a` has been restarted with the longer list. A save is made; `a` is lost.
+
+    Cause: `View.is_listed` keeps votes from disks that the other voters do not list, but they are
+    still given chunks. With `a` gone, neither a script nor the repairing server knows of them.
+    """
+    with Servers("abc", spare="de", repair_after=600) as servers:
+        servers.begin()
+        url = servers.url
+        servers.listed += "de"
+        servers.start("d", "e")
+        for name in "a" if TRIGGER else "abc":
+            servers.stop(name)
+            servers.start(name)
+        with sk.Mesh(3, store=url):
+            sk.save(state(1.0), "state")
+        servers.stop("a")
+        with sk.Mesh(1, store=url):
+            assert all(float(x.mean()) == 1 for x in sk.load("state").values())
 
 
 @contextlib.contextmanager
@@ -53,6 +141,26 @@ def load_from_a_read_only_store_leaves_the_spill_disk_to_work_that_needs_it():
         print(mesh.stats())
         y = sk.asarray(own := noise(1000, 4000))
         assert np.array_equal(np.sort(y, axis=1).to_numpy(), np.sort(own, axis=1))
+
+
+@case("promise")
+def disk_that_was_moved_to_another_folder_stands_in_for_an_absent_one():
+    """P47. `c` misses a save. `b` is moved to a larger drive, and `a` does not come back.
+
+    Cause: `_need_no_copy` compares `b` only with those that answer. The whole store is refused.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        servers.begin()
+        servers.stop("c")
+        with sk.Mesh(1, store=servers.url):
+            assert saves(x := noise(1000), "x")
+        servers.stop("a", "b")
+        if TRIGGER:
+            os.rename("b", "larger")
+            servers.drives["b"] = ["larger"]
+        servers.start("b", "c")
+        with sk.Mesh(1, store=servers.url):
+            assert gives("x", x), loaded("x")
 
 
 @case("promise", seconds=300)

@@ -40,23 +40,31 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
             )
 
 
-def check_new(root: str, how_to_begin: str) -> None:
-    """Raise if a store that nobody has asked for could be begun under a mount point."""
+def check_new(root: str, how_to_begin: str, was_bare: str = "") -> None:
+    """Raise if a store that nobody has asked for could be begun under a mount point.
+
+    `was_bare` is what `bare_folder` gave earlier, as the job may have put other files there since.
+    """
     if not os.path.exists(parent := os.path.dirname(root)):
         raise StoreError(
             f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
             f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
         )
     check_mounted(root, how_to_begin)
-    if not comes_true(lambda: not _could_be_unmounted(root), _FOUNDING):
+    if not comes_true(lambda: not bare_folder(root), _FOUNDING):
         raise StoreError(
             f"there is no store at {root}, only an empty folder, as where a drive is not mounted. "
             f"If one should be, mount it. Otherwise {how_to_begin}"
         )
+    if was_bare and os.path.exists(was_bare) and _could_be_mounted_on(was_bare):
+        raise StoreError(
+            f"there is no store at {root}, and {was_bare} was empty when the mesh opened, as where "
+            f"a drive is not mounted. If one should be, mount it. Otherwise {how_to_begin}"
+        )
 
 
-def _could_be_unmounted(root: str) -> bool:
-    """Whether it, or else its parent, is an empty folder with nothing mounted on it.
+def bare_folder(root: str) -> str:
+    """It, or else its parent, if that is an empty folder with nothing mounted on it. If not, "".
 
     The current folder and a store in it are trusted, and so is a folder that this account has made
     for itself alone, as `mkdtemp` does, or that has been opened to a group, as the manual says.
@@ -64,14 +72,19 @@ def _could_be_unmounted(root: str) -> bool:
     for near in root, os.path.dirname(root):
         with contextlib.suppress(OSError):
             if os.path.samefile(near, "."):
-                return False
+                return ""
     folder = os.path.realpath(root if os.path.exists(root) else os.path.dirname(root))
+    with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError):
+        if _could_be_mounted_on(folder) and not os.listdir(folder):
+            return folder
+    return ""
+
+
+def _could_be_mounted_on(folder: str) -> bool:
     status = os.stat(folder)
     if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or status.st_mode & 0o020:
         return False
-    with contextlib.suppress(PermissionError):
-        return not os.listdir(folder) and _mount_point(folder) != folder
-    return False
+    return _mount_point(folder) != folder
 
 
 def check_mounted(root: str, how_to_begin: str) -> None:

@@ -44,7 +44,7 @@ from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document, Roster
+from skerry.io.store.protocol.terms import MOVED, Document, Roster, hash_of_path
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
@@ -99,8 +99,17 @@ class Disk:
             raise PermissionError(f"a disk has no method {method!r}")
         if method == "accept":
             return self._accept(*arguments)
+        is_new = method in ("reserve", "promise") and self._is_uncounted(arguments[1])
         reply = atomically(self._volume, partial(self._voter.answer, method, *arguments))
+        if is_new:  # In a copy, an entry that was not counted could stand for one that is missing.
+            with self._after_a_commit():
+                atomically(self._volume, self._rewrite_seat)
         return reply | arrivals.ages(reply) if method == "reserve" and reply != MOVED else reply
+
+    def _is_uncounted(self, key: str) -> bool:
+        with contextlib.suppress(Refused):
+            return bool(self._documents.counted) and not self._documents.get(key)
+        return False
 
     def _seat(self) -> Document:
         seat = self._voter.seat()
@@ -108,7 +117,9 @@ class Disk:
             seat = seat | {"lacks_a_drive": True}
         if self._documents.lacking():
             seat = seat | {"lacks_records": True}
-        return seat | {"has_moved": True} if self._documents.is_from_elsewhere(seat) else seat
+        if self._documents.is_from_elsewhere(seat):
+            seat = seat | {"moved_to": self._documents.place()}
+        return seat
 
     def _get(
         self,
@@ -431,7 +442,7 @@ def _manifest(version: str) -> str:
 
 
 def _place(where: str) -> str:
-    return hashlib.sha256(os.fsencode(os.path.realpath(where))).hexdigest()[:16]
+    return "/".join(map(hash_of_path, os.path.split(os.path.realpath(where))))
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:

@@ -25,7 +25,7 @@ class StoredDocuments:
     def __init__(
         self, volume: Volume, has_copies: bool = False, place: Callable[[], str] = str
     ) -> None:
-        self._volume, self._has_copies, self._place = volume, has_copies, place
+        self._volume, self._has_copies, self.place = volume, has_copies, place
         # A folder may be copied, or opened, at any moment. A machine's own disk has a server.
         self.counted = volume if isinstance(volume, Folder) and not has_copies else None
 
@@ -64,7 +64,7 @@ class StoredDocuments:
             count = len(list(self.names())) + (0 if forgives else self.lacking())
             document = document | {"names": count}
         if key == SEAT and len(Roster.of(document["roster"]).members) > 1:
-            document = document | {"place": self._place()}
+            document = document | {"place": self.place()}
         text = json.dumps(document, separators=(",", ":")).encode()
         if isinstance(self._volume, Folder):
             text = self._outgrowing(self._volume, key, text)
@@ -95,7 +95,7 @@ class StoredDocuments:
         return text
 
     def is_from_elsewhere(self, seat: Document) -> bool:
-        return "place" in seat and seat["place"] != self._place()
+        return "place" in seat and seat["place"] != self.place()
 
     def age(self, key: str) -> float:
         return self._volume.age(_path(key))

@@ -20,6 +20,7 @@ from skerry.io.store.protocol.terms import (
     Unfounded,
     ask,
     counter_of,
+    hash_of_path,
     stamp,
 )
 from skerry.io.store.protocol.voter import (
@@ -75,7 +76,7 @@ class View(NamedTuple):
         members = [member for member in self.roster.members if member not in without]
         members.sort(key=lambda member: member not in self.seats)
         by_machine: dict[str, str] = {}
-        others = sorted(x for x in self.seats if len(members) < 2 or self._is_listed(x))
+        others = sorted(x for x in self.seats if len(members) < 2 or self.is_listed(x))
         if self.racks:  # Racks are often given in order of name, and the votes must not run ahead.
             others.sort(key=lambda disk: zlib.crc32(disk.encode()))
         for disk in (*members, *others):
@@ -85,7 +86,7 @@ class View(NamedTuple):
             return self.wanted(without, (), machine_of)
         return tuple(sorted(self._spread(kept) if len(kept) > 1 else self.roster.members or kept))
 
-    def _is_listed(self, disk: str) -> bool:
+    def is_listed(self, disk: str) -> bool:
         """Whether a script would be told its address, whichever member's server it asked."""
         lists = (self.seats.get(member, {}).get("knows") for member in self.roster.members)
         return disk in self.roster.members or all(disk in names for names in lists if names)
@@ -182,9 +183,27 @@ def _need_no_copy(view: View) -> Procedure[None]:
     seats = {
         x: view.seats[x] for x in view.roster.members if view.seats.get(x, {}).get("caught_up")
     }
-    moved = [disk for disk, seat in seats.items() if "has_moved" in seat]
-    if not moved or 2 * len(moved) > len(seats):
+    moved = [disk for disk, seat in seats.items() if "moved_to" in seat]
+    was = {disk: _origin(disk, seat.get("place", "")) for disk, seat in seats.items()}
+    if 2 * len(moved) <= len(seats):
+        own = {was[disk] for disk in seats if disk not in moved}
+        if strangers := [disk for disk in moved if was[disk] not in own]:
+            yield from _need_no_news(view, strangers, list(seats))
         return
+    # The store itself has moved. Disks that are together now should have come from one place.
+    now = {disk: _origin(disk, seats[disk]["moved_to"]) for disk in moved}
+    for source, target in sorted({(was[disk], now[disk]) for disk in moved}):
+        together = [disk for disk in moved if now[disk] == target]
+        if 2 * len(some := [disk for disk in together if was[disk] == source]) <= len(together):
+            yield from _need_no_news(view, some, list(seats))
+
+
+def _origin(disk: str, place: str) -> str:
+    """What the places of a store's disks usually share: all but a disk's own name."""
+    return place.removesuffix(hash_of_path(disk))
+
+
+def _need_no_news(view: View, moved: Sequence[str], seats: Sequence[str]) -> Procedure[None]:
     # The moved are asked first, or a save that is being committed would pass for theirs alone.
     theirs = yield from ask(moved, "entries", view.roster)
     rest = yield from ask([x for x in seats if x not in moved], "entries", view.roster)
