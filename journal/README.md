@@ -901,5 +901,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second driver could take the name of a live job](bugs/name-free-between-commit-and-pin.md)
 - [A save that went around a lost disk kept its shard in memory](bugs/save-kept-the-shard.md)
 - [A rerun replaced its checkpoint with an empty one](bugs/rerun-emptied-its-checkpoint.md)
+- [Skerry's own operations were taken for the user's functions](bugs/own-operations-taken-for-the-users.md)
 - [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)

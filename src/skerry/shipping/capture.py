@@ -17,6 +17,7 @@ import numpy as np
 from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
+from skerry.shipping.closed import is_closed
 from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
 from skerry.shipping.pickling.numba_functions import OutOfDate
@@ -43,6 +44,7 @@ class Captured:
     blob: bytes = field(repr=False)
     # Skerry's own code is not checked. A tested package's ufunc is audited, but has no checksums.
     kind: Kind = "user's"
+    is_closed: bool = field(default=False, compare=False)  # only the driver knows; see `closed`
 
     @property
     def __name__(self) -> str:
@@ -53,11 +55,12 @@ class Captured:
         cls, function: Callable[..., Any], name: str | None = None, kind: Kind = "user's"
     ) -> Self:
         name = name or name_of(function)
-        blob, sources = _pickled(function, name, cls.declared())
+        blob, sources, has_users_code = _pickled(function, name, cls.declared())
+        closed = not has_users_code and (kind != "user's" or is_closed(function))
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
-        captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob, kind)
+        captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob, kind, closed)
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources))
         return captured
@@ -137,7 +140,7 @@ class Plain(Captured):
             _OnlyLibraries(file, pickle.HIGHEST_PROTOCOL).dump(function)
         except (pickle.PicklingError, AttributeError, TypeError):
             return None
-        return cls(name_of(function), file.getvalue(), "ours")
+        return cls(name_of(function), file.getvalue(), "ours", is_closed=True)
 
     def __call__(self, *operands: Any) -> Any:
         with _FailingAlone(self.name):
@@ -177,7 +180,7 @@ def pickled_setup(setup: Callable[[], object] | None, declared: Declared) -> byt
 
 def _pickled(
     function: Any, name: str, declared: Declared, *, is_setup: bool = False
-) -> tuple[bytes, list[Any]]:
+) -> tuple[bytes, list[Any], bool]:
     try:
         return dumps(function, declared, is_setup=is_setup)
     except OutOfDate as error:

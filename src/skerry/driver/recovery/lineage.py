@@ -9,6 +9,7 @@ from typing import Any
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.verdicts import Application
+from skerry.shipping.capture import Captured
 from skerry.units import MiB
 from skerry.worker.fault_votes import runs_users_code
 
@@ -39,13 +40,25 @@ def is_safe(node: Node) -> bool:
     return any((x.name is None or x.pin) and not x.is_doubted for x in node.sources)
 
 
+def may_read_anything(node: Node) -> bool:
+    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
+    if not runs_users_code(node.step):
+        return False
+    # A ufunc is part of its kernel. Any other function is within the first argument.
+    ufunc = getattr(getattr(node.step, "kernel", None), "captured", None)
+    found = ufunc or next(iter(node.arguments), None)
+    while not (found is None or isinstance(found, Captured)):
+        found = getattr(found, "function", None)
+    return found is None or not found.is_closed
+
+
 def reads_files(node: Node, by_functions: bool = False) -> bool:
     """Whether it could be had again only from the user's files, which nothing pins. If
     `by_functions`, any function of the user's is taken to read some."""
     return any(
         x.came_from_files
         or (x.step.is_file and not x.step.stays_loaded)
-        or (by_functions and runs_users_code(x.step))
+        or (by_functions and may_read_anything(x))
         for x in ancestors([node], is_safe)
         if not is_safe(x)
     )

@@ -88,9 +88,12 @@ _HOSTS = {
 reducers: list[Callable[[contextlib.ExitStack], Callable[[Any], Any] | None]] = []
 
 
-def dumps(function: Any, declared: Declared, *, is_setup: bool = False) -> tuple[bytes, list[Any]]:
-    """The snapshot, and the random generators and iterators that the function holds. A mesh's
-    `setup` finds packages as a fresh import leaves them, so that what it changes there stays."""
+def dumps(
+    function: Any, declared: Declared, *, is_setup: bool = False
+) -> tuple[bytes, list[Any], bool]:
+    """The snapshot, the random generators and iterators that the function holds, and whether any
+    of the user's code goes with it, as a patch does. A mesh's `setup` finds packages as a fresh
+    import leaves them, so that what it changes there stays."""
     first = _Pickler(declared, is_setup=is_setup)
     try:
         blob = first.pickled(function)
@@ -110,7 +113,7 @@ def dumps(function: Any, declared: Declared, *, is_setup: bool = False) -> tuple
     # Only once all that it holds has been met is it known which arrays share memory.
     if spans := views.spans_of(first.arrays.values()):
         blob = _Pickler(declared, spans, is_setup=is_setup).pickled(function)
-    return blob, first.sources
+    return blob, first.sources, first._has_users_code or bool(first._classes or first._modules)
 
 
 def is_unchanged(function: Any, blob: bytes) -> bool:

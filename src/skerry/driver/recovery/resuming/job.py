@@ -16,10 +16,11 @@ from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
 from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.recovery import cancelling, checkpoints
-from skerry.driver.recovery.lineage import Source
+from skerry.driver.recovery.lineage import Source, may_read_anything
 from skerry.driver.recovery.resuming import keys
 from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
+from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.disks.keys import split_version
 from skerry.io.store.pins import Pin
@@ -44,15 +45,17 @@ _log = logging.getLogger("skerry")
 class Job:
     _earlier_pin: Pin | None  # of the last run's checkpoint
 
-    def __init__(self, program: Program, name: str, settings: object) -> None:
-        """`settings` is all that decides a step's bits, besides the step and its operands."""
+    def __init__(self, program: Program, name: str, settings: object, is_prepared: bool) -> None:
+        """`settings` is all that decides a step's bits, besides the step and its operands. If
+        `is_prepared`, a `setup` or `imports` may have changed the workers' packages in any way."""
         assert program.checkpoints
-        self._program, self._name = program, name
+        self._program, self._name, self._is_prepared = program, name, is_prepared
         self._lineage, self._restartable = (
             program.checkpoints.lineage,
             program.checkpoints.restartable,
         )
         self._store, self._check = saving.store_of(program), saving._check(program)
+        keys.import_lazy_modules()
         root = keys.digest((program.mesh, program.policy, settings))
         assert root
         self._root = root.bits
@@ -285,7 +288,11 @@ class Job:
     def _key(self, node: Node) -> bytes:
         """Empty if the node has no dependable identity."""
         step, arguments = node.step, node.arguments
-        if step.foreign or not all(operands := [x.key for x in node.operands]):
+        if step.foreign and may_read_anything(node):
+            return b""
+        if self._is_prepared and any(type(x) is Application for x in arguments[:1]):
+            return b""
+        if not all(operands := [x.key for x in node.operands]):
             return b""
         if step not in self._steps:
             self._steps[step] = keys.digest(step)

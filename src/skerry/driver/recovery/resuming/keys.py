@@ -7,11 +7,14 @@ step is covered at once, and one that varies from run to run can only cost time.
 import contextlib
 import functools
 import hashlib
+import io
 import marshal
 import os
 import pickle
+import pickletools
 import platform
 import sys
+from importlib import import_module
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -20,10 +23,13 @@ from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
 from skerry.shipping.capture import Captured
+from skerry.shipping.environment.option_table import TABLE
+from skerry.shipping.importing import Imports
 from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
 LENGTH = 24  # bytes
+_SNAPSHOT = Imports.__module__.encode()  # Each names this in its first bytes.
 
 
 class Digest(NamedTuple):
@@ -45,6 +51,14 @@ def digest(thing: object) -> Digest | None:
 
 def joined(*parts: Any) -> bytes:
     return hashlib.sha256(b"".join(parts)).digest()[:LENGTH]
+
+
+def import_lazy_modules() -> None:
+    """A function's snapshot has the options of each imported module. NumPy imports some of its own
+    at their first use, which comes later in a run that has less to do."""
+    for module in (x for x in TABLE if package_of(x) == "numpy"):
+        with contextlib.suppress(ImportError):
+            import_module(module)
 
 
 def software(instruction_set: str | None) -> object:
@@ -71,10 +85,12 @@ class _Pickler(pickle.Pickler):
         home = x.__name__ if kind is ModuleType else callable(x) and getattr(x, "__module__", None)
         if package_of(home or kind.__module__) not in LISTED:
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
-        if kind is Application or (kind is Captured and x.kind != "ours"):
+        if kind is Captured and not x.is_closed:
             raise pickle.PicklingError("nobody can know all that a user's function depends on")
         if kind is Captured:
-            return _as(kind, x.name, x.blob)
+            return _as(kind, x.name, x.kind, *_of_snapshot(io.BytesIO(x.blob)))
+        if kind is Application:  # Its number and its share of the audit change no bits.
+            return _as(kind, x.function)
         if kind is FunctionType and "<" in x.__qualname__:
             cells = [cell.cell_contents for cell in x.__closure__ or ()]
             return _as(home, marshal.dumps(x.__code__, 2), cells, x.__defaults__, x.__kwdefaults__)
@@ -101,6 +117,31 @@ def _cached_properties(kind: type) -> frozenset[str]:
     ours = (base for base in kind.__mro__ if package_of(base.__module__) == "skerry")
     members = (item for base in ours for item in vars(base).items())
     return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
+
+
+def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
+    """Which packages are imported by now is a matter of timing, and `software` has their versions.
+    So one that has none of its options changed is left out."""
+    imports, (surroundings, options) = pickle.load(blob), pickle.load(blob)
+    folders = [x._replace(from_elsewhere=()) for x in surroundings.open_folders]
+    return (
+        *(imports._replace(versions={}), surroundings._replace(open_folders=folders)),
+        *({module: own for module, own in options.items() if own}, _of_pickles(blob.read())),
+    )
+
+
+def _of_pickles(data: bytes) -> object:
+    """They may hold another snapshot, as xarray's wrapper holds that of the user's function."""
+    if _SNAPSHOT not in data:
+        return data
+    file, parts = io.BytesIO(data), list[object]()
+    while file.tell() < len(data):
+        for code, x, _ in pickletools.genops(file):
+            if type(x) is bytes and _SNAPSHOT in x[:64]:
+                parts.append(_of_snapshot(io.BytesIO(x)))
+            elif code.name != "FRAME":
+                parts.append((code.code, x))
+    return parts
 
 
 def _of_file(watched: Watched) -> bytes:
