@@ -902,5 +902,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save that went around a lost disk kept its shard in memory](bugs/save-kept-the-shard.md)
 - [A rerun replaced its checkpoint with an empty one](bugs/rerun-emptied-its-checkpoint.md)
 - [Skerry's own operations were taken for the user's functions](bugs/own-operations-taken-for-the-users.md)
+- [A handler that put Ctrl-C back lost the checkpoint](bugs/handler-that-put-ctrl-c-back.md)
+- [A signal while the mesh opened lost the checkpoint](bugs/signal-while-the-mesh-opened.md)
 - [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)

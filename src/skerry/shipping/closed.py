@@ -16,6 +16,7 @@ from skerry.shipping.pickling.pickler import is_tested_ufunc
 # The code of these modules and packages only computes, or calls what it holds.
 _COMPUTING = (
     "skerry.integrations.for_flox.",
+    "skerry.integrations.for_scipy_stats.",
     "skerry.integrations.xarray.adjustments.",
     "skerry.ops.",
     "skerry.shipping.capture.",

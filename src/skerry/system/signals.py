@@ -26,6 +26,7 @@ _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("
 _LOCKING |= {"Condition._acquire_restore"}
 _PAUSE = 0.01  # seconds before a signal is sent again
 _Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
+_handled = set[int]()  # those seen to have a handler of the script's, since arrivals were counted
 _sigaction = ctypes.PyDLL(None).sigaction
 
 
@@ -147,6 +148,12 @@ def _unwrapped(handler: Any) -> Any:
     return handler
 
 
+def _is_scripts(handler: Any) -> bool:
+    while isinstance(handler, (_Carrier, _Diversion)):
+        handler = handler.handler
+    return callable(handler) and handler is not signal.default_int_handler
+
+
 def carry_errors(lock: object) -> dict[int, _Carrier]:
     """Until `stop_carrying`, a handler's error comes inside an `Unwinding` while `lock` is held.
 
@@ -156,6 +163,8 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
     for number in _SIGNALS:
         handler = _signal.getsignal(number)
         if callable(handler) and handler is not signal.default_int_handler:
+            if _is_scripts(handler):
+                _handled.add(number)
             if not _may_interrupt(handler):
                 continue
             if threading.current_thread() is not threading.main_thread():
@@ -210,11 +219,16 @@ class _Arrivals:
         have: only the main thread can ask for that pipe, and an event loop may have it."""
         self._pipe = self._pipe or os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         handlers = {number: _unwrapped(_signal.getsignal(number)) for number in _SIGNALS}
-        come = set() if _wakes(self._pipe[1]) else {k for k, x in handlers.items() if callable(x)}
+        now = {k for k, x in handlers.items() if _is_scripts(x)}
+        handled = now | _handled  # A handler may have put the usual one back.
+        _handled.clear()
+        _handled.update(now)
+        come = set() if _wakes(self._pipe[1]) else set(handled)
         with contextlib.suppress(BlockingIOError):
             come.update(os.read(self._pipe[0], 2**20))
         self._count += any(
-            handlers[k] is not signal.default_int_handler for k in come & {*handlers}
+            k in handled or handlers[k] is not signal.default_int_handler
+            for k in come & {*handlers}
         )
         return self._count
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import resource
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -47,6 +48,7 @@ with sk.Mesh(2, store=sys.argv[1], resume="job") as mesh:
 OURS = [
     "sk.scipy.ndimage.maximum_filter(x, k + 1)",
     "sk.scipy.stats.moment(x, k + 1)",
+    "d.groupby(d.t // (k + 3)).median()",
     "gsw.rho(x, x, k)",
     "scipy.special.jv(k, x)",
     "d.polyfit('t', k).polyfit_coefficients",
@@ -62,6 +64,11 @@ USERS = [
 
 class Bug(Exception):
     """Ends a first run."""
+
+
+def has_checkpoint():
+    command = [sys.executable, "-m", "skerry", "store", "ls", store()]
+    return "resume/job" in subprocess.run(command, capture_output=True, text=True).stdout
 
 
 @case("promise")
@@ -111,6 +118,62 @@ def own_operations_are_reused_unless_changed_or_given_the_users_code():
     for text in USERS:
         assert second[text][:2] == [False, True], (text, second)
         assert second[text][2] != first[text][2], text
+
+
+@case("promise")
+def close_keeps_the_checkpoint_after_a_handler_that_puts_ctrl_c_back():
+    """P222. A first Ctrl-C asks the loop to stop, and its handler lets a second stop it at once."""
+
+    def stop_soon(*_):
+        stops.append(True)
+        if TRIGGER:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+
+    stops = []
+    signal.signal(signal.SIGINT, stop_soon)
+    mesh = sk.Mesh(1, store=store(), resume="job")
+    float(sk.ones(9).sum())
+    signal.raise_signal(signal.SIGINT)
+    assert stops
+    mesh.close()
+    assert has_checkpoint(), "the checkpoint was removed"
+
+
+@case("promise")
+def close_keeps_the_checkpoint_after_a_signal_while_the_mesh_opened():
+    """P222. A second run is told to stop while it opens, as in a queue. It does nothing, closes,
+    and so removes the first run's checkpoint."""
+    with contextlib.suppress(Bug), sk.Mesh(1, store=store(), resume="job") as mesh:
+        float(sk.ones(9).sum())
+        mesh.release()
+        raise Bug
+    stops = []
+    signal.signal(signal.SIGALRM, lambda *_: stops.append(True))
+    if TRIGGER:
+        signal.setitimer(signal.ITIMER_REAL, 0.01)
+    mesh = sk.Mesh(1, store=store(), resume="job")
+    if not TRIGGER:
+        signal.raise_signal(signal.SIGALRM)
+    assert stops  # So the job's loop makes no turn.
+    mesh.close()
+    assert has_checkpoint(), "the first run's checkpoint was removed"
+
+
+@case("promise")
+def handler_of_ctrl_c_counts_only_for_the_mesh_that_it_was_set_under():
+    """P222. It is set for the loop alone. The next job catches a plain Ctrl-C, and finishes."""
+    mesh = sk.Mesh(1, store=store(), resume="job")
+    signal.signal(signal.SIGINT, lambda *_: None)
+    float(sk.ones(9).sum())
+    signal.raise_signal(signal.SIGINT)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    mesh.close()
+    assert has_checkpoint(), "the checkpoint was removed"
+    mesh = sk.Mesh(1, store=store(), resume="job")
+    with contextlib.suppress(KeyboardInterrupt):
+        signal.raise_signal(signal.SIGINT)
+    mesh.close()
+    assert not has_checkpoint(), "a finished job left its checkpoint"
 
 
 if __name__ == "__main__":
