@@ -402,6 +402,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
 - [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
 - [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md)
+- [A function on trial could not pickle an object of a module that it imports](bugs/function-on-trial-could-not-pickle-its-own-classes.md)
+- [`generic_filter` left made-up data in the user's function](bugs/scipy-tried-the-users-own-function.md)
+- [A trial left made-up data in a module that it was the first to import](bugs/trial-spoilt-a-module-that-it-was-first-to-import.md)
 - [Times behaved unlike NumPy's beside xarray and pandas](bugs/times-unlike-numpys-in-xarray.md)
 - [Variables and PyYAML's tables did not reach the workers](bugs/state-that-stayed-in-the-script.md)
 - [A second run gave the stale result of a function](bugs/stale-results-of-functions.md).

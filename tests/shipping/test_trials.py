@@ -68,16 +68,41 @@ def package(tmp_path, monkeypatch):
         "from . import notes; seen = notes.seen",
         "seen = importlib.import_module('tried.notes').seen",
         "seen = __import__('tried.notes').notes.seen",
+        "import tried.notes; seen = sys.modules['tried.notes'].seen",
     ],
 )
 def test_the_copy_imports_copies(mesh, package, statement):
     tried = package(statement)
     y = sk.map_blocks(tried.noting, sk.full(8, 5.0))
     assert tried.notes.seen == []
+    assert type(tried) is type(tried.notes) is type(sys)
     assert y.max() == 1
 
 
 def test_a_trial_that_has_reached_the_real_module_says_so(mesh, package):
-    tried = package("import tried.notes; seen = sys.modules['tried.notes'].seen")
+    tried = package("import tried.notes; seen = vars(sys.modules['tried.notes'])['seen']")
     with pytest.raises(RuntimeError, match="made-up data"):
         sk.map_blocks(tried.noting, sk.full(8, 5.0))
+
+
+@pytest.mark.parametrize(
+    "statement", ["from .notes import seen", "from . import notes; seen = notes.seen"]
+)
+def test_a_module_that_the_trial_was_first_to_import_is_imported_anew(mesh, package, statement):
+    tried = package(statement)
+    del sys.modules["tried.notes"], tried.notes
+    y = sk.map_blocks(tried.noting, sk.full(8, 5.0))
+    assert tried.notes.seen == []
+    assert y.max() == 1
+
+
+@pytest.mark.parametrize("name", ["generic_filter", "generic_filter1d", "vectorized_filter"])
+def test_scipy_tries_a_copy(mesh, name):
+    seen, size = [], "filter_size" if name.endswith("1d") else "size"
+
+    def remembering(window, out=None, axis=None):
+        seen.append(window.max())
+        return window.max(axis)
+
+    getattr(sk.scipy.ndimage, name)(sk.ones((8, 16)), remembering, **{size: 3})
+    assert seen == []

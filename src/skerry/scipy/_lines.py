@@ -4,6 +4,7 @@ The driver makes the call once, on one made-up line. That raises SciPy's errors 
 and shows the form of the result. With no dimension whole, this is an elementwise function.
 """
 
+import functools
 import math
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -144,18 +145,27 @@ def made_up(call: Call, operands: Operands) -> dict[Slot, np.ndarray]:
 
 
 def trial(call: Call, samples: Mapping[Slot, Any]) -> Any:
+    """A user's function is tried as a copy, since it may remember what it has seen."""
+    bare = call.having(dict.fromkeys(samples))
+    run: Callable[..., Any] = functools.partial(_called_with, bare)
+    if any(map(_is_users, [bare.function, *bare.given.values()])):
+        run = Captured.of(run, call.__name__).on_trial
     try:
         with (
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),
             np.errstate(all="ignore"),
         ):
-            return foreign.watched(call.having(samples), running().look)
+            return foreign.watched(functools.partial(run, samples), running().look)
     except MeshError:
         raise
     except Exception as error:
         shapes = ", ".join(str(x.shape) for x in samples.values())
         error.add_note(f"{call.__name__} was tried on made-up data of shape {shapes}")
         raise
+
+
+def _called_with(call: Call, samples: Mapping[Slot, Any]) -> Any:
+    return call.having(samples)()
 
 
 def prepared(call: Call, operands: Iterable[Slot]) -> Call:

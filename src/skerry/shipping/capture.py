@@ -78,15 +78,8 @@ class Captured:
         """On the driver, just after the capture: call a copy, so that nothing which the function
         remembers of made-up operands reaches the script or a worker."""
         snapshot = Snapshot(self.blob, is_on_trial=True)
-        has_changed = snapshot.watch_originals()
-        with _FailingAlone(self.name), snapshot.entered():
-            returned = snapshot.function(*operands, **keywords)
-        if has_changed():
-            raise RuntimeError(
-                f"one of your modules changed while {self.name} was tried, so it may hold made-up "
-                f"data. Reload it"
-            )
-        return returned
+        with _FailingAlone(self.name), snapshot.tried(self.name):
+            return snapshot.function(*operands, **keywords)
 
     def __reduce__(self) -> Any:
         original = _is_recapturing.get() and self._original

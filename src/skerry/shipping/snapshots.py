@@ -12,7 +12,7 @@ import re
 import sys
 import threading
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -92,7 +92,7 @@ class Snapshot:
         imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
         self._surroundings = opening.surroundings
-        self._by_value = imports.by_value
+        self._by_value, self._declared = imports.by_value, imports.declared
         self._options: dict[str, Options] = {}
         # It must not refer to this snapshot, or a function's tables would wait for the collector.
         set_options = functools.partial(_set_options, self._options)
@@ -147,9 +147,18 @@ class Snapshot:
             self._importer.require_version(name)
         return more
 
-    def watch_originals(self) -> Callable[[], bool]:
-        """On trial: what the copy could still reach in the script, as through `sys.modules`."""
-        return trial_imports.watch(self._modules if self._imports_own else {})
+    @contextlib.contextmanager
+    def tried(self, name: str) -> Iterator[None]:
+        """Enter it on trial, and watch what the copy could still reach in the script."""
+        with _lock, trial_imports.renewing(self._declared):
+            has_changed = trial_imports.watch(self._modules if self._imports_own else {})
+            with self.entered():
+                yield
+            if has_changed():
+                raise RuntimeError(
+                    f"one of your modules changed while {name} was tried, so it may hold made-up "
+                    f"data. Reload it"
+                )
 
     @property
     def is_entered(self) -> bool:
@@ -175,6 +184,8 @@ class Snapshot:
             is_beside_threads.set(True)
             if self._modules:
                 trial_imports.redirect(self._modules, undo)
+            if self._imports_own:
+                trial_imports.forward(self._modules, undo)
             return
         _use_filters(self._filters, undo)
         if is_beside_threads.get():

@@ -6,17 +6,19 @@ ones. The script's other threads must go on getting those, so `sys.modules` stay
 
 import builtins
 import contextlib
+import importlib
 import sys
 import threading
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from importlib.util import resolve_name
 from types import ModuleType
 from typing import Any
 
 from skerry.shipping.importing import wrap
+from skerry.shipping.packages import Declared
 from skerry.shipping.pickling.fingerprints import Digester
 from skerry.shipping.pickling.namespaces import Unsent
-from skerry.shipping.pickling.owners import attributes_of, is_ordinary, package_of
+from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users, package_of
 
 
 def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) -> None:
@@ -47,6 +49,59 @@ def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) ->
 
     wrap(builtins, "__import__", on_import, undo)
     wrap(sys.modules["importlib._bootstrap"], "_gcd_import", on_import_module, undo)
+
+
+def forward(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) -> None:
+    """`pickle` looks in `sys.modules`, and must find there the classes that the copy imports."""
+    for name, stand_in in stand_ins.items():
+        if type(real := sys.modules.get(name)) is ModuleType:
+            undo.callback(setattr, real, "__class__", ModuleType)
+            real.__class__ = _forwarding(vars(stand_in), threading.get_ident())
+
+
+def _forwarding(copies: dict[str, Any], thread: int) -> type[ModuleType]:
+    """A class for a real module, by which one thread gets its stand-in's attributes."""
+
+    class Forwarding(ModuleType):
+        def __getattribute__(self, name: str) -> Any:
+            return copies[name] if is_forwarded(name) else super().__getattribute__(name)
+
+        def __setattr__(self, name: str, value: Any) -> None:
+            if is_forwarded(name):
+                copies[name] = value
+            super().__setattr__(name, value)  # It may be a signal's handler that sets it.
+
+    def is_forwarded(name: str) -> bool:
+        was_sent = is_ordinary(name) and name in copies and type(copies[name]) is not Unsent
+        return was_sent and threading.get_ident() == thread
+
+    return Forwarding
+
+
+@contextlib.contextmanager
+def renewing(declared: Declared) -> Iterator[None]:
+    """A user's module that the copy is the first to import has no stand-in, and would be sent with
+    what it remembers. So that one is dropped, and after a trial that succeeds it is imported anew.
+    """
+    thread, loaded = threading.get_ident(), list[str]()
+
+    def on_load(run: Callable[..., ModuleType], name: str, *more: Any) -> ModuleType:
+        if threading.get_ident() == thread and name not in sys.modules:
+            loaded.append(name)
+        return run(name, *more)
+
+    try:
+        with contextlib.ExitStack() as undo:
+            wrap(sys.modules["importlib._bootstrap"], "_find_and_load", on_load, undo)
+            yield
+    finally:
+        names = [x for x in dict.fromkeys(loaded) if is_users(x) and not declared.covers(x)]
+        for name in names:
+            parent, _, child = name.rpartition(".")
+            if sys.modules.pop(name) is attributes_of(parent).get(child):
+                del attributes_of(parent)[child]
+    for name in names:
+        importlib.import_module(name)
 
 
 def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
