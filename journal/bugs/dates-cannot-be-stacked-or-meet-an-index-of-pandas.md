@@ -23,6 +23,10 @@ The stacking functions, `append`, `insert`, `array`, `//=` and `%=` take times. 
 
 One more patch of pandas.
 
+## Side effects
+
+The changes to `api/times.py` at first refused two calls that had worked: `np.insert` of a duration into integers, and a list of integers as `where=` with a NumPy `out`. Both are cast as NumPy casts them.
+
 ## Tests
 
 `tests/api/cases_numpys_ways.py`: `dates_cannot_be_stacked_or_meet_an_index_of_pandas`. The siblings are in `tests/api/test_numpys_ways.py`.

@@ -20,7 +20,13 @@ operand for a plain array. The control has no zero.
 `api/masked.py` raises where NumPy would mask some of the result: for a zero divisor of the four divisions, and for any result of `/`, `//` or `**` that is not finite.
 To refuse every masked array would have been simpler, but would stop `x * area` with an area from netCDF4, which is right today.
 
-Any other result is a plain array, where NumPy's is a masked one with nothing masked. So a later step, such as the logarithm of its zeros, gives what it gives for a plain array.
+Any other result is a plain array, where NumPy's is a masked one with nothing masked. So a later step, such as the logarithm of its zeros, gives what it gives for a plain array: [that is open](product-with-a-masked-array-is-plain.md).
+
+A second model tester found two faults in this fix:
+
+- `sk.divide` and its kin passed the check by. They now make it themselves.
+- A `DataArray` with NaN could not be divided, though xarray's answer has no mask to lose. A patch to `Variable._binary_op` now gives that answer for floats: NaN wherever the result is not finite.
+  To let every operand's NaN pass would have needed no patch, but NumPy's mean of a bare quotient skips them, and ours would not.
 
 ## Cost
 
@@ -28,4 +34,4 @@ Such a division or power waits for the workers.
 
 ## Tests
 
-`tests/api/cases_numpys_ways.py`: `dividing_by_a_masked_array_with_nothing_masked_gives_infinities`. The siblings are in `tests/api/test_numpys_ways.py`.
+`tests/api/cases_numpys_ways.py`: `dividing_by_a_masked_array_with_nothing_masked_gives_infinities`, `our_own_divide_does_not_drop_the_mask_of_a_division_by_zero` and `a_data_array_with_land_can_be_divided_by_a_variable_of_netcdf4s`. The siblings are in `tests/api/test_numpys_ways.py`.

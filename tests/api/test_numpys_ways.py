@@ -64,6 +64,8 @@ def test_what_is_built_on_the_evaluators(mesh):
         *("x / ma([0, 1, 2])", "x // ma([0, 1, 2])", "k % ma([0, 1, 2, 3])", "x / ma(0.0)"),
         *("k // ma([0, 1, 2, 3])", "x ** ma([0.5] * 3)", "gaps / ma([1, 2, 3, 4])"),
         *("np.divide(ma([1, 2, 3]), x - 4)", "np.fmod(x, ma([0, 1, 2]))"),
+        *(f"xp.{name}(x, ma([0, 1, 2]))" for name in ("divide", "floor_divide", "mod", "fmod")),
+        "np.divide(x, ma([0, 1, 2]), where=[False, True, True], out=None)",
     ],
 )
 def test_a_result_that_numpy_would_mask_is_refused(mesh, line):
@@ -88,6 +90,11 @@ def test_the_masks_in_a_list_of_maps_are_not_dropped(mesh, line):
     [
         *("x / ma([3, 1, 2])", "x * ma([0, 1, 2])", "x ** ma([0, 1, 2])", "k // ma([1, 2, 3, 4])"),
         *("np.divide(gaps, ma([1, 2, 3, 4]))", "x.__itruediv__(ma([0, 1, 2]))"),
+        *("xp.divide(gaps, ma([1, 2, 3, 4]))", "xp.divide(x, ma([0, 1, 2]), out=x)"),
+        "np.divide(x, ma([0, 1, 2]), where=[False, True, True], out=xp.zeros(3))",
+        *(f"xr.DataArray(gaps) {sign} ma([0, 1, 2, 3])" for sign in ("/", "//", "**")),
+        "xr.Variable('x', x - 4).__rtruediv__(ma([1, 2, 3]))",
+        "xr.DataArray(x.astype('f4')) ** ma([0.5] * 3, 'f4')",
     ],
 )
 def test_a_masked_array_that_masks_nothing_is_a_plain_one(mesh, line):
@@ -125,6 +132,8 @@ def test_every_ufunc_takes_its_options(mesh, line):
         *("steps + t", "days - t", "d % steps", "pd.Series(days) + d", "np.subtract(t, days)"),
         *(f"(t.__iadd__({x}), t)[1]" for x in ("steps", "pd.Series(steps)", "xr.DataArray(d)")),
         "np.add(t, d, out=days.values.copy(), where=d > d[2])",
+        "np.add(t, d, out=days.values.copy(), where=[1, 0, 2, 0])",
+        *(f"np.insert(xp.arange(3), 1, {x})" for x in ("np.timedelta64(3, 'D')", "d", "d[0]")),
     ],
 )
 def test_times_are_joined_and_meet_pandas(mesh, line):

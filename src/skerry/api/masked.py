@@ -9,28 +9,29 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api.arguments import Function
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions import elementwise
+from skerry.api.wrappers import unmasked
 from skerry.driver.data import transfers
 
 # These mask a division by zero.
-_DIVISIONS = np.divide, np.floor_divide, np.remainder, np.fmod
-# As operators, these also mask whatever is not finite.
-_OPERATORS = elementwise.divide, elementwise.floor_divide, elementwise.power_operator
+DIVISIONS = np.divide, np.floor_divide, np.remainder, np.fmod
 
 
-def check_operator(function: Function, a: Any, b: Any, result: Array) -> None:
-    """Raise if NumPy's operator would have masked some of `result`."""
-    check_ufunc(getattr(function, "ufunc", None), (a, b))
-    if function in _OPERATORS and any(map(np.ma.isMaskedArray, (a, b))):
+def plain(x: Any) -> Any:
+    """An operand, for a result that has no mask in NumPy either."""
+    return np.asarray(unmasked(x)) if isinstance(x, np.ma.MaskedArray) else x
+
+
+def check_finite(a: Any, b: Any, result: Array) -> None:
+    """Raise if NumPy's `/`, `//` or `**` would have masked some of `result`."""
+    if any(map(np.ma.isMaskedArray, (a, b))):
         _refuse_any(~np.isfinite(result))
 
 
 def check_ufunc(ufunc: np.ufunc | None, operands: Sequence[Any]) -> None:
     """Raise if NumPy's ufunc would mask some of a new result."""
-    if ufunc in _DIVISIONS and any(map(np.ma.isMaskedArray, operands)):
+    if ufunc in DIVISIONS and any(map(np.ma.isMaskedArray, operands)):
         divisor = operands[1] if isinstance(operands[1], Array) else np.asarray(operands[1])
         _refuse_any(~divisor.astype(bool))
 

@@ -135,9 +135,9 @@ def _appended(call: _Call) -> Array:
 
 
 def _inserted(call: _Call) -> Any:
-    if dtype := time_dtype(call["arr"]):
-        call["values"] = _ticks(call["values"], dtype)
-    return _moved(call)
+    x = call["arr"] = _array(call["arr"])
+    call["values"] = _ticks(call["values"], x.dtype)
+    return _moved(call) if time_dtype(x) else call()
 
 
 def _copied(call: _Call) -> Any:
@@ -205,7 +205,9 @@ def _each(
         return result if where is True else elementwise.where(where, result, np.zeros_like(result))
     ticks = ticks_of(result.astype(out.dtype, casting="same_kind"))
     if not isinstance(out, Array):
-        ticks, where = np.asarray(ticks), np.asarray(where)
+        # NumPy takes a list of numbers for their truth, and refuses an array of them.
+        where = np.asarray(where, where.dtype if isinstance(where, (Array, np.ndarray)) else bool)
+        ticks = np.asarray(ticks)
     # One call reads and writes `out`, as another thread may be writing its other elements.
     np.copyto(ticks_of(out), ticks, where=where)
     return out

@@ -7,6 +7,7 @@ import copy
 import functools
 import itertools
 import math
+import operator
 import traceback
 from collections.abc import Mapping
 from contextvars import ContextVar
@@ -16,7 +17,7 @@ import numpy as np
 import xarray
 from xarray.core import indexing
 
-from skerry.api import times, trends
+from skerry.api import masked, times, trends
 from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
@@ -154,6 +155,22 @@ def _from_dask(x: Any, mesh: Any) -> Any:
         return x
     computed = x.compute()
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
+
+
+def _meets_masked(args: Any, kwargs: Any) -> bool:
+    return any(isinstance(x, np.ma.MaskedArray) for x in args) and array_in(args) is not None
+
+
+@wraps("xarray.core.variable:Variable._binary_op", applies=_meets_masked)
+def _masked_arithmetic(
+    original: Function, self: Any, other: Any, f: Any, *args: Any, **kwargs: Any
+) -> Any:
+    """NumPy masks whatever these operators give that is not finite, and xarray puts NaN there."""
+    if f in (operator.truediv, operator.floordiv, operator.pow):
+        result = original(self, masked.plain(other), f, *args, **kwargs)
+        if isinstance(x := result.data, Array) and x.dtype.kind == "f":
+            return result.copy(deep=False, data=np.where(np.isfinite(x), x, np.nan))
+    return original(self, other, f, *args, **kwargs)
 
 
 @wraps("xarray.core.groupby:GroupBy._binary_op")

@@ -1,0 +1,18 @@
+# A division that skips a masked array's zeros is refused
+
+Kind: promise. State: open.
+
+Found by a model's review of [the fix for masked divisors](dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
+
+## How it shows, and why
+
+`np.divide(x, depth, where=nonzero)`, with a masked array and no `out`, raises `TypeError`. 444eece gave the right quotients at the chosen places, and zeros at the others.
+
+## What was weighed
+
+The plain fix is to check only the chosen places. But NumPy masks a zero divisor even where it is not chosen: for ones over `[2, 0, 2]` its mean is 0.5, and ours would be 1/3, with no error.
+So the refusal stays until a result can carry a mask. With `out=`, or with `depth.filled()`, the call runs.
+
+## Still failing
+
+`tests/api/cases_numpys_ways.py`: `a_division_that_skips_a_masked_arrays_zeros_is_refused`.
