@@ -595,6 +595,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [A cancel left a context manager's lock held](bugs/cancel-left-a-lock-held.md).
 - [A trial's program outlasted a dead worker](bugs/trials-copy-outlasted-a-dead-worker.md)
 - [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
 - [One slow or switched-off voter held up every save](bugs/slow-voter-held-every-save.md)
@@ -705,6 +706,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
 - [More memory can refuse a program that loads an array](bugs/unasked-array-is-not-given-up.md).
 - [Two drivers held one name, and a checkpoint went too soon](bugs/two-drivers-hold-one-name.md).
+- [Successors failed once a restart had replayed a function](bugs/successor-after-a-replay.md).
+- [Successors failed after a dropped result of SciPy's](bugs/successor-after-our-own-function.md).
 - [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
 - [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
@@ -756,7 +759,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A product of two matrices added just two shards](bugs/product-at-its-bound.md)
 - [A repair that could not give a silent save up doomed it](bugs/half-abandoned-save.md)
 - [A file is refused if its appender notes the new step just as it is being opened](bugs/appenders-attribute-refused.md)
-- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md).
+- [Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import](bugs/cancel-waits-for-enter-or-import.md). **Open.**
 - [A cancelled Slurm job is submitted again if the controller is slow](bugs/cancelled-job-and-slow-controller.md)
 - [A worker does not know the units that cf-xarray has taught Pint](bugs/cf-units-not-imported.md)
 - [Ctrl-C loses an array that came from a large `asarray`](bugs/ctrl-c-lost-an-asarray.md)

@@ -14,7 +14,7 @@ The worker raised the cancellation wherever the signal landed: in a `__del__`, w
 
 ## Fix
 
-It is not raised beneath a finaliser, within xarray's locks, or in the very frame of an `__enter__` or `__exit__`. The agent signals again.
+It is not raised beneath a finaliser, within xarray's locks, or [beneath an `__enter__` or `__exit__`](cancel-left-a-lock-held.md). The agent signals again.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Ctrl-C does not stop a function that waits in an `__enter__`, or keeps trying an import
 
-Kind: promise. State: fixed.
+Kind: promise. State: open.
 
 Found by the tester who wrote [this review](../readings/store-cancels-comparisons.md).
 
@@ -15,17 +15,15 @@ P15 says that Ctrl-C stops the work, and [failures.md](../../docs/failures.md#st
 `worker/interrupts.py` raises nothing there, [lest a lock be left held](cancel-cut-short-a-tidying.md) or a package half imported. It waits for a signal that lands elsewhere.
 In the first function none can, and in the second hardly any does.
 
-## Fix
+## What is fixed
 
 The worker follows the call that imports, as it does a bare `except:`, and raises as that returns.
 
-In an `__enter__` or an `__exit__` it cannot tell whether a lock has been taken yet. But taking one is quick, so it raises once the signals have landed in the same call for 2 s.
+## What was tried
 
-## Cost
-
-An `__enter__` that takes one lock and then waits for over 2 s leaves that lock held, as Ctrl-C would in the script. That was already so if it waited in a function that it had called.
+In an `__enter__` or an `__exit__` it cannot tell whether a lock is held. Raising once the signals had landed in the same call for 2 s [left locks held for good](cancel-left-a-lock-held.md), and was undone.
 
 ## Tests
 
-In `tests/driver/recovery/cases_signals.py`: `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` and `ctrl_c_stops_a_function_that_keeps_trying_an_import`.
-In `tests/chaos/test_cancelling.py`: `test_a_cancel_stops_a_function_that_waits_to_leave_a_with_block`.
+In `tests/driver/recovery/cases_signals.py`, `ctrl_c_stops_a_function_that_keeps_trying_an_import` passes.
+Expected to fail: `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` and `ctrl_c_stops_a_function_that_waits_to_leave_a_with_block`.

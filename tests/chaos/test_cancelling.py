@@ -412,25 +412,6 @@ def test_a_cancel_spares_code_that_would_leave_a_worker_unfit(tmp_path, place):
         assert (x.to_numpy() == DATA + 1).all()
 
 
-def test_a_cancel_stops_a_function_that_waits_to_leave_a_with_block(tmp_path):
-    class Turn(contextlib.AbstractContextManager):
-        def __exit__(self, *_):
-            os.close(os.open(reached, os.O_CREAT))  # which, unlike `touch`, adds no frame
-            while True:
-                time.sleep(0.01)
-
-    def function(block):
-        with Turn():
-            return block
-
-    reached = str(tmp_path / "reached")
-    with sk.Mesh(1) as mesh:
-        workers = mesh.workers
-        with cut_short(tmp_path, mesh):
-            sk.apply_gufunc(function, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float).to_numpy()
-        assert float(sk.arange(4).sum()) == 6 and mesh.workers == workers
-
-
 def test_a_cancel_waits_while_a_functions_surroundings_are_put_in_place(tmp_path):
     """Each would otherwise be left there for every later function, if the signal came just then."""
 

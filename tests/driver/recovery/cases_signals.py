@@ -362,6 +362,7 @@ def ctrl_c_stops_a_function_that_does(wait):
         )
 
 
+@known_bug
 @case("promise", seconds=90)
 def ctrl_c_stops_a_function_that_waits_to_enter_a_with_block():
     """P15. Cause: nothing is raised in the frame of an `__enter__`, lest a lock be left held."""
@@ -375,6 +376,24 @@ def ctrl_c_stops_a_function_that_waits_to_enter_a_with_block():
 
             def __exit__(self, *_):
                 pass
+
+        with Turn():
+            pass
+
+    ctrl_c_stops_a_function_that_does(wait)
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_stops_a_function_that_waits_to_leave_a_with_block():
+    """P15. Cause: the same, in an `__exit__`."""
+
+    def wait(reached):
+        class Turn(contextlib.AbstractContextManager):
+            def __exit__(self, *_):
+                reached.touch()
+                while True:
+                    time.sleep(0.01)
 
         with Turn():
             pass

@@ -58,6 +58,7 @@ class Node:
     key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
     is_passed = False  # an earlier run got past it, so it is computed only when it is needed
     element: bytes | None = None  # of a scalar that the driver knows; see `data.scalars`
+    repeats: int | None = None  # in a replay, the serial of the node that it stands for
     pin: Any = None  # keeps what it reads in the store
     renew: "Callable[[Program], Step] | None" = None  # makes its step again, for new workers
 

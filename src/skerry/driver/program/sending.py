@@ -92,8 +92,10 @@ def send(
 
 
 def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
+    from skerry.driver.recovery.lineage import may_read_anything  # which imports this module
+
     sent = (nodes[k] for x in planned.instructions for k in x.calls)
-    return [node.serial for node in sent if runs_users_code(node.step)]
+    return [x.serial if x.repeats is None else x.repeats for x in sent if may_read_anything(x)]
 
 
 def _expect_verdicts(program: "Program", nodes: list[Node], planned: Schedule) -> None:

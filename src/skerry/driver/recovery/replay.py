@@ -185,7 +185,7 @@ class Replay:
             program.graph.hold(value.node)
             return value.node
         twin = Node(node.step, tuple(twins[x] for x in node.operands), node.arguments, node.site)
-        twin.digests, twin.is_loaded = node.digests, node.rereadable
+        twin.digests, twin.is_loaded, twin.repeats = node.digests, node.rereadable, node.serial
         if node.digests is None:
             self._undigested[node] = twin
         program.graph.fresh.append(twin)
