@@ -26,6 +26,7 @@ A second model tester found two faults in this fix:
 
 - `sk.divide` and its kin passed the check by. They now make it themselves.
 - A `DataArray` with NaN could not be divided, though xarray's answer has no mask to lose. A patch to `Variable._binary_op` now gives that answer for floats: NaN wherever the result is not finite.
+  It stands aside for xarray 2026.12, which fills the operand first.
   To let every operand's NaN pass would have needed no patch, but NumPy's mean of a bare quotient skips them, and ours would not.
 
 ## Cost

@@ -158,7 +158,10 @@ def _from_dask(x: Any, mesh: Any) -> Any:
 
 
 def _meets_masked(args: Any, kwargs: Any) -> bool:
-    return any(isinstance(x, np.ma.MaskedArray) for x in args) and array_in(args) is not None
+    """xarray 2026.12 makes the operand a plain array first, and so keeps infinities."""
+    if not any(isinstance(x, np.ma.MaskedArray) for x in args) or array_in(args) is None:
+        return False
+    return bool(np.isnan((xarray.Variable("x", [1.0]) / np.ma.zeros(1)).values[0]))
 
 
 @wraps("xarray.core.variable:Variable._binary_op", applies=_meets_masked)
