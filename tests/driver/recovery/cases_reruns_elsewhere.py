@@ -1,6 +1,8 @@
 """A second run whose surroundings have changed."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 from tests.support.cases import TRIGGER, case, main
@@ -19,6 +21,12 @@ RESUMED = """
 """
 
 
+def begin_store():
+    os.mkdir("work")
+    command = [sys.executable, "-m", "skerry", "store", "init", os.path.abspath("work/store")]
+    subprocess.run(command, check=True)
+
+
 @case("wrong", seconds=60)
 def resumed_job_ignores_a_changed_variable_of_the_environment():
     """P137: a value is used again only if all behind it is the same, "and the environment". Plain
@@ -33,7 +41,7 @@ def resumed_job_ignores_a_changed_variable_of_the_environment():
     sent. `_variables` in shipping/environment/surroundings.py leaves out those that look like a
     machine's own or a credential, and yet local workers and Slurm's inherit them.
     """
-    os.mkdir("work")
+    begin_store()
     name = "SSH_OFFSET" if TRIGGER else "HEIGHT_OFFSET"
     code = RESUMED.format(factor=f"float(os.environ[{name!r}])")
     assert last_line(python("job.py", code, **{name: "2"})) == "2.0"
@@ -55,7 +63,7 @@ def resumed_job_ignores_a_link_that_now_leads_to_another_table():
     the end, so `Functions` in driver/recovery/resuming/functions.py keeps no version of the link.
     Whatever else follows a link before it opens a file is missed in the same way.
     """
-    os.mkdir("work")
+    begin_store()
     os.mkdir("tables")
     Path("tables/v1").write_text("2")
     os.symlink("v1", "tables/latest")
