@@ -63,12 +63,20 @@ Still open, in cases_signals.py: `trial_in_one_long_call_to_c_hides_a_dead_worke
 ## Openings, by their wrappers
 
 xarray's openers are now wrapped whenever a mesh is open, so all the reading of frames for openings that is described above has gone. The wrapper knows
-which mesh is meant, on any thread. On the main thread it is watched as a trial is. On another it runs on a thread that can be left behind, unless the caller holds a lock that it will need.
+which mesh is meant, on any thread. On the main thread it is watched as a trial is. On another, each file that is given by its path or URL is opened on a thread that can be left behind, unless the caller holds a lock that it will need.
 
 The first form handed the opening's operations to the caller, as a trial's are. Its tests passed, but a lazy array asks whether xarray has called it, and would have had the wrong answer in `preprocess=`. So the thread does its own operations.
 
 An opening that was left behind stops before it opens or describes another file, even if the mesh has recovered, since xarray describes without HDF5's lock. One that hung
-in the middle of describing finishes that file at the thaw. Off the main thread, `preprocess=` now runs on the helper's thread.
+in the middle of describing finishes that file at the thaw.
+
+The second form moved the whole of `open_mfdataset` to that thread, `preprocess=` included. A tester found what that broke: the function read the default of a
+`threading.local` (a sum of 12 for 120), hung on an `RLock` that its caller held, and could not use its caller's SQLite connection. So the user's code now stays on
+the caller's thread. A file moves only if its name and options are plain data and its backend is xarray's own. If other backends are installed and none is named,
+xarray's own are first asked, on a thread, whether they take it. The tests are in tests/driver/recovery/cases_openings.py.
+
+That costs a thread or two for each file that xarray opens, which was not timed. And off the main thread, a dead worker is reported only after these have returned:
+`preprocess=`, the listing of a wildcard, and an opening through a file object, a store, another backend or an option that is not plain data.
 
 ## A process for each trial
 

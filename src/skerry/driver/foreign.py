@@ -2,7 +2,7 @@
 
 That is a user's function on trial, an argument as it is converted or pickled, or xarray as it opens
 a file for the mesh. On the main thread a signal breaks into it. No signal reaches another thread,
-so a trial or an opening there is made on a thread of its own, which can be left behind.
+so a trial there, or the opening of one path, gets a thread of its own, which can be left behind.
 """
 
 import contextvars

@@ -5,6 +5,7 @@ but only those for a mesh are checked, or changed in any way.
 """
 
 import contextlib
+import itertools
 import os
 import sys
 from collections.abc import Callable, Iterator, Mapping
@@ -13,8 +14,8 @@ from functools import partial
 from typing import Any
 
 from xarray import Dataset, DataTree
-from xarray.backends import BackendArray
-from xarray.backends.common import _find_absolute_paths
+from xarray.backends import BackendArray, list_engines
+from xarray.backends.common import BACKEND_ENTRYPOINTS, _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
@@ -49,11 +50,15 @@ def is_unchanging(options: Mapping[str, Any]) -> bool:
     return bool((options.get("from_array_kwargs") or {}).get("unchanging"))
 
 
-def _watched(opener: Callable[[], Any], options: Mapping[str, Any]) -> Any:
-    """Open files for a mesh, whose failure is raised even if they never answer."""
+def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any = None) -> Any:
+    """Open files for a mesh, whose failure is raised even if they never answer.
+
+    Off the main thread that takes a helper, which can be left behind. The user's code may rely on
+    its thread's state and locks, so a helper gets only one file, whose path or URL is `source`.
+    """
     given, is_left_behind = options.get("from_array_kwargs") or {}, False
     mesh: Any = given.get("mesh") or given.get("device") or current.innermost() or current.newest()
-    if _look.get() or not any(mesh is x for x in current.all_open()):
+    if not any(mesh is x for x in current.all_open()) or (_look.get() and foreign.listen()):
         return opener()
 
     def look() -> None:
@@ -65,7 +70,9 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any]) -> Any:
     with hooks.setting(_look, look):
         if foreign.listen():
             return foreign.watched(opener, look)
-        if _holds_a_lock([mesh._program.lock, options.get("lock")]):
+        is_named = isinstance(source, (str, os.PathLike)) and _is_plain([source, options])
+        may_move = is_named and not _holds_a_lock(mesh._program.lock)
+        if not (may_move and _is_for_xarrays_backend(source, options.get("engine"), look)):
             return opener()
         try:
             return attended(sites.from_this_line(opener), look)
@@ -74,10 +81,38 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any]) -> Any:
             raise
 
 
-def _holds_a_lock(locks: list[Any]) -> bool:
-    """Whether this thread is known to hold one of these, or h5py's, as while it visits a file."""
+def _is_plain(value: Any) -> bool:
+    """Whether it is known to bring no code or lock of the user's."""
+    if (kind := type(value)) in (dict, list, tuple, set, frozenset):
+        return all(map(_is_plain, value.items() if kind is dict else value))
+    is_scalar = value is None or kind in (str, bytes, bool, int, float)
+    return is_scalar or _package_of(kind) in ("numpy", "pathlib", "skerry", "xarray")
+
+
+def _package_of(kind: type) -> str:
+    return kind.__module__.partition(".")[0]
+
+
+def _is_for_xarrays_backend(path: Any, engine: str | None, look: foreign.Look) -> bool:
+    """With no `engine`, xarray asks each backend in turn, which may read the file."""
+    if engine is not None:
+        _, kind = BACKEND_ENTRYPOINTS.get(str(engine), (None, object))
+        return _package_of(kind) == "xarray"
+    backends = list_engines().values()
+    first = list(itertools.takewhile(lambda x: _package_of(type(x)) == "xarray", backends))
+
+    def is_taken() -> bool:
+        with contextlib.suppress(Exception):  # xarray will say so in its own words.
+            return any(x.guess_can_open(path) for x in first)
+        return False
+
+    return len(first) == len(backends) or attended(is_taken, look)
+
+
+def _holds_a_lock(meshs: Any) -> bool:
+    """Whether this thread is known to hold the mesh's, or h5py's, as while it visits a file."""
     h5pys: Any = getattr(sys.modules.get("h5py._objects"), "phil", None)
-    return any(lock._is_owned() for lock in (*locks, h5pys) if hasattr(lock, "_is_owned"))
+    return any(lock._is_owned() for lock in (meshs, h5pys) if hasattr(lock, "_is_owned"))
 
 
 def _check_mesh() -> None:
@@ -98,7 +133,9 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
     call = partial(original, filename_or_obj, *args, **kwargs)
 
     def for_a_mesh() -> Any:
-        note = partial(_noted, filename_or_obj, tries_coordinates=True)
+        is_path = isinstance(filename_or_obj, os.PathLike)  # Its class may be the user's.
+        source = os.fspath(filename_or_obj) if is_path else filename_or_obj
+        note = partial(_noted, source, tries_coordinates=True)
         scope = records.Scope(unchanging, True, unless_silent("the file", note, _check_mesh))
         _check_mesh()
         with contextlib.ExitStack() as on_error:
@@ -111,8 +148,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
     if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
         steadily, many = partial(versions.until_steady, for_a_mesh), alike.current.get()
-        opener = partial(many.open, filename_or_obj, kwargs, steadily) if many else steadily
-        return _watched(opener, kwargs)
+        opener = partial(_watched, steadily, kwargs, filename_or_obj)
+        return many.open(filename_or_obj, kwargs, opener) if many else opener()
     scope = records.Scope(unchanging, True, _noted(filename_or_obj))
     with hooks.setting(records.current, scope):
         opened = call()
