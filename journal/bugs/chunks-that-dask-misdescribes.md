@@ -16,6 +16,7 @@ What Dask had computed went through `np.asarray`, and on workers through a cast 
 ## Fix
 
 Both readers look at the chunks themselves. A masked element raises, as it does for NumPy's masked arrays. So does a value that the declared dtype cannot hold, though floats may be rounded.
+The first fix missed operands, lists of Dask arrays, and those that a function returns. A second model tester found the last two.
 
 ## Cost
 

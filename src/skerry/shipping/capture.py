@@ -371,6 +371,7 @@ def as_results(returned: Any, count: int) -> tuple[np.ndarray, ...]:
     results = (returned,) if count == 1 else tuple(returned)
     if len(results) != count:
         raise ValueError(f"the function returned {len(results)} results, not {count}")
+    results = tuple(x.compute() if hasattr(type(x), "__dask_graph__") else x for x in results)
     if any(type(x) is not np.ndarray and np.ma.is_masked(x) for x in results):
         raise TypeError("a mask would be lost on the mesh; return result.filled(np.nan) instead")
     return tuple(map(np.asarray, results))
