@@ -48,7 +48,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K41 | **No verdict** | A Slurm controller that was killed forgot its last job and gave the number out again |
 | K42 | **Open** | `a_damaged_coordinate_does_not_end_the_script_that_opens_it` |
 | K43 | Fixed | `damage_to_spill_during_a_sort_fails_the_whole_mesh` |
-| K44 | Fixed | `audit_of_a_function_that_exits_ends_the_script` |
+| K44 | **Open** | `audit_of_a_function_that_exits_ends_the_script` |
 | K45 | **No verdict** | With `RLIMIT_DATA` 300 MiB above the limit, a sound NetCDF chunk of 200 MiB ends the mesh |
 | K46 | Impossible | HDF5 does so without Skerry, in calls that do not pass through it |
 | K47 | **No verdict** | h5py and netCDF4 do so without Skerry. A tester met two more crashes in netCDF4's read |

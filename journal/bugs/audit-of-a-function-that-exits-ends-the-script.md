@@ -1,6 +1,6 @@
 # Audit of a function that exits ends the script
 
-Kind: crash. State: partly fixed.
+Kind: crash. State: open.
 
 Found by a model tester who wrote none of the library.
 
@@ -16,12 +16,16 @@ Cause: `difference` in shipping/checks/audit.py runs the function in the script'
 
 ## What has been tried
 
-If the mesh has `setup=`, each line's function is first called in a forked copy of the script, which can change no file. If that ends within 2 s without returning, the audit is inconclusive: `"auto"` gives the workers' result, and any other setting refuses.
-It costs a fork, and one more block or 2 s, for each line that applies a function on such a mesh.
+No fix is in the library. One attempt (2843a582) failed, and was undone before any release.
 
-A script with threads of its own is not forked, since OpenBLAS stops its pool at a fork, and a thread that is using it can hang. That is still open. A library that gives up only later, or only for another block, is not caught either.
+On a mesh with `setup=`, it first called each line's function in a forked copy of the script, which could change no file. If the copy ended within 2 s without returning, `audit="auto"` let the workers' result pass. A second model tester found that:
+
+- It let a wrong answer pass, which is worse than the crash. A library that stops when it is refused a scratch file ended the copy too, so the audit was skipped in silence: 1 was returned for 10.
+- The crash stayed beside any thread, even zarr's own, since a fork could then hang OpenBLAS. It also stayed in the trial for a dtype, and for a second lambda on one line.
+
+A copy's end does not tell why it ended, so it is no ground for skipping the audit.
 
 ## Tests
 
-`tests/shipping/cases_functions.py`: `audit_of_a_function_that_exits_ends_the_script`.
-Expected to fail: `audit_of_a_function_that_exits_ends_a_script_that_has_threads`.
+In `tests/shipping/cases_functions.py`, expected to fail: `audit_of_a_function_that_exits_ends_the_script` and `audit_of_a_function_that_exits_ends_a_script_that_has_threads`.
+`audit_checks_a_library_that_needs_a_scratch_file` passes, and failed under the attempt.

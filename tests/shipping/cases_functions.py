@@ -1,7 +1,9 @@
 """A user's function computes what it would in the script, or raises."""
 
+import importlib
 import os
 import subprocess
+import sys
 import textwrap
 import time
 from importlib.util import find_spec
@@ -627,6 +629,7 @@ def outlives_a_function_that_exits(first="pass"):
     assert said in ("2.0", "refused"), f"the script has ended, saying {said!r}"
 
 
+@known_bug
 @case("crash", seconds=60)
 def audit_of_a_function_that_exits_ends_the_script():
     """K44. P20 and P112. Rare: a library that ends its process unless it has been set up, as
@@ -643,10 +646,41 @@ def audit_of_a_function_that_exits_ends_the_script():
 @known_bug
 @case("crash", seconds=60)
 def audit_of_a_function_that_exits_ends_a_script_that_has_threads():
-    """The same, as in a notebook. Cause: such a script is not forked to try the function first."""
+    """The same, as in a notebook."""
     outlives_a_function_that_exits(
         "threading.Thread(target=threading.Event().wait, daemon=True).start()"
     )
+
+
+@case("wrong")
+def audit_checks_a_library_that_needs_a_scratch_file():
+    """P112. The script makes a setting in a C library that `setup=` leaves out. The library needs a
+    scratch file, and stops if it cannot have one, as Fortran does. The wrong result is returned.
+
+    Cause: a trial in a sandboxed fork was refused the file and ended, so the audit was skipped.
+    """
+    import skerry as sk
+
+    scratch = "FILE *f = tmpfile(); if (!f) exit(2); fclose(f);" * TRIGGER
+    Path("model.c").write_text(
+        "#include <stdio.h>\n#include <stdlib.h>\nstatic int s = 1;\nvoid tune() { s = 10; }\n"
+        f"int scale() {{ {scratch} return s; }}"
+    )
+    subprocess.run(["cc", "-shared", "-fPIC", "model.c", "-o", "libmodel.so"], check=True)
+    Path("model.py").write_text(
+        f"import ctypes\ndef load(): return ctypes.CDLL({os.path.abspath('libmodel.so')!r})\n"
+        "def step(block): return block * load().scale()\n"
+    )
+    sys.path.insert(0, os.getcwd())
+    (model := importlib.import_module("model")).load().tune()
+    with sk.Mesh(2, setup=model.load):
+        try:
+            got = sk.map_blocks(model.step, sk.ones(4), dtype=float).to_numpy()
+        except RuntimeError as error:
+            if "setup=" in str(error):
+                return
+            raise
+    assert (got == 10).all(), got
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import textwrap
 import threading
 import time
 from pathlib import Path
@@ -143,6 +144,63 @@ def dry_run_hides_shared_libraries():
     Cause: old_files.py refuses `ldconfig -p` with an OSError, which ctypes swallows."""
     with sk.Mesh(2, dry_run=TRIGGER):
         assert ctypes.util.find_library("m")
+
+
+def start_beside_an_idle_pool(code):
+    first = "import concurrent.futures, os, signal, sys, time, skerry as sk\n"
+    pool = "(pool := concurrent.futures.ThreadPoolExecutor()).submit(int).result()\n"
+    Path("job.py").write_text(first + pool * TRIGGER + textwrap.dedent(code))
+    return subprocess.Popen([Path(sys.executable).with_name("skerry"), "run", "job.py", "--mesh=2"])
+
+
+def ends_on_sigterm_with(status):
+    job = start_beside_an_idle_pool(f"""
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit({status}))
+        def model(block):
+            open("begun", "w").close()
+            while True:
+                pass
+        float(sk.map_blocks(model, sk.ones(100), dtype=float).sum())
+    """)
+    try:
+        while job.poll() is None and not Path("begun").exists():
+            time.sleep(0.1)
+        job.terminate()
+        assert job.wait(20) == status
+    finally:
+        job.kill()
+
+
+@case("hang")
+def run_abandons_its_work_when_the_script_exits_with_a_failure():
+    """A script's handler of SIGTERM calls `sys.exit(143)`. If any pool has an idle thread, as
+    Dask's has after one `compute()`, the job first runs all its pending work to the end.
+
+    Cause: tools/cli/run.py called `mesh.wait()` after any `SystemExit`.
+    """
+    ends_on_sigterm_with(143)
+
+
+@case("promise")
+def run_keeps_the_status_of_a_script_that_exits_after_a_lost_worker():
+    """A script catches `MeshError`, and exits with 75 to be queued again. The status is 1.
+
+    Cause: as above. That `wait()` raises the mesh's error again.
+    """
+    job = start_beside_an_idle_pool("""
+        os.kill((x := sk.ones(100)).device.workers[0].pid, signal.SIGKILL)
+        try:
+            float(x.sum())
+        except sk.MeshError:
+            sys.exit(75)
+    """)
+    assert job.wait() == 75, job.returncode
+
+
+@case("hang")
+def run_abandons_its_work_when_the_script_exits_with_success():
+    """The same for `sys.exit(0)`, after which the mesh stays open for the script's threads."""
+    ends_on_sigterm_with(0)
 
 
 if __name__ == "__main__":

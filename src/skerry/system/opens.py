@@ -17,11 +17,10 @@ import time
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import Literal, NamedTuple, NoReturn
+from typing import Literal, NamedTuple
 
 from skerry.system import seccomp
 from skerry.system.linux import end_with_parent
-from skerry.system.signals import held_back
 
 
 class _Syscalls(NamedTuple):
@@ -35,7 +34,6 @@ class _Syscalls(NamedTuple):
 class Trace(NamedTuple):
     opened: dict[str, int]  # each path, with the flags of all its opens
     is_whole: bool  # The call returned True, and had asked for no program or server.
-    has_ended: bool = False  # The copy did so by itself, whether or not the call returned.
 
 
 _SYSCALLS = {
@@ -72,13 +70,21 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         return None
     with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
         ours, theirs = map(stack.enter_context, socket.socketpair())
-        with held_back():  # or Ctrl-C could have the copy carry on as a second script
-            with warnings.catch_warnings(action="ignore"):  # about forking with threads
-                child = os.fork()
-            if not child:
-                _be_copy(call, theirs, _SYSCALLS)
-            stack.callback(os.waitpid, child, 0)
-            stack.callback(os.kill, child, signal.SIGKILL)
+        with warnings.catch_warnings(action="ignore"):  # about forking with threads
+            child = os.fork()
+        if not child:
+            try:
+                end_with_parent()
+                _share_no_file(but=theirs.fileno())
+                socket.send_fds(theirs, [b"."], [listener := _hold_opens(_SYSCALLS)])
+                os.close(listener)  # or a program that the call starts would wait on it for ever
+                # OpenMP's threads are gone, and it makes new ones only for a new thread.
+                (thread := threading.Thread(target=lambda: call() and theirs.send(b"."))).start()
+                thread.join()
+            finally:
+                os._exit(0)
+        stack.callback(os.waitpid, child, 0)
+        stack.callback(os.kill, child, signal.SIGKILL)
         theirs.close()
         (poller := select.poll()).register(ours, select.POLLIN)  # It closes as the copy ends.
         if not await_copy(poller, seconds):
@@ -90,24 +96,11 @@ def traced(call: Callable[[], bool], seconds: float) -> Trace | None:
         end = time.monotonic() + seconds
         while (left := end - time.monotonic()) > 0 and (ready := await_copy(poller, left)):
             if ready != [(listener, select.POLLIN)]:
-                return Trace(opened, bool(ours.recv(1)), has_ended=True)
+                return Trace(opened, bool(ours.recv(1)))
             with contextlib.suppress(FileNotFoundError):  # The call was taken back.
                 path, flags = _answer(listener, _SYSCALLS)
                 opened[path] = flags | opened.get(path, 0)
     return Trace(opened, False)
-
-
-def _be_copy(call: Callable[[], bool], link: socket.socket, calls: _Syscalls) -> NoReturn:
-    try:
-        end_with_parent()
-        _share_no_file(but=link.fileno())
-        socket.send_fds(link, [b"."], [listener := _hold_opens(calls)])
-        os.close(listener)  # or a program that the call starts would wait on it for ever
-        # OpenMP's threads are gone, and it makes new ones only for a new thread.
-        (thread := threading.Thread(target=lambda: call() and link.send(b"."))).start()
-        thread.join()
-    finally:
-        os._exit(0)
 
 
 def await_copy(poller: "select.poll", seconds: float) -> list[tuple[int, int]]:

@@ -146,7 +146,6 @@ class Replay:
         program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
         program.session, program.owner, program.next_name = session, main.owner, next_name
         program.verdicts.audit = main.verdicts.audit
-        program.verdicts.has_setup = main.verdicts.has_setup
         return program
 
     def _jobs_batches(self) -> list[list[Node]]:

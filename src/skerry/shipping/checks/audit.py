@@ -11,8 +11,8 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
-from contextvars import ContextVar, copy_context
+from contextlib import ExitStack
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -22,7 +22,6 @@ from skerry.shipping import snapshots
 from skerry.shipping.capture import is_as_captured
 from skerry.shipping.checks import unwritten
 from skerry.shipping.pickling.namespaces import is_beside_threads
-from skerry.system.opens import traced
 
 Blocks = Sequence[np.ndarray]
 Function = Callable[..., Blocks]
@@ -35,7 +34,6 @@ _MAGNIFIED = 16  # how many times further than `_nudged` operands move a result,
 _FEWEST_TRIALS, _MOST_TRIALS, _TRYING_SECONDS = 8, 32, 1.0
 # Random numbers do not excuse so many elements that are off by so many times their widest range.
 _FEWEST_NOISY, _BEYOND_NOISE = 8, 30
-_TO_END = 2.0  # seconds. A library that has not been set up gives up at once, if it does.
 # Meanwhile Skerry's functions give NumPy's arrays, as they do on a worker.
 is_running = ContextVar("is_running", default=False)
 
@@ -65,21 +63,6 @@ def as_captured(function: Function) -> Function:
             os.close(folder)
 
     return call
-
-
-def would_end_script(function: Function, operands: Blocks) -> bool:
-    """Whether it ends a copy of this process, as Fortran's STOP does in a library that only the
-    workers have set up. Beside other threads there is no telling: a fork could hang their BLAS."""
-    context = copy_context()
-    context.run(is_running.set, True)
-
-    def returns() -> bool:
-        with suppress(BaseException):
-            context.run(function, *operands)
-        return True
-
-    trace = None if _has_threads() else traced(returns, _TO_END)
-    return bool(trace and trace.has_ended and not trace.is_whole)
 
 
 def difference(function: Function, operands: Blocks, theirs: Blocks) -> str | None:

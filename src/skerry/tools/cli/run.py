@@ -62,19 +62,20 @@ def main(
         try:
             with sk.record_trace(trace) if trace else contextlib.nullcontext():
                 run()
-        except SystemExit:
-            _leave_open_for_threads(started, stack)
+        except SystemExit as leaving:
+            if leaving.code in (0, None) and _has_threads():
+                stack.pop_all()  # The mesh closes itself at exit, with its pending work abandoned.
             raise
         except Exception as error:
             _scripts.report(error)
             if dashboard is not None and isinstance(error, sk.MeshError):
                 time.sleep(2)  # an open page asks every second
             return 1
-        _leave_open_for_threads(started, stack)
+        if _has_threads():
+            started.wait()
+            atexit.register(stack.pop_all().close)  # Python first waits for the script's threads.
     return 0
 
 
-def _leave_open_for_threads(mesh: "sk.Mesh", stack: contextlib.ExitStack) -> None:
-    if any(not x.daemon and x is not threading.current_thread() for x in threading.enumerate()):
-        mesh.wait()
-        atexit.register(stack.pop_all().close)  # Python first waits for the script's threads.
+def _has_threads() -> bool:
+    return any(not x.daemon and x is not threading.current_thread() for x in threading.enumerate())
