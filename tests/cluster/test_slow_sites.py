@@ -40,10 +40,9 @@ def test_a_slow_download_is_progress_but_pings_and_unread_bytes_are_not(piece, r
 
 
 @pytest.mark.parametrize(
-    "refusals, timeout, words, lasting",
-    [(2, 60, "Invalid account", True), (999, 2, "queue is full", False)],
+    "refusals, timeout, words", [(2, 60, "Invalid account"), (999, 2, "gave up.*queue is full")]
 )
-def test_a_full_queue_is_tried_again(tmp_path, monkeypatch, refusals, timeout, words, lasting):
+def test_a_full_queue_is_tried_again(tmp_path, monkeypatch, refusals, timeout, words):
     for name in "sbatch", "srun", "sinfo", "squeue", "scontrol", "scancel":
         (tmp_path / name).write_text("#!/bin/sh\n")
         (tmp_path / name).chmod(0o755)
@@ -57,4 +56,4 @@ def test_a_full_queue_is_tried_again(tmp_path, monkeypatch, refusals, timeout, w
     monkeypatch.delenv("SLURM_JOB_ID", raising=False)
     with pytest.raises(sk.MeshError, match=words) as caught:
         sk.Mesh((2,), cluster="slurm", job={"time": "5"}, queue_timeout=timeout)
-    assert caught.value.lasting == lasting
+    assert caught.value.lasting  # A recovery must not wait out `queue_timeout` a second time.

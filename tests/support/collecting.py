@@ -112,9 +112,10 @@ def slowest_first(items: list[pytest.Item], jobs: int) -> list[pytest.Item]:
     """Deal the slow tests out to the jobs, as one that started last would leave the others idle.
 
     xdist starts each job on an equal run of the list. The slow tests are those marked `early`, and
-    then the measured cases by their time limits, since many of those wait out a deadline.
+    then the measured or longest cases by their time limits, as many of those wait out a deadline.
     """
-    cases = [x for x in items if isinstance(x, CaseItem) and x.case.measured]
+    cases = [x for x in items if isinstance(x, CaseItem)]
+    cases = [x for x in cases if x.case.measured or x.case.seconds > 300]
     slow = [x for x in items if x.get_closest_marker("early")]
     slow += sorted(cases, key=lambda x: -x.case.seconds)
     dealt = set(slow)

@@ -157,6 +157,9 @@ def test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader(request):
                 assert main(repair) == 0
             assert len({x.parents[2] for x in folder.glob(f"*/versions/{kept.folder}/*/c*")}) > 1
             assert same_bits(unread, np.arange(7))
+        for k in range(3):  # A server's own repair, if still copying, would make the folders again.
+            servers.stop(k)
+            servers.start(k)
         assert main(repair) == 0 and not list(folder.glob(f"*/versions/{kept.folder}"))
 
 

@@ -79,6 +79,7 @@ def kernels_with_footprints(base=Kernel):
 
 
 @pytest.mark.early
+@pytest.mark.timeout(900)  # It runs every case six times, beside all the other tests.
 def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
     wanted, forced = {(rule, way) for rule, own in WAYS.items() for way in own}, set()
     pieced = set()
