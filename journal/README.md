@@ -284,6 +284,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A disk of a backup that has been used can still pass for the store's](bugs/backup-served-beside-the-store.md)
 - [A job's own file hid a bare mount point](bugs/jobs-own-file-hid-a-bare-mount-point.md)
 - [A renamed store took a copy's disk](bugs/renamed-store-took-a-copys-disk.md)
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
@@ -699,6 +700,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)

@@ -2,13 +2,14 @@
 
 import contextlib
 import os
+import shutil
 import warnings
 from pathlib import Path
 
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.scenes.stores import (
     Servers,
     as_root,
@@ -20,6 +21,7 @@ from tests.support.scenes.stores import (
     loaded,
     mounted,
     noise,
+    saves,
     store,
     voters,
 )
@@ -154,6 +156,30 @@ def verify_reads_the_page_cache_and_passes_a_copy_that_is_damaged_on_its_drive()
         servers.start("a")
         with sk.Mesh(2, store=servers.url):
             assert status or gives("x", noise(200, 200)), f"lost with b; verify gave 0: {said}"
+
+
+@known_bug
+@case("lost")
+def disk_of_a_copy_is_refused_when_it_is_served_where_it_lies():
+    """saving.md: a disk that brings changes from another folder is refused.
+
+    Cause: `_need_no_copy` suspects only disks that have moved. A server that is pointed at the
+    backup's folder has not. The control copies that folder to the lost one's place.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        servers.begin()
+        with sk.Mesh(1, store=servers.url):
+            assert saves(noise(10), "thesis")
+        servers.stop(*"abc")
+        servers.drives = {x: [shutil.copytree(x, f"backup/{x}")] for x in "abc"}
+        servers.start(*"abc")
+        assert not store("rm", servers.url, "thesis")[0]
+        servers.stop(*"abc")
+        shutil.rmtree("c")
+        servers.drives = {"c": ["backup/c" if TRIGGER else shutil.copytree("backup/c", "c")]}
+        servers.start(*"abc")
+        status, _ = store("repair", servers.url)
+        assert any(map(chunk_files, "ab")), f"the save has been deleted, and repair gave {status}"
 
 
 if __name__ == "__main__":

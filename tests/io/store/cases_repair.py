@@ -246,7 +246,7 @@ def verify_passes_a_removal_that_only_one_disk_has():
         assert not gives("withdrawn", noise(10)), "`verify` passed, and a removed save is back"
 
 
-@case("promise", seconds=150)
+@case("promise", seconds=150, measured=True)
 def repair_copies_what_a_restarting_machine_has():
     """S7. A machine restarts, well within `--repair-after`, and some of its files are copied anew.
 
@@ -266,18 +266,39 @@ def repair_copies_what_a_restarting_machine_has():
             servers.listed.remove(lost)
         given = max("bcde", key=lambda x: len(chunk_files(x) - before[x])) if TRIGGER else "b"
         servers.stop(*servers.listed)
+        # A file of the save's may have gone round a slow disk, which is the next case.
+        watched = chunk_files(given) - (before[given] if TRIGGER else set())
+        assert watched
         servers.repair_after = 600
         servers.start(*servers.listed)
 
         def count():
-            return sum(len(chunk_files(disk)) for disk in servers.listed)
+            return sum(len(chunk_files(disk) & watched) for disk in servers.listed)
 
-        files = 2 * len(set().union(*map(chunk_files, servers.listed)))
+        files = 2 * len(watched)
         servers.stop(given, "a")
         servers.start("a")
         time.sleep(8)
         servers.start(given)
         assert count() == files, f"{count() - files} copies too many, of {files}"
+
+
+@known_bug
+@case("promise", seconds=150)
+def repair_waits_for_a_restarting_machine_that_has_a_slow_disks_files():
+    """S7. A save sends files round a slow disk, and nothing records where. Here they are moved."""
+    with Servers("abcde", repair_after=600) as servers:
+        servers.begin()
+        with sk.Mesh(4, store=servers.url):
+            sk.save(state(1.0), "state")
+        servers.stop(*"abcde")
+        for disk in "cde" * TRIGGER:
+            for file in sorted(chunk_files(disk) - chunk_files("b"))[::3]:
+                Path(disk, file).rename(Path("b", file))
+        before = list(map(chunk_files, "acde"))
+        servers.start(*"cde")
+        servers.start("a")
+        assert not comes(lambda: list(map(chunk_files, "acde")) != before, 60), "files were copied"
 
 
 if __name__ == "__main__":
