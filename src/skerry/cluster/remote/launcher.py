@@ -62,7 +62,7 @@ class RemoteLauncher(Launcher):
         self._engine, self._timeout = engine, queue_timeout
         self._key = X25519PrivateKey.generate()
         self._request = request._replace(key=self._key.public_key().public_bytes_raw())
-        self._last_awake, self._woke = math.inf, -math.inf
+        self._last_awake, self._waking_until = math.inf, -math.inf
         self._allocation: Allocation | None = None
         self._lock = threading.RLock()  # the session's thread and the analyst's both stop it
         self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
@@ -97,6 +97,7 @@ class RemoteLauncher(Launcher):
         return agents
 
     def trouble(self, renews: bool = True) -> str | None:
+        self._note_awake()
         with self._lock:
             if not (allocation := self._allocation):
                 return None
@@ -121,20 +122,20 @@ class RemoteLauncher(Launcher):
 
     def was_evicted(self) -> bool:
         """So it was if the driver could not move on before a time limit, as it was suspended."""
-        has_slept = self._has_just_woken()
         self.trouble(renews=False)
+        has_slept = time.monotonic() < self._waking_until
         with self._lock:
             if has_slept and self._allocation:
                 self._allocation.confirm(self._term, diagnose=True)
         state = self._allocation and self._allocation.state
         return isinstance(state, Ended) and (state.expired or (state.timed_out and has_slept))
 
-    def _has_just_woken(self) -> bool:
+    def _note_awake(self) -> None:
+        """This is called at every tick, so a long gap means that the driver was suspended."""
         now, long = time.monotonic(), max(self._deadline, _LEAST_SILENCE)
         if now - self._last_awake > long:
-            self._woke = now
+            self._waking_until = now + long + 2 * ANSWER
         self._last_awake = now
-        return now - self._woke < long + 2 * ANSWER
 
     def others_are_queueing(self) -> bool:
         """The holder is asked with the next renewal, so the answer is a tick or two late."""
@@ -185,7 +186,7 @@ class RemoteLauncher(Launcher):
         return state.offers if isinstance(state, Granted) else ()
 
     def _renew(self) -> None:
-        self._has_just_woken()
+        self._note_awake()
         self.look()
         if allocation := self._allocation:
             allocation.renew(self._term)
@@ -243,7 +244,7 @@ class RemoteLauncher(Launcher):
         allocation.renew(self._term)
         grant = self._await_grant(allocation)
         allocation.renew(self._term)
-        self._last_awake, self._woke = time.monotonic(), -math.inf
+        self._last_awake, self._waking_until = time.monotonic(), -math.inf
         self.can_renew = not grant.has_driver
         self._agree(grant)
         if (cores := sum(offer.cores for offer in grant.offers)) < request.slots:
