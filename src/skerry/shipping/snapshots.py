@@ -150,7 +150,7 @@ class Snapshot:
     @contextlib.contextmanager
     def tried(self, name: str) -> Iterator[None]:
         """Enter it on trial, and watch what the copy could still reach in the script."""
-        with _lock, trial_imports.renewing(self._declared):
+        with _lock, trial_imports.vetting(self._modules, self._declared):
             has_changed = trial_imports.watch(self._modules if self._imports_own else {})
             with self.entered():
                 yield

@@ -6,7 +6,6 @@ ones. The script's other threads must go on getting those, so `sys.modules` stay
 
 import builtins
 import contextlib
-import importlib
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
@@ -79,29 +78,56 @@ def _forwarding(copies: dict[str, Any], thread: int) -> type[ModuleType]:
 
 
 @contextlib.contextmanager
-def renewing(declared: Declared) -> Iterator[None]:
-    """A user's module that the copy is the first to import has no stand-in, and would be sent with
-    what it remembers. So that one is dropped, and after a trial that succeeds it is imported anew.
+def vetting(stand_ins: Mapping[str, ModuleType], declared: Declared) -> Iterator[None]:
+    """The user's modules that the copy is the first to import have no stand-ins, and would be sent
+    as it leaves them. They are dropped, so that a worker refuses them, if they have changed since
+    their import, or have imported what has a stand-in: they may hold parts of the wrong twin.
     """
     thread, loaded = threading.get_ident(), list[str]()
+    copied = set(map(package_of, stand_ins))
+    digests: dict[tuple[str, ...], bytes] = {}
+    is_loading = is_entangled = is_sound = False
+
+    def own(names: list[str]) -> tuple[str, ...]:
+        return tuple(x for x in dict.fromkeys(names) if is_users(x) and not declared.covers(x))
 
     def on_load(run: Callable[..., ModuleType], name: str, *more: Any) -> ModuleType:
-        if threading.get_ident() == thread and name not in sys.modules:
-            loaded.append(name)
-        return run(name, *more)
+        nonlocal is_loading
+        if threading.get_ident() != thread or name in sys.modules:
+            return on_import(run, name, *more)
+        start, was_loading, is_loading = len(loaded), is_loading, True
+        loaded.append(name)
+        try:
+            return run(name, *more)
+        finally:
+            if not was_loading and (names := own(loaded[start:])):
+                digests[names] = _digest(names)
+            is_loading = was_loading
+
+    def on_import(run: Callable[..., ModuleType], *arguments: Any, **named: Any) -> ModuleType:
+        nonlocal is_entangled
+        module = run(*arguments, **named)
+        if is_loading and threading.get_ident() == thread:
+            is_entangled |= package_of(getattr(module, "__name__", "")) in copied
+        return module
 
     try:
         with contextlib.ExitStack() as undo:
             wrap(sys.modules["importlib._bootstrap"], "_find_and_load", on_load, undo)
+            wrap(builtins, "__import__", on_import, undo)
             yield
+        is_sound = not is_entangled and all(_digest(x) == old for x, old in digests.items())
     finally:
-        names = [x for x in dict.fromkeys(loaded) if is_users(x) and not declared.covers(x)]
-        for name in names:
+        for name in () if is_sound else own(loaded):
             parent, _, child = name.rpartition(".")
             if sys.modules.pop(name) is attributes_of(parent).get(child):
                 del attributes_of(parent)[child]
-    for name in names:
-        importlib.import_module(name)
+
+
+def _digest(modules: tuple[str, ...]) -> bytes:
+    """A package may gain submodules without changing."""
+    values = [x for y in modules for name, x in attributes_of(y).items() if is_ordinary(name)]
+    return Digester(modules).digest([x for x in values if not isinstance(x, ModuleType)])
 
 
 def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
