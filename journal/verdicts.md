@@ -5,7 +5,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 
 | Row | Verdict | Cases, or the reason |
 |---|---|---|
-| K1 | **Partly open** | `save_under_a_missing_mount_from_an_account_with_no_note` |
+| K1 | Fixed | `save_under_a_missing_mount_from_an_account_with_no_note`, `up_begins_a_second_store_under_a_missing_mount` |
 | K2 | Fixed | `containers_on_one_host_are_given_both_copies` |
 | K3 | Fixed | `disk_of_a_copy_brings_the_copys_removal_with_it` |
 | K4 | Fixed | `restored_disk_gives_a_mesh_an_older_version_than_it_has_saved` |
@@ -65,7 +65,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K58 | **Open** | `failure_of_the_controllers_prolog_passes_for_a_cancellation` |
 | K59 | Fixed | `successor_fails_once_its_save_has_been_replaced`, `successor_fails_when_its_save_was_replaced` |
 | K60 | **No verdict** | Under `"recover"` a cut link is waited for, three more deadlines, which passes the brief's 30 s |
-| K61 | Fixed | `ctrl_c_stops_a_function_that_keeps_trying_an_import`, `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` |
+| K61 | **Partly open** | `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` |
 | K62 | **Open** | `a_write_of_one_chunk_for_each_worker_passes_two_shards`, `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor` |
 | K63 | **No verdict** | A redistribution that keeps its source holds 2.1 shards, where the brief says under two |
 | K64 | Fixed | `a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel` |
