@@ -18,6 +18,7 @@ from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step, checksummed
+from skerry.shipping.capture import Captured
 from skerry.units import format_bytes
 from skerry.worker.fault_votes import VOTE, runs_users_code
 
@@ -91,9 +92,19 @@ def send(
             program.checkpoints.note_batch(len(nodes), len(batch))
 
 
-def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
-    from skerry.driver.recovery.lineage import may_read_anything  # which imports this module
+def may_read_anything(node: Node) -> bool:
+    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
+    if not runs_users_code(node.step):
+        return False
+    # A ufunc is part of its kernel. Any other function is within the first argument.
+    ufunc = getattr(getattr(node.step, "kernel", None), "captured", None)
+    found = ufunc or next(iter(node.arguments), None)
+    while not (found is None or isinstance(found, Captured)):
+        found = getattr(found, "function", None)
+    return found is None or not found.is_closed
 
+
+def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
     sent = (nodes[k] for x in planned.instructions for k in x.calls)
     return [x.serial if x.repeats is None else x.repeats for x in sent if may_read_anything(x)]
 

@@ -8,8 +8,8 @@ from typing import Any
 
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
+from skerry.driver.program.sending import may_read_anything
 from skerry.driver.verdicts import Application
-from skerry.shipping.capture import Captured
 from skerry.units import MiB
 from skerry.worker.fault_votes import runs_users_code
 
@@ -38,18 +38,6 @@ class Source:
 def is_safe(node: Node) -> bool:
     """Whether it has a source that nobody can take away by saving over a name."""
     return any((x.name is None or x.pin) and not x.is_doubted for x in node.sources)
-
-
-def may_read_anything(node: Node) -> bool:
-    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
-    if not runs_users_code(node.step):
-        return False
-    # A ufunc is part of its kernel. Any other function is within the first argument.
-    ufunc = getattr(getattr(node.step, "kernel", None), "captured", None)
-    found = ufunc or next(iter(node.arguments), None)
-    while not (found is None or isinstance(found, Captured)):
-        found = getattr(found, "function", None)
-    return found is None or not found.is_closed
 
 
 def reads_files(node: Node, by_functions: bool = False) -> bool:

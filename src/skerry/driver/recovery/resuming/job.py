@@ -15,8 +15,9 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
 from skerry.driver.program.program import BATCH_LENGTH, Program
+from skerry.driver.program.sending import may_read_anything
 from skerry.driver.recovery import cancelling, checkpoints
-from skerry.driver.recovery.lineage import Source, may_read_anything
+from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.resuming import keys
 from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
