@@ -39,7 +39,7 @@ def test_a_copy_that_waits_for_ever_is_given_up():
         Path(__file__).read_text()
         threading.Event().wait()
 
-    assert traced(call, 2) == ({__file__: os.O_RDONLY | os.O_CLOEXEC}, False, False)
+    assert traced(call, 2) == ({__file__: os.O_RDONLY | os.O_CLOEXEC}, False)
 
 
 def test_a_trace_is_whole_only_if_the_call_needed_nothing_that_it_cannot_follow(tmp_path):
