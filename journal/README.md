@@ -391,6 +391,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
@@ -700,6 +701,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A module that a function is the first to import can be refused needlessly](bugs/first-import-refused-needlessly.md)
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)

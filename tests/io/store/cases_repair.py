@@ -253,7 +253,7 @@ def repair_copies_what_a_restarting_machine_has():
     P49, P136. It takes an earlier repair, and two restarts that overlap. No data is lost, but the
     room never comes back. The control has no earlier repair. Cause: `_holders` in
     io/store/repair.py credits an excused disk only with the files whose `homes` name it, and not
-    with those that a repair gave it, or that a save sent around a slow disk.
+    with those that a repair gave it.
     """
     with Servers("abcde") as servers:
         servers.begin()
