@@ -284,7 +284,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [A disk of a backup that has been used can still pass for the store's](bugs/backup-served-beside-the-store.md)
+- [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [A job's own file hid a bare mount point](bugs/jobs-own-file-hid-a-bare-mount-point.md)
 - [A renamed store took a copy's disk](bugs/renamed-store-took-a-copys-disk.md)
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)

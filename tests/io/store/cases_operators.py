@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.stores import (
     Servers,
     as_root,
@@ -158,12 +158,11 @@ def verify_reads_the_page_cache_and_passes_a_copy_that_is_damaged_on_its_drive()
             assert status or gives("x", noise(200, 200)), f"lost with b; verify gave 0: {said}"
 
 
-@known_bug
 @case("lost")
 def disk_of_a_copy_is_refused_when_it_is_served_where_it_lies():
     """saving.md: a disk that brings changes from another folder is refused.
 
-    Cause: `_need_no_copy` suspects only disks that have moved. A server that is pointed at the
+    Cause: only disks that had moved were suspected. A server that is pointed at the
     backup's folder has not. The control copies that folder to the lost one's place.
     """
     with Servers("abc", repair_after=600) as servers:

@@ -30,7 +30,7 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.io.store.protocol import manifests, membership, records, salvaging
+from skerry.io.store.protocol import company, manifests, membership, records, salvaging
 from skerry.io.store.protocol.order import Start, Unordered
 from skerry.io.store.protocol.terms import (
     Busy,
@@ -652,3 +652,40 @@ def forget() -> None:
     for function in _problem, _problem_of_meeting, _problem_of_salvage, _deliver, _next, _canonical:
         function.cache_clear()
     _alike.clear()
+
+
+def moved_and_copied(names: str, is_old: bool) -> int:
+    """Any disks are moved and any then save, twice over. No load may be refused for that. A copy
+    is then used by any of its disks, and some of those meet the store's: no load may give the
+    copy's save if a disk answers whose double took part. Seats that are `is_old` have no company.
+    """
+
+    def at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
+        documents = {x: json.loads(disks[x]) for x in moved}
+        return disks | {x: _text(y | {SEAT: y[SEAT] | {"at": place}}) for x, y in documents.items()}
+
+    def saving() -> Generator[Any, Any, str]:
+        yield from company.note(*(yield from membership.survey(names)))
+        return (yield from _saving(names))
+
+    def saved(disks: dict[str, str], some: str) -> tuple[dict[str, str], str]:
+        present = {x: disks[x] for x in some}
+        if not (version := _run(saving(), present)):
+            raise Violation(f"{some} cannot save, in {disks}")
+        return disks | present, version
+
+    first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
+    first = {x: y.replace('"company": {}, ', "") if is_old else y for x, y in first.items()}
+    first = at(first, names, "home") if is_old else saved(at(first, names, "home"), names)[0]
+    quorums, count = [x for x in _subsets(names) if 2 * len(x) > len(names)], 0
+    for one, some, two, others in itertools.product(*[_subsets(names), quorums] * 2):
+        disks, version = saved(at(saved(at(first, one, "1"), some)[0], two, "2"), others)
+        if _answers(names, at(disks, names, "3")) != {version}:
+            raise Violation(f"a store that has only been moved is refused, in {disks}")
+    for users, taken, place in itertools.product(quorums, _subsets(names), ("home", "copy")):
+        copy, version = saved(at(first, names, "copy"), users)
+        if set(users) - set(taken):
+            count += 1
+            if version in _answers(names, at(first | {x: copy[x] for x in taken}, taken, place)):
+                raise Violation(f"{taken} of a copy that {users} used pass for the store's")
+    return count

@@ -19,6 +19,7 @@ from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.protocol.terms import NoQuorum
 from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from skerry.worker.context import Worker
@@ -459,3 +460,56 @@ def test_a_damaged_record_stays_in_doubt_if_its_disk_starts_just_after_the_surve
         cluster(tmp_path, "ABC").locate(catalog.fleet)
         repair.tidy(catalog)
     assert record.read_text() == "damaged"
+
+
+def used_copy(tmp_path, is_old=False):
+    (own := tmp_path / "own").mkdir()
+    save(cluster(own, "ABC"), 1)
+    for disk in "ABC" * is_old:  # as 444eece wrote them
+        documents = StoredDocuments(Folder(str(own / disk)))
+        seat = documents.get("roster")
+        documents.put("roster", {k: seat[k] for k in seat.keys() - {"places", "company"}})
+    cluster(copy := shutil.copytree(own, tmp_path / "copy"), "ABC").remove("x")
+    return own, copy
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("taken", ["C", "BC"])
+def test_disks_of_a_copy_are_refused_where_they_lie(tmp_path, taken, is_old):
+    own, copy = used_copy(tmp_path, is_old)
+    for disk in taken:
+        shutil.rmtree(own / disk)
+        (own / disk).symlink_to(copy / disk)
+    with pytest.raises(sk.StoreError, match="C came from another folder"):
+        mend(cluster(own, "ABC"))
+    assert list(own.glob("A/versions/*"))
+
+
+@pytest.mark.parametrize("surveyed", ["AB", "ABC"])
+def test_a_disk_of_a_copy_is_refused_if_it_starts_just_after_the_survey(tmp_path, surveyed):
+    own, copy = used_copy(tmp_path)
+    with cluster(own, surveyed).catalog() as catalog:
+        catalog.view()
+        addresses = catalog.fleet.addresses | {"C": DiskAddress("C", str(copy / "C"))}
+        catalog.fleet.relist(addresses.values())
+        with pytest.raises(NoQuorum, match="C came from another folder"):
+            repair.tidy(catalog)
+    assert load(cluster(own, "ABC")) == 1
+
+
+def test_a_store_that_was_moved_twice_does_without_one_disk(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    save(cluster(first, "ABC"), 1)
+    save(cluster(second := first.rename(tmp_path / "second"), "AB"), 2)
+    assert load(cluster(second.rename(tmp_path / "third"), "BC")) == 2
+
+
+def test_a_disk_that_was_replaced_for_a_while_is_only_out_of_date(tmp_path):
+    save(cluster(tmp_path, "AB"), 1)
+    (tmp_path / "B").rename(tmp_path / "away")
+    (tmp_path / "spare").mkdir()
+    (tmp_path / "B").symlink_to(tmp_path / "spare")
+    save(cluster(tmp_path, "AB"), 2)
+    (tmp_path / "B").unlink()
+    (tmp_path / "away").rename(tmp_path / "B")
+    assert load(cluster(tmp_path, "AB")) == 2

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from skerry.io.store.protocol import manifests, records
+from skerry.io.store.protocol import company, manifests, records
 from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
 from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
@@ -260,3 +260,15 @@ def test_a_late_save_to_an_only_disk_goes_by_what_it_has_read(monkeypatch):
 def test_it_catches_a_barred_save_that_writes_no_new_chunks():
     with pytest.raises(Violation, match="no chunks"):
         explore(barring("AB", writes_again=False))
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("disks", ["AB", "ABC"])
+def test_a_copy_is_told_from_a_store_that_has_moved(disks, is_old):
+    assert model.moved_and_copied(disks, is_old)
+
+
+def test_it_catches_disks_that_note_no_company(monkeypatch):
+    monkeypatch.setattr(company, "_unaware", lambda *_: [])
+    with pytest.raises(Violation, match="pass for the store's"):
+        model.moved_and_copied("AB", is_old=False)

@@ -19,7 +19,7 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.owners import Person
-from skerry.io.store.protocol import membership, records, salvaging
+from skerry.io.store.protocol import company, membership, records, salvaging
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.succession import check_seats
@@ -168,12 +168,12 @@ class Access:
         fleet = self.fleet
         if self.recalled:
             with fleet.hurrying("seat", membership.can_spare_the_rest):
-                if view := fleet.run(membership.survey_again(self.recalled.view)):
+                if view := fleet.survey(membership.survey_again(self.recalled.view)):
                     self.surveyed = self.recalled
                     return view
             self.widen()
         with fleet.hurrying("seat", membership.can_spare_the_rest):
-            view = fleet.run(membership.survey(list(fleet.addresses), fleet.unlisted))
+            view = fleet.survey(membership.survey(list(fleet.addresses), fleet.unlisted))
         self.surveyed = Recollection(fleet.addresses, view)
         self.store.remember(self.surveyed if membership.can_spare_the_rest(view.seats) else None)
         return view
@@ -309,6 +309,7 @@ class Access:
             members = view.wanted([*without, *dead], left_out, self.fleet.machine_of)
             if view.is_ready(members):
                 self._enrol(view)
+                self._note_company(view)
                 return view.roster
             self._view = None
             if self.widen():
@@ -375,6 +376,14 @@ class Access:
         new += [disk for disk, x in view.seats.items() if is_from_before_salvage(x, view.roster)]
         if new and not self.person.is_guest:
             self.fleet.ask(new, "install", view.roster, {})
+
+    def _note_company(self, view: View) -> None:
+        if company.is_noted(*view):
+            return
+        if self.person.is_guest:
+            self.delegate("convene")
+        elif self.fleet.run(company.note(*view)):
+            self._view = None
 
     def delegate(self, method: str) -> Any:
         """Have one of the servers do what a guest may not. None if that could not be done."""

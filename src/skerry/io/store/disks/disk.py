@@ -44,7 +44,7 @@ from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
 from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document, Roster, hash_of_path
+from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
@@ -67,9 +67,10 @@ class Disk:
     )
 
     def __init__(self, where: str, is_private: bool = False) -> None:
-        self._volume = _volume_at(where, is_private)
-        self._documents = StoredDocuments(self._volume, is_private, partial(_place, where))
+        self._where, self._volume = where, _volume_at(where, is_private)
+        self._documents = StoredDocuments(self._volume, is_private)
         self._voter = Voter(self._documents, arrivals.noted)
+        self._at = ""
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
 
@@ -89,12 +90,10 @@ class Disk:
         if method == "contents":
             versions = filter(VERSION.fullmatch, self._volume.sizes("versions"))
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
-        if method == "seat":
-            with browsing():
-                return self._seat()
         if method in Voter.READS:
             with browsing():
-                return self._voter.answer(method, *arguments)
+                reply = self._seat() if method == "seat" else self._voter.answer(method, *arguments)
+            return reply if reply == MOVED else reply | {"at": self._place()}
         if method not in Voter.WRITES:
             raise PermissionError(f"a disk has no method {method!r}")
         if method == "accept":
@@ -117,9 +116,13 @@ class Disk:
             seat = seat | {"lacks_a_drive": True}
         if self._documents.lacking():
             seat = seat | {"lacks_records": True}
-        if self._documents.is_from_elsewhere(seat):
-            seat = seat | {"moved_to": self._documents.place()}
         return seat
+
+    def _place(self) -> str:
+        """It stands for where this disk is; see protocol/company.py."""
+        if not self._at and isinstance(self._volume, Folder):
+            self._at = hashlib.sha256(os.fsencode(os.path.realpath(self._where))).hexdigest()[:16]
+        return self._at
 
     def _get(
         self,
@@ -160,7 +163,6 @@ class Disk:
             if not self._timeouts and (
                 (self._documents.counted and not replaced)
                 or self._documents.age(SEAT) > _FRESH_SEAT
-                or self._documents.is_from_elsewhere(self._voter.seat())
             ):
                 atomically(self._volume, self._rewrite_seat)
         return reply
@@ -439,10 +441,6 @@ def _path(key: str) -> str:
 
 def _manifest(version: str) -> str:
     return f"{MANIFESTS}/{checked(VERSION, version)}"
-
-
-def _place(where: str) -> str:
-    return "/".join(map(hash_of_path, os.path.split(os.path.realpath(where))))
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:

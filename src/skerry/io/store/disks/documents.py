@@ -4,12 +4,12 @@ import contextlib
 import errno
 import json
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Folder, Volume
-from skerry.io.store.protocol.terms import Document, Roster
+from skerry.io.store.protocol.terms import Document
 from skerry.io.store.protocol.voter import SEAT, Refused, Unread
 
 _MOST_SPACES = 1024
@@ -17,15 +17,10 @@ _FOLDER, RETIRED, READERS = "records", "retired", "readers/"
 
 
 class StoredDocuments:
-    """`has_copies` says that other disks have them too, so one that is damaged can be mended.
+    """`has_copies` says that other disks have them too, so one that is damaged can be mended."""
 
-    `place` stands for where the disk is now, and is written with its seat.
-    """
-
-    def __init__(
-        self, volume: Volume, has_copies: bool = False, place: Callable[[], str] = str
-    ) -> None:
-        self._volume, self._has_copies, self.place = volume, has_copies, place
+    def __init__(self, volume: Volume, has_copies: bool = False) -> None:
+        self._volume, self._has_copies = volume, has_copies
         # A folder may be copied, or opened, at any moment. A machine's own disk has a server.
         self.counted = volume if isinstance(volume, Folder) and not has_copies else None
 
@@ -63,8 +58,6 @@ class StoredDocuments:
         if key == SEAT and self.counted:
             count = len(list(self.names())) + (0 if forgives else self.lacking())
             document = document | {"names": count}
-        if key == SEAT and len(Roster.of(document["roster"]).members) > 1:
-            document = document | {"place": self.place()}
         text = json.dumps(document, separators=(",", ":")).encode()
         if isinstance(self._volume, Folder):
             text = self._outgrowing(self._volume, key, text)
@@ -93,9 +86,6 @@ class StoredDocuments:
             if size < len(text) + _MOST_SPACES:
                 return text.ljust(size)
         return text
-
-    def is_from_elsewhere(self, seat: Document) -> bool:
-        return "place" in seat and seat["place"] != self.place()
 
     def age(self, key: str) -> float:
         return self._volume.age(_path(key))

@@ -9,11 +9,13 @@ from typing import Any, TypeVar
 
 from skerry.io.store.disks.hurry import LAG, USUAL_LAG, Hurry
 from skerry.io.store.disks.link import MANY, DiskAddress, Links
+from skerry.io.store.protocol import membership
 from skerry.io.store.protocol.terms import Document, Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
 
 _T = TypeVar("_T")
+_View = TypeVar("_View", membership.View, membership.View | None)
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 _VOTES = "reserve", "put_manifest", "accept", "pin"  # writes that not every voter need take
@@ -49,6 +51,7 @@ class Fleet:
         self._silences: dict[str, tuple[float, str]] = {}
         self._refusals: dict[str, float] = {}  # since when each server has taken no connection
         self.unlisted: Sequence[str] = ()  # hosts that should have a disk, and have not shown one
+        self._surveyed: dict[str, str | None] = {}  # where each disk was at the latest survey
         self.relist(addresses)
 
     def relist(self, addresses: Iterable[DiskAddress]) -> None:
@@ -215,14 +218,25 @@ class Fleet:
 
         return dict(zip(asked, in_parallel(ask, asked, waiting=self.check)))
 
+    def survey(self, procedure: Procedure[_View]) -> _View:
+        if view := _run(procedure, self.ask):
+            self._surveyed = {disk: seat.get("at") for disk, seat in view.seats.items()}
+        return view
+
     def run(self, procedure: Procedure[_T]) -> _T:
-        try:
-            disks, method, arguments = next(procedure)
-            while True:
-                disks, method, arguments = procedure.send(self.ask(disks, method, *arguments))
-        except StopIteration as end:
-            result: _T = end.value
-            return result
+        return _run(procedure, self._ask_the_surveyed)
+
+    def _ask_the_surveyed(self, disks: Sequence[str], method: str, *arguments: Any) -> Document:
+        """A disk that has started since the survey, or been exchanged, is heard after another."""
+
+        def is_known(disk: str) -> bool:
+            at = replies[disk].get("at") if isinstance(replies[disk], dict) else None
+            return disk in self._surveyed and at in (None, self._surveyed.get(disk))
+
+        replies = self.ask(disks, method, *arguments)
+        if not all(map(is_known, replies)):
+            self.survey(membership.survey(sorted({*self._surveyed, *replies})))
+        return {disk: replies[disk] for disk in filter(is_known, replies)}
 
     def troubles(self) -> str:
         return "".join(f"\n  {disk}: {error}" for disk, error in sorted(self.errors.items())[:8])
@@ -232,3 +246,13 @@ class Fleet:
             self._links.close()
         else:
             self._links.trim()
+
+
+def _run(procedure: Procedure[_T], ask: Callable[..., dict[str, Any]]) -> _T:
+    try:
+        disks, method, arguments = next(procedure)
+        while True:
+            disks, method, arguments = procedure.send(ask(disks, method, *arguments))
+    except StopIteration as end:
+        result: _T = end.value
+        return result

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
-from skerry.io.store.protocol import succession
+from skerry.io.store.protocol import company, succession
 from skerry.io.store.protocol.terms import (
     Awaited,
     Busy,
@@ -20,7 +20,6 @@ from skerry.io.store.protocol.terms import (
     Unfounded,
     ask,
     counter_of,
-    hash_of_path,
     stamp,
 )
 from skerry.io.store.protocol.voter import (
@@ -132,7 +131,7 @@ def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View
             f"these have answered too: {', '.join(unheard)}"
         )
     yield from _need_one_history(view := View(newest, seats))
-    yield from _need_no_copy(view)
+    yield from company.need_no_copy(*view)
     return view
 
 
@@ -174,48 +173,6 @@ def _need_one_history(view: View) -> Procedure[None]:
                 f"the roster was made again without {', '.join(disks)}, so these disks and the "
                 f"rest may be different stores, each with saves of its own. Take the strangers "
                 f"away. Empty one only if you are sure that it is just an old backup"
-            )
-
-
-def _need_no_copy(view: View) -> Procedure[None]:
-    """A copy of a store has its identity. So a disk that was last written to elsewhere, while
-    most were not, may be a copy's. That matters only if it has a record that they lack."""
-    seats = {
-        x: view.seats[x] for x in view.roster.members if view.seats.get(x, {}).get("caught_up")
-    }
-    moved = [disk for disk, seat in seats.items() if "moved_to" in seat]
-    was = {disk: _origin(disk, seat.get("place", "")) for disk, seat in seats.items()}
-    if 2 * len(moved) <= len(seats):
-        own = {was[disk] for disk in seats if disk not in moved}
-        if strangers := [disk for disk in moved if was[disk] not in own]:
-            yield from _need_no_news(view, strangers, list(seats))
-        return
-    # The store itself has moved. Disks that are together now should have come from one place.
-    now = {disk: _origin(disk, seats[disk]["moved_to"]) for disk in moved}
-    for source, target in sorted({(was[disk], now[disk]) for disk in moved}):
-        together = [disk for disk in moved if now[disk] == target]
-        if 2 * len(some := [disk for disk in together if was[disk] == source]) <= len(together):
-            yield from _need_no_news(view, some, list(seats))
-
-
-def _origin(disk: str, place: str) -> str:
-    """What the places of a store's disks usually share: all but a disk's own name."""
-    return place.removesuffix(hash_of_path(disk))
-
-
-def _need_no_news(view: View, moved: Sequence[str], seats: Sequence[str]) -> Procedure[None]:
-    # The moved are asked first, or a save that is being committed would pass for theirs alone.
-    theirs = yield from ask(moved, "entries", view.roster)
-    rest = yield from ask([x for x in seats if x not in moved], "entries", view.roster)
-    known = merged_by_key(reply["entries"] for reply in rest.values())
-    damaged = {key for reply in rest.values() for key in reply["damaged"]}
-    for key, entry in merged_by_key(reply["entries"] for reply in theirs.values()).items():
-        if rest and key not in damaged and entry["stamp"] > known.get(key, {}).get("stamp", ""):
-            raise NoQuorum(
-                f"{', '.join(moved)} came from another folder, with changes that the other disks "
-                f"lack, and so may be of a copy of this store. If so, put an empty disk in its "
-                f"place. If it has only been moved, start any disk that is away, or delete its "
-                f"records/roster, and its changes will be kept"
             )
 
 

@@ -1,7 +1,5 @@
 """The protocol's vocabulary."""
 
-import hashlib
-import os
 from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
@@ -120,8 +118,3 @@ def next_after(stamp: str) -> str | None:
 def just_above(stamp: str, nonce: str) -> str:
     """A stamp that is above this one, but below that of every later save."""
     return f"{stamp}-{nonce}"
-
-
-def hash_of_path(path: str) -> str:
-    """A seat's "place" is this of its folder's parent, a slash, and this of the folder's name."""
-    return hashlib.sha256(os.fsencode(path)).hexdigest()[:16]

@@ -12,7 +12,10 @@ BLANK_SEAT: Document = {
     "promised": "",  # no proposal for the next roster below this is accepted
     "ballot": "",
     "next": None,  # once it has accepted a next roster, its records are frozen
+    "places": [],  # where this disk has been, with the latest last; see company.py
+    "company": {},  # where each voter was, when this disk last worked with it
 }
+_MOST_PLACES = 16
 BLANK_ENTRY: Document = {
     "reserved": "",  # the highest stamp that any save has taken
     "promised": "",  # no record below this is accepted
@@ -47,6 +50,7 @@ class Documents(Protocol):
 class Voter:
     READS = frozenset({"seat", "read", "entries", "contents"})
     WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "resign"})
+    WRITES |= {"note_place", "note_company"}
 
     def __init__(
         self, documents: Documents, times: Callable[[Document, Document], Document] = lambda *_: {}
@@ -116,14 +120,28 @@ class Voter:
 
     def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
         new = Roster.of(roster)
-        if _epoch(self.seat(), new) < new.epoch:
+        if _epoch(seat := self.seat(), new) < new.epoch:
             for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
                 known = [x for x in (old, entries.get(key)) if x]
                 own = {"store": new.label} | self._times(old or BLANK_ENTRY, {})
                 if known and (both := merged(known) | own) != old:
                     self._put(key, both)
-            self._put(SEAT, BLANK_SEAT | {"roster": new, "caught_up": True})
+            kept = {field: seat[field] for field in ("places", "company") if field in seat}
+            self._put(SEAT, BLANK_SEAT | kept | {"roster": new, "caught_up": True})
+        return True
+
+    def note_place(self, place: str) -> bool:
+        earlier = [x for x in self.seat().get("places", ()) if x != place]
+        return self._note(places=[*earlier, place][-_MOST_PLACES:])
+
+    def note_company(self, places: Mapping[str, str]) -> bool:
+        return self._note(company=self.seat().get("company", {}) | places)
+
+    def _note(self, **fields: Any) -> bool:
+        if not (seat := self.seat())["caught_up"]:
+            raise Refused("this disk has not caught up")
+        self._put(SEAT, seat | fields)
         return True
 
     def contents(self) -> Document:
