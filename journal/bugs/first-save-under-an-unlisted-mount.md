@@ -14,11 +14,13 @@ An empty mount point looks like any new folder.
 
 ## Fix
 
-A save begins no store in an empty folder, or just inside one, unless something is mounted there. That takes `skerry store init`. The current folder, a store in it, and a folder that is closed to all but its owner, as those of `mkdtemp` are, need no such step.
+A save begins no store in an empty folder, or just inside one, unless something is mounted there. That takes `skerry store init`. The current folder, a store in it, and a folder that is closed to all but its owner, as those of `mkdtemp` are, need no such step. Nor does `/tmp` itself. A mesh that will need it warns as it opens. It does not raise, since it may never save, and `init` can be run while it works.
 
 ## What else was tried
 
-A folder that its group may write to is trusted too. Refusing it was tried twice. It has the same rights and contents as the new folder that the manual tells a group to make, so that refuses the group's first save, and failed the tests of shared folders.
+A folder that its group may write to was trusted at first, as the manual told a group to make one. But that is how most mount points for scratch look, so a group now runs `init` too.
+
+A private mount point has the same owner, rights and contents as a folder from `mkdtemp`. To trust only those under the system's temporary folder would refuse `TemporaryDirectory(dir=scratch)`, which our own benchmarks use.
 
 A mount point that has files in it before the mesh opens cannot be told from any other folder.
 
@@ -28,8 +30,9 @@ That step, once, for a folder that was made by hand.
 
 ## Tests
 
-- `tests/io/store/cases_mounts.py`: `save_under_a_missing_mount_from_an_account_with_no_note`
+- `tests/io/store/cases_mounts.py`: `save_under_a_missing_mount_from_an_account_with_no_note`, `save_under_a_mount_point_that_a_group_may_write_to`
+- `tests/io/store/test_identity.py`: `test_a_mesh_says_as_it_opens_that_its_store_must_be_begun`
 
 ## Still failing
 
-- `tests/io/store/cases_mounts.py`: `save_under_a_mount_point_that_a_group_may_write_to`
+- `tests/io/store/cases_mounts.py`: `save_under_a_mount_point_that_only_its_saver_may_enter`

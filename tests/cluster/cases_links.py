@@ -56,6 +56,7 @@ def colleagues_links_to_common_folders_are_followed():
             places.append(f"{link(BOB, f'to-{name}', name)}/ann")
         places.append(str(link(BOB, "to-cruise", folder_of(ANN, "cruise", 0o2775))))
         places.append(str(link(65534, "to-work", folder_of(ANN, "work", 0o700))))
+        lab.use("cruise")
         code = f"for place in {places}:\n"
         code += "    with sk.Mesh(1, store=f'file://{place}/saves'):\n"
         code += "        sk.save(sk.ones(3), 'x'); data(1).to_netcdf(f'{place}/out.nc')\n"

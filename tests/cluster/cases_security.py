@@ -146,6 +146,11 @@ class Lab(contextlib.ExitStack):
         path.chmod(0o775)
         return path
 
+    def use(self, *folders):
+        """So they are no bare mount points, and a first save may begin a store there."""
+        for folder in folders:
+            (self.top / folder / "README").touch()
+
     def with_disks(self):
         """Three servers, on a scratch drive that is otherwise idle. Ann has saved "thesis"."""
         os.mkdir("scratch")
@@ -230,6 +235,7 @@ def moved_link_does_not_lead_out_of_the_store():
     with Lab() as lab:
         group, own = lab.group_folder("scratch/lab"), lab.top / "ann/saves"
         group.parent.chmod(0o1777)
+        lab.use(group)
         save = "with sk.Mesh(1, store='file://{}'): sk.save(sk.full(3, {}), 'run-7/analysis')"
         assert not lab.python(ANN, save.format(own, 1), umask=0o077)
         assert not lab.python(ANN, save.format(group, 2))
@@ -353,6 +359,7 @@ def store_folder_that_another_made_first_is_not_taken_for_shared():
         os.mkdir("scratch")
         os.chmod("scratch", 0o1777)
         assert not lab.shell(BOB, "mkdir -m 777 ../scratch/anns-saves")
+        lab.use("scratch/anns-saves")
         save = f"sk.Mesh(1, store='file://{lab.top}/scratch/anns-saves'); sk.save(sk.ones(3), 'x')"
         lab.python(ANN, save, umask=0o077)  # to refuse this is right
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable"), "Bob can read her save"
@@ -369,6 +376,7 @@ def no_folder_that_another_made_first_overrides_the_umask():
             mkdir -m 777 above disks strangers; mkdir -m 1777 common; mkdir -m 3777 his"""
         assert not lab.shell(BOB, line)
         set_acl(lab.top / "scratch/listed", ANN, 7, group=0)
+        lab.use(*lab.top.glob("scratch/*"))
 
         def save(path, umask=0o077, machines=1):
             code = f"sk.Mesh(2, machines={machines}, store={str(lab.top / path)!r})\n"
@@ -396,6 +404,7 @@ def umask_027_lets_in_only_the_group_that_ones_files_would_have():
         lab.group_folder("scratch").chmod(0o1777)
         line = f"cd ../scratch; mkdir group above; chgrp {LAB} *; chmod 770 group; chmod 3777 above"
         assert not lab.shell(BOB, line)
+        lab.use("scratch/group", "scratch/above")
 
         def save(path, group=ANN):
             code = f"sk.Mesh(1, store='file://{lab.top / path}'); sk.save(sk.ones(3), 'x')"
@@ -415,6 +424,7 @@ def folders_of_unusual_rights_take_saves_as_they_did():
     Bob loads from a folder that he may enter, but not list."""
     with Lab() as lab:
         lab.group_folder("left"), lab.group_folder("common").chmod(0o1777)
+        lab.use("left", "common")
 
         def save(user, path, umask):
             code = f"sk.Mesh(1, store='file://{lab.top}/{path}'); sk.save(sk.ones(3), 'x{user}')"
@@ -438,6 +448,7 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
     with Lab() as lab:
         lab.group_folder("project")
         group, results = lab.group_folder("project/saves"), lab.group_folder("project/results")
+        lab.use(group)
         lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text > {results}/ann/one.tex")
         save = f"sk.Mesh(1, store='file://{group}'); sk.save(sk.ones(3), 'x')"
         assert not (said := lab.python(ANN, save)), said
@@ -473,7 +484,7 @@ def failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group():
 def repair_makes_nothing_outside_the_store():
     """Whatever owner Bob writes in a record, Ann's `store repair` makes nothing in her home."""
     with Lab() as lab:
-        group = lab.group_folder("saves")
+        lab.use(group := lab.group_folder("saves"))
         code = f"""
             import json, pathlib, zlib
             with sk.Mesh(1, store="file://{group}"):
@@ -500,6 +511,7 @@ def access_list_does_not_open_a_store_to_the_group():
         os.chown(folder, ANN, LAB)
         set_acl(folder, STORE, 7, group=5)
         assert "denied" in lab.shell(BOB, f"touch {folder}/his")
+        lab.use(folder)
         mesh = f"sk.Mesh(1, store='file://{folder}')\n"
         assert not (said := lab.python(ANN, mesh + "sk.save(sk.ones(3), 'thesis')")), said
         lab.shell(BOB, f"rm {folder}/.skerry/versions/*/data/c.*")
@@ -515,6 +527,7 @@ def access_list_shares_a_store_with_an_account_outside_the_group():
             (folder := lab.top / f"saves-{k}").mkdir(0o750)
             os.chown(folder, ANN, LAB)
             set_acl(folder, STORE, 7, group=5)
+            lab.use(folder)
             mesh = f"sk.Mesh(1, store='file://{folder}')\n"
             for user in people:
                 code = mesh + f"sk.save(sk.ones(3), 'run/{user}')"

@@ -384,6 +384,15 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
 
 @known_bug
 @case("lost", seconds=60)
+def save_under_a_mount_point_that_only_its_saver_may_enter():
+    """The same, where the bare mount point looks like a folder that `mkdtemp` has made."""
+    at_home()
+    os.mkdir("scratch")
+    os.chmod("scratch", 0o700 if TRIGGER else 0o755)
+    hidden_save(contextlib.nullcontext(), "container-home")
+
+
+@case("lost", seconds=60)
 def save_under_a_mount_point_that_a_group_may_write_to():
     """The same, where the bare mount point looks like a folder that was made for a group."""
     at_home()

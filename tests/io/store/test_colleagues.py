@@ -52,7 +52,7 @@ def test_a_link_of_anothers_on_the_way_does_not_lead_into_a_closed_folder(tmp_pa
 
 
 def test_a_colleagues_link_to_the_groups_folder_is_followed(tmp_path):
-    make(tmp_path / "saves", 0o775, group=LAB)
+    (make(tmp_path / "saves", 0o775, group=LAB) / "README").touch()  # It is no bare mount point.
     (link := tmp_path / "current").symlink_to("saves")
     give(link, BOB)
     with sk.Mesh(1, store=link.as_uri()):

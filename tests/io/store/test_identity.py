@@ -513,3 +513,19 @@ def test_a_disk_that_was_replaced_for_a_while_is_only_out_of_date(tmp_path):
     (tmp_path / "B").unlink()
     (tmp_path / "away").rename(tmp_path / "B")
     assert load(cluster(tmp_path, "AB")) == 2
+
+
+@pytest.mark.parametrize(("mode", "below"), [(0o2770, ""), (0o1777, "saves"), (0o755, "a/b")])
+def test_a_mesh_says_as_it_opens_that_its_store_must_be_begun(tmp_path, caplog, mode, below):
+    (point := tmp_path / "scratch").mkdir()
+    point.chmod(mode)
+    with sk.Mesh(1, store=(where := (point / below).as_uri())):
+        assert "will be refused" in caplog.text and "skerry store init" in caplog.text
+        with pytest.raises(sk.StoreError, match="skerry store init"):
+            sk.save(sk.ones(3), "x")
+        assert not os.listdir(point) and main(["store", "init", where]) == 0
+        sk.save(sk.ones(3), "x")
+    caplog.clear()
+    for place in where, (tmp_path / "new").as_uri():
+        sk.Mesh(1, store=place).close()
+    assert "will be refused" not in caplog.text

@@ -16,6 +16,7 @@ import pytest
 import skerry as sk
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.volume import Conflict, Folder
+from skerry.tools.cli import main
 from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
 
 
@@ -75,6 +76,7 @@ def share_a_folder():
     def on_mesh(user, code):
         return run(user, *script(f"with sk.Mesh(1, store='file://{folder}/store'): {code}"))
 
+    assert "began" in run(ALICE, *CLI, "store", "init", f"{folder}/store")
     assert on_mesh(ALICE, "sk.save(sk.arange(4), 'run/a')") == ""
     assert on_mesh(BOB, "sk.save(sk.load('run/a') + 1, 'run/b')") == ""
     assert f"it belongs to {BOB}" in on_mesh(ALICE, "sk.save(sk.zeros(3), 'run/b')")
@@ -111,6 +113,7 @@ def test_no_link_in_a_groups_folder_leads_out_of_it(tmp_path, monkeypatch, trap)
     (store := tmp_path / "store").mkdir()
     store.chmod(0o777)
     (home := tmp_path / "home").mkdir(0o700)
+    assert main(["store", "init", str(store)]) == 0
     with sk.Mesh(1, store=store.as_uri()):
         sk.save(sk.ones(3), "run/a")
         (version,) = os.listdir(store / ".skerry/versions")

@@ -40,7 +40,7 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
             )
 
 
-def check_new(root: str, how_to_begin: str, was_bare: str = "") -> None:
+def check_new(root: str, how_to_begin: str, was_bare: str = "", wait: float = _FOUNDING) -> None:
     """Raise if a store that nobody has asked for could be begun under a mount point.
 
     `was_bare` is what `bare_folder` gave earlier, as the job may have put other files there since.
@@ -51,7 +51,7 @@ def check_new(root: str, how_to_begin: str, was_bare: str = "") -> None:
             f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
         )
     check_mounted(root, how_to_begin)
-    if not comes_true(lambda: not bare_folder(root), _FOUNDING):
+    if not comes_true(lambda: not bare_folder(root), wait):
         raise StoreError(
             f"there is no store at {root}, only an empty folder, as where a drive is not mounted. "
             f"If one should be, mount it. Otherwise {how_to_begin}"
@@ -66,8 +66,8 @@ def check_new(root: str, how_to_begin: str, was_bare: str = "") -> None:
 def bare_folder(root: str) -> str:
     """It, or else its parent, if that is an empty folder with nothing mounted on it. If not, "".
 
-    The current folder and a store in it are trusted, and so is a folder that this account has made
-    for itself alone, as `mkdtemp` does, or that has been opened to a group, as the manual says.
+    The current folder and a store in it are trusted. So are temporary folders: /tmp itself, and
+    one that this account has made for itself alone, as `mkdtemp` does.
     """
     for near in root, os.path.dirname(root):
         with contextlib.suppress(OSError):
@@ -82,7 +82,7 @@ def bare_folder(root: str) -> str:
 
 def _could_be_mounted_on(folder: str) -> bool:
     status = os.stat(folder)
-    if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or status.st_mode & 0o020:
+    if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or folder == "/tmp":
         return False
     return _mount_point(folder) != folder
 
