@@ -285,6 +285,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
+- [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
+- [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
+- [Repair removed a copy of the wrong size without reading the others](bugs/wrong-sized-copy-removed-unchecked.md)
 - [A job's own file hid a bare mount point](bugs/jobs-own-file-hid-a-bare-mount-point.md)
 - [A renamed store took a copy's disk](bugs/renamed-store-took-a-copys-disk.md)
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)

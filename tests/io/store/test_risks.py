@@ -1,6 +1,7 @@
 """What the commands say of records, pins and machines, and what repair does about them."""
 
 import contextlib
+import math
 import os
 import shutil
 import threading
@@ -13,6 +14,7 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog, Interrupted
 from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.places import open_store
 from skerry.tools.cli import main
@@ -292,3 +294,49 @@ def test_a_save_over_a_damaged_record_says_how_to_free_the_name(tmp_path):
         saved_in(tmp_path, 1)
     assert main(["store", "rm", "--force", str(tmp_path), "x"]) == 0
     saved_in(tmp_path, 1)
+
+
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_copy_of_the_wrong_size_goes_only_once_the_others_have_been_read(tmp_path, is_needed):
+    save(store := store_at(tmp_path, "ABC"), 1)
+    name = min(tmp_path.glob("*/versions/*/a/c*")).relative_to(tmp_path).parts[1:]
+    spare, *others = sorted((tmp_path.joinpath(x, *name) for x in "ABC"), key=os.path.exists)
+    spare.parent.mkdir(parents=True, exist_ok=True)
+    spare.write_bytes(others[0].read_bytes() + b"more")
+    for path in others * is_needed:
+        path.write_bytes(bytes(path.stat().st_size))
+    with store.catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    assert spare.exists() == is_needed
+
+
+def idle_scrubber(store):
+    (scrubber := repair.Scrubber(store.catalog, 0.0, on_duty=bool)).stop()
+    scrubber._stopping.clear()
+    return scrubber
+
+
+def test_a_lost_further_drive_is_cause_for_a_repair_at_once(tmp_path):
+    for name in "A", "more":
+        (tmp_path / name).mkdir(0o700)
+    Folders(tmp_path / "A").add([tmp_path / "more"], bool)
+    store = store_at(tmp_path, "AB")
+    while not any(tmp_path.glob("more/versions/*/*/c*")):  # The drive is chosen by chance.
+        save(store, 1)
+    scrubber = idle_scrubber(store)
+    with store.catalog() as catalog:
+        scrubber._look(catalog)
+    scrubber._due = math.inf  # A large store's next pass is minutes away.
+    shutil.rmtree(tmp_path / "more")
+    with store.catalog() as catalog:
+        scrubber._look(catalog)
+    assert load(store_at(tmp_path, "A")) == 1
+
+
+@pytest.mark.parametrize("damaged", ["A", "AB"])
+def test_the_daily_reading_warns_of_what_it_cannot_mend(tmp_path, caplog, damaged):
+    save(store := store_at(tmp_path, "AB"), 1)
+    for path in tmp_path.glob(f"[{damaged}]/versions/*/a/c*"):
+        path.write_bytes(bytes(path.stat().st_size))
+    idle_scrubber(store)._scrub(0.0)
+    assert ("could not be mended" in caplog.text) == (damaged == "AB")

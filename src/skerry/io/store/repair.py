@@ -7,7 +7,7 @@ import math
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from errno import EIO
 from functools import partial
 from pathlib import Path
@@ -84,7 +84,8 @@ def inspect(
             held = copies.Held(version, saved, holders)
             copied += copies.make(catalog, site, [held], set(catalog.answering())).total()
             bad = [(disk, index) for disk, index in bad if disk not in holders.get(index, ())]
-            spare = [x for x in bad if site.count_machines(holders.get(x[1], ())) >= wanted]
+            sound = holders if deep else _read_back(catalog, saved, holders, bad)
+            spare = [x for x in bad if site.count_machines(sound.get(x[1], ())) >= wanted]
             bad = list(set(bad) - _remove_copies(catalog, saved, spare))
         damaged += len(bad)
         counts += map(site.count_machines, holders.values())
@@ -93,6 +94,17 @@ def inspect(
     short = chunks - sum(count >= wanted for count in counts)
     away = tuple(sorted(unheard) * bool(short))
     return Health(chunks, short, chunks - len(counts), copied, away, crowded, wanted, damaged)
+
+
+def _read_back(
+    catalog: Catalog, saved: Saved, holders: dict[Index, list[str]], bad: Sequence[Copy]
+) -> dict[Index, list[str]]:
+    """The sound holders of these files. A copy of the wrong size may have what the others lack."""
+    others = [(disk, x) for x in {index for _, index in bad} for disk in holders.get(x, ())]
+    sound = defaultdict[Index, list[str]](list)
+    for disk, index in _sound_copies(catalog, saved, others, fix=False)[0]:
+        sound[index].append(disk)
+    return sound
 
 
 def _remove_copies(catalog: Catalog, saved: Saved, bad: Sequence[Copy]) -> set[Copy]:
@@ -342,6 +354,15 @@ def _in_fair_order(versions: Sequence[Version]) -> list[Version]:
     return sorted(versions, key=lambda version: chunks[namespace_of(version.folder)])
 
 
+def _warn_of_damage(catalog: Catalog, healths: Iterable[Health]) -> None:
+    if count := sum(bool(x.damaged or (x.lost and not x.unheard)) for x in healths):
+        _log.warning(
+            "skerry: %d of the store's saves have damage that could not be mended. Run "
+            "`skerry store verify %s` to see which, and restore them while your backups have them",
+            *(count, catalog.store.where),
+        )
+
+
 def advice(view: View) -> str:
     """What to do about voters that a repair has not been able to do without."""
     if not (absent := view.absent):
@@ -529,7 +550,7 @@ class Scrubber:
         try:
             with self._open_catalog() as catalog:
                 catalog.gives_way, catalog.fleet.check = True, check
-                repair(catalog, deep=True)
+                _warn_of_damage(catalog, repair(catalog, deep=True).values())
                 if catalog.copies > 1:
                     catalog.fleet.ask(catalog.view().roster.members, "note_scrub")
             scrubbed, self._has_scrubbed = began, True
@@ -567,6 +588,7 @@ class Scrubber:
         now, view = time.monotonic(), catalog.view()
         restarting, unmended = self._count_absences(catalog, view)
         held = catalog.fleet.ask(list(view.seats), "versions")
+        held |= {x: {} for x, seat in view.seats.items() if "lacks_a_drive" in seat}  # as if empty
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
         disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}
         has_cause = disks != self._disks or not self._missed <= restarting
