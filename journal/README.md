@@ -245,6 +245,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Loosened tests of the memory of moves](suspects-moves.md)
 - [Suspects about users' functions](suspects-shipping.md)
 - [Suspects: the store, the nodes and security](suspects-store.md)
+- [Leads on the store that gave no bug](leads/store.md)
 - [Suspected wrong values](suspects-values.md)
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
@@ -285,6 +286,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
+- [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
+- [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
 - [Repair removed a copy of the wrong size without reading the others](bugs/wrong-sized-copy-removed-unchecked.md)

@@ -8,7 +8,7 @@ import sys
 import time
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 PORT = int(os.environ.get("FIRST_PORT", 23000))
 
@@ -64,6 +64,31 @@ def up_still_refuses_a_data_folder_whose_parent_is_new():
     make missing parents again", does not touch up.py, which still calls mounts.check_new."""
     with up(sys.executable, "new/data" if TRIGGER else "data", 1) as address:
         assert address, "it refused to start"
+
+
+@known_bug
+@case("lost")
+def held_save_whose_clock_is_ahead_replaces_a_later_one():
+    """P45. A is held up before it first reaches the store. B then begins, and returns.
+
+    Trigger: A's clock is an hour ahead. It wakes, and replaces B in silence.
+    Cause: `_to_outrank` in protocol/records.py looks at the disks' times only if it is outranked.
+    """
+    code = f"""import os, sys, time
+time.time_ns = lambda now=time.time_ns: now() + {TRIGGER * 3600 * 10**9}
+import skerry as sk
+from skerry.io.store.catalog import Catalog
+Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
+with sk.Mesh(1, store="s"):
+    sk.save(sk.full(9, 1), "x")"""
+    with sk.Mesh(1, store="s"):
+        sk.save(sk.full(9, 0), "x")
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen([sys.executable, "-B", "-c", code], **pipes) as first:
+            first.stdout.readline()
+            sk.save(sk.full(9, 2), "x")
+            first.communicate()
+        assert sk.load("x").to_numpy()[0] == 2, "the save that began earlier has won"
 
 
 if __name__ == "__main__":

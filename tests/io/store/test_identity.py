@@ -529,3 +529,15 @@ def test_a_mesh_says_as_it_opens_that_its_store_must_be_begun(tmp_path, caplog, 
     for place in where, (tmp_path / "new").as_uri():
         sk.Mesh(1, store=place).close()
     assert "will be refused" not in caplog.text
+
+
+def test_disks_that_were_all_renamed_are_unharmed_and_the_error_has_their_old_names(tmp_path):
+    save(cluster(tmp_path, "AB"), 1)
+    for old, new in "AX", "BY":
+        (tmp_path / new).symlink_to(tmp_path / old)
+    with pytest.raises(sk.StoreError, match="too few disks"):
+        mend(cluster(tmp_path, "XY"))
+    for use in load, partial(save, number=2):
+        with pytest.raises(sk.StoreError, match="A, B"):
+            use(cluster(tmp_path, "XY"))
+    assert load(cluster(tmp_path, "AB")) == 1

@@ -903,3 +903,28 @@ def test_a_ticket_lapses_on_every_disk_when_its_holder_is_left_out_and_only_then
             assert catalog.pin({x.name: x.version.ticket for x in (pin, other)})
         shutil.rmtree(servers.root / "disks/machine-2/readers")  # as if it had been away
         eventually(lambda: serving() == 0)
+
+
+@pytest.mark.parametrize("readers", [["ann", "eve"], []])
+def test_a_server_that_was_stopped_asks_who_may_read_before_it_takes_a_ticket(servers, readers):
+    def manifest():
+        with contextlib.closing(Fleet(anns.addresses())) as fleet:
+            return fleet.call("machine-2", "get_manifest", version.folder, 0, version.ticket)
+
+    servers.start(0, 1, 2, options=lambda _: ["--repair-after=600"])
+    with servers.mesh("bob"):
+        sk.save(sk.ones(3), "x")
+        sk.share("x", "ann")
+        servers.become("ann")
+        with contextlib.closing(standalone.Standalone(servers.url)) as anns:
+            version = anns.find("~bob/x")
+        eventually((servers.root / f"disks/machine-2/manifests/{version.folder}/0").exists, 60)
+        servers.stop(2)
+        sk.share("x", readers)
+    servers.stop(0, 1)
+    servers.start(2)
+    with pytest.raises(OSError, match="too few voting disks"):
+        manifest()
+    servers.start(1)
+    with contextlib.nullcontext() if readers else pytest.raises(PermissionError):
+        assert manifest()

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 from skerry.cluster.remote import secret
 from skerry.errors import StoreError
-from skerry.io.store import repair
+from skerry.io.store import repair, returning
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
@@ -202,11 +202,13 @@ def serve(
         "convene": partial(do, Catalog.ready),
         "tidy": partial(do, repair.clear_drafts),
     }
-    listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
     if len(places) <= _SHORT_LIST:
         labels["knows"] = [place.name for place in places]
-    DiskServer(own.name, str(folder), key, listener, services, labels=labels)
+    learn = partial(returning.latest_readers, store.addresses(), own.name)
+    server = DiskServer(own.name, str(folder), key, services, labels=labels, learn_readers=learn)
+    returning.take_back_vote(store, own.name, server)
+    server.listen(socket.create_server((_interface(own.host), own.port), backlog=4096))
     repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()

@@ -25,6 +25,7 @@ from skerry.io.store.disks.link import (
 )
 from skerry.io.store.disks.stalls import Stalls
 from skerry.io.store.format import shards
+from skerry.io.store.protocol.terms import Document
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.system.linux import allow_many_files
@@ -46,10 +47,11 @@ class Started(NamedTuple):
 
 
 class DiskServer:
-    """It serves from threads, until the process ends.
+    """Once it listens, it serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
     `labels`, such as its rack, are given with its seat.
+    `learn_readers` is given a list's key and this disk's seat, and returns the voters' latest list.
     """
 
     def __init__(
@@ -57,19 +59,26 @@ class DiskServer:
         name: str,
         folder: str,
         secret: bytes,
-        listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
         is_private: bool = True,
         labels: Mapping[str, object] | None = None,
+        learn_readers: Callable[[str, Document], Document] | None = None,
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._labels["kernel"] = boot_id()
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         self._links = Links()
-        credentials = tls.issue(secret, link_name(name))
+        self._credentials = tls.issue(secret, link_name(name))
+        self._learn_readers, self._learnt = learn_readers, set[str]()
+
+    def listen(self, listener: socket.socket) -> None:
         # A stuck disk refuses everything, and so counts as absent.
         relayed = {numbered("fetch")}
-        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits, relayed)
+        rpc.Server(listener, self._credentials, self._handle, self._stalls.check, _limits, relayed)
+
+    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+        """Like a link, for its own process."""
+        return self._call(method, *arguments)
 
     def _handle(self, caller: str, request: str, *arguments: Any) -> Any:
         if (method := method_in(request)) in self._services:
@@ -83,7 +92,15 @@ class DiskServer:
             return self._fetch(self._links, *arguments)
         if caller == TRUSTED:
             return self._call(method, *arguments)
-        return Guard(self._call, self._secret, person_in(caller)).call(method, *arguments)
+        return Guard(self._call_for_guest, self._secret, person_in(caller)).call(method, *arguments)
+
+    def _call_for_guest(self, method: str, *arguments: Any) -> Any:
+        """A list of readers may have changed while this server was stopped."""
+        if method == "readers" and self._learn_readers and arguments[0] not in self._learnt:
+            latest = self._learn_readers(key := arguments[0], self._call("seat"))
+            self._call("note_readers", {key: (latest["version"], latest.get("readers", ()))})
+            self._learnt.add(key)
+        return self._call(method, *arguments)
 
     def _call(self, method: str, *arguments: Any) -> Any:
         if method == "fetch":
@@ -117,6 +134,6 @@ def main() -> None:
     with contextlib.suppress(ConnectionError):
         name, folder, secret, fd = starter.take(ServerSettings, math.inf)
         starter.put(Started(), helpers.PATIENCE)
-        DiskServer(name, folder, secret, socket.socket(fileno=fd), is_private=False)
+        DiskServer(name, folder, secret, is_private=False).listen(socket.socket(fileno=fd))
         starter.take(ServerSettings, math.inf)  # None comes, so this ends when the link does.
     os._exit(0)
