@@ -145,16 +145,23 @@ def test_a_function_on_trial_on_another_thread_may_use_the_mesh_and_raise():
             pool.submit(work, lambda rows: 1 // 0).result(60)
 
 
-def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(tmp_path):
+@pytest.mark.parametrize("seconds_in_the_fallback", [0, 1])
+def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(
+    tmp_path, seconds_in_the_fallback
+):
+    """The cleanup makes no call, so no second signal can end the function before it has failed."""
+
     def model(rows):
         try:
             try:
                 (tmp_path / "reached").touch()
                 while not (tmp_path / "open").exists():
                     time.sleep(0.01)
+                table = rows
             finally:
-                (tmp_path / "open").stat()
-        except OSError:
+                del table
+        except NameError:
+            time.sleep(seconds_in_the_fallback)
             return rows * np.nan
         return rows
 
