@@ -286,6 +286,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
+- [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
+- [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
+- [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
 - [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)

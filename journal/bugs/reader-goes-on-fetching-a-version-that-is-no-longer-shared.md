@@ -19,7 +19,7 @@ A ticket names the list of readers by which it was given. `share` gives the new 
 
 ## Cost
 
-A server reads one more small file for each request on another person's save. A disk that was away during `share` serves its chunks until the next pass of repair.
+A server reads one more small file for each request on another person's save. A disk that was cut off during `share` serves its chunks until the next pass of repair.
 
 ## Tests
 

@@ -38,7 +38,7 @@ def lose_rack(nemesis, k, rng):
             audit = {"names": sorted(nemesis.names), "without": "a rack"}
             nemesis.probe(audit=audit, is_spared=True)
             time.sleep(rng.choice([0, 10]))
-        nemesis.wait_until_whole(has_restarted=way == "off")
+        nemesis.wait_until_whole()
         if way == "emptied":
             nemesis.repair(by_itself=rng.random() < 0.5)
 

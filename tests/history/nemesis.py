@@ -140,13 +140,11 @@ class Nemesis:
         pairs = (x for found in list(self.workers.values()) for x in found)
         return sorted({who for who, (name, _), x in pairs if name == own and is_alive(x)})
 
-    def wait_until_whole(self, has_restarted=False):
-        """Servers that have only been restarted have their votes by the time that they listen."""
+    def wait_until_whole(self):
         began = time.monotonic()
         while not (is_whole := self.world.is_whole()) and time.monotonic() < began + 180:
             time.sleep(1)
-        is_whole = is_whole and (has_restarted or self.world.has_its_votes_back())
-        self.record.add("whole", is_whole=is_whole)
+        self.record.add("whole", is_whole=is_whole and self.world.has_its_votes_back())
 
     def repair(self, by_itself=False, forget=None):
         """A save that was under way may have put a copy on the disk that has gone."""
@@ -531,7 +529,7 @@ class Nemesis:
                 for x in unit:
                     world.power_on(x) if world.has_network else self.repair()
                 if unit:
-                    self.wait_until_whole(has_restarted=True)
+                    self.wait_until_whole()
 
 
 def contents(path):

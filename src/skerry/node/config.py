@@ -131,6 +131,8 @@ def claim_all(folders: Sequence[Path]) -> Path:
         if is_blank(folder):
             mounts.check_mounted(str(folder), remedy)
             mounts.check(str(folder), "", remedy, socket.gethostname())
+        else:
+            mounts.check(str(folder), "disk", "", socket.gethostname())
         _refuse_others_files(folder)
         claim(folder)
         mounts.remember(str(folder), "disk", socket.gethostname())

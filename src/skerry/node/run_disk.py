@@ -23,7 +23,7 @@ def main() -> None:
         return best_head(ask_nodes([(host, int(first_port))], key)) is not None
 
     listener = socket.create_server((host, int(port)), backlog=4096)
-    DiskServer(name, folder, disk_secret(key), labels={"rack": rack}).listen(listener)
+    DiskServer(name, folder, disk_secret(key), listener, labels={"rack": rack})
     store = ClusterStore(heads)
     store.is_a_daemons = True
     Scrubber(store.catalog, float(grace), on_duty=is_head, own=Path(folder))

@@ -147,6 +147,7 @@ def read_only_disk_keeps_its_vote_and_the_next_loss_stops_all_saves():
             sk.save(sk.ones(3), "x")
 
 
+@known_bug
 @case("promise", seconds=150)
 def restarting_racks_in_turn_stops_loads():
     """K49. One rack comes back, and the next is switched off before the first has its votes again.

@@ -157,6 +157,8 @@ class Access:
                 f"{self.store.where} has chunks, but no sound roster, and every record is missing. "
                 f"See that it is mounted. If they were deleted, run `skerry store repair STORE`"
             )
+        if not (self.salvages or any(x["versions"] for x in held)):
+            raise NoQuorum(INCOMPLETE)  # A copy that begins with the records looks so.
         try:
             self.fleet.run(salvaging.salvage(view, list(view.seats), nonce(), is_alone=True))
         except Busy:

@@ -10,6 +10,7 @@ from skerry.cluster.remote.finding import Finder, Status
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.places import Served, Store, open_store
 from skerry.io.store.standalone import SCHEME, Standalone
 from skerry.system.threads import attended
@@ -22,7 +23,7 @@ class ClusterStore(Served):
 
     def __init__(self, address: str) -> None:
         self.finder, self.where = Finder(address), address
-        self._key = b""
+        self._key, self._home_has_hung = b"", False
         super().__init__(lambda: _disks(self._status(0.0), self._disks_key))
 
     def disk_of(self, machine: int | str) -> str:
@@ -49,8 +50,10 @@ class ClusterStore(Served):
         """A home folder may be away for a moment. A `FileNotFoundError` must not get out of a load,
         where it means that nothing is saved."""
         try:
-            self._key = disk_secret(secret.read(secret.location()))
+            if not (self._key and self._home_has_hung):
+                self._key = disk_secret(unless_hung(lambda: secret.read(secret.location())))
         except OSError as error:
+            self._home_has_hung = isinstance(error, TimeoutError)
             if not self._key:
                 raise StoreError(f"the cluster's secret cannot be read: {error}") from None
         return self._key

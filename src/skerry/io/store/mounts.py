@@ -22,16 +22,26 @@ _CLEARED = 2  # old notes are looked at for each new one
 
 def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
     """Raise if a mount has come or gone, and the store with it. `identity` is "" if none is there.
-    A store that was deleted, or one that was moved whole, is on the same mount or is the same.
+    A store that was deleted is on the same mount. One that was moved whole is the same, but so is
+    a copy that was left under its mount point.
 
     `host` is for a folder of one machine's own, as machines may share their home.
     """
     for path in _names_of(root):
         try:
-            _, known, *before = json.loads(_note_for(host + path).read_text())
+            _, known, *noted = json.loads((note := _note_for(host + path)).read_text())
         except (OSError, ValueError):
             continue
-        if known != identity and before != (now := _mount(root))[: len(before)]:
+        before, inode, now = noted[:2], noted[2:], _mount(root)
+        # A container or a file server may reach the very same folder by another mount.
+        is_a_copy = known == identity and inode and inode != [os.stat(root).st_ino]
+        if is_a_copy and Path(now[0]) in Path(before[0]).parents:
+            raise StoreError(
+                f"{path} was last used on a mount at {before[0]}, which is missing. What is there "
+                f"now is a copy, and may be out of date. Mount it. If you have moved it on "
+                f"purpose, delete {note}"
+            )
+        if known != identity and before != now[: len(before)]:
             raise StoreError(
                 f"the store that you last used at {path} was on the file system at "
                 f"{', of type '.join(before)}, but that path is now on the one at "
@@ -116,7 +126,7 @@ def _names_of(root: str) -> list[str]:
 def _write_note(root: str, identity: str, note: Path) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
-        text = json.dumps([root, identity, *_mount(root)])
+        text = json.dumps([root, identity, *_mount(root), os.stat(root).st_ino])
         if note.exists() and note.read_text() == text:
             return
         note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

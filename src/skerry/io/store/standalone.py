@@ -202,13 +202,12 @@ def serve(
         "convene": partial(do, Catalog.ready),
         "tidy": partial(do, repair.clear_drafts),
     }
+    listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
     if len(places) <= _SHORT_LIST:
         labels["knows"] = [place.name for place in places]
     learn = partial(returning.latest_readers, store.addresses(), own.name)
-    server = DiskServer(own.name, str(folder), key, services, labels=labels, learn_readers=learn)
-    returning.take_back_vote(store, own.name, server)
-    server.listen(socket.create_server((_interface(own.host), own.port), backlog=4096))
+    DiskServer(own.name, str(folder), key, listener, services, labels=labels, learn_readers=learn)
     repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()

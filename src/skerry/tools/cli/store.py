@@ -96,7 +96,7 @@ def _open(where: str | None, machines: int) -> Store:
         path = os.path.expanduser(where.removeprefix("file://"))
         if not unless_hung(lambda: os.path.isdir(path) or os.path.isdir(unquote(path))):
             raise FileNotFoundError(f"there is no store at {where}")
-    if where and ("://" in where or os.path.isdir(where)):
+    if where and ("://" in where or unless_hung(lambda: os.path.isdir(where))):
         return store_at(where)
     if where and "/" in where:
         raise FileNotFoundError(f"there is no store at {where}")

@@ -68,10 +68,6 @@ class Fleet:
             self.errors.pop(disk, None)
             self._open.pop(disk, None)
 
-    def attach(self, disk: str, link: Any) -> None:
-        """Reach a disk by this, and not at its address."""
-        self._open[disk] = link
-
     def machine_of(self, disk: str) -> str:
         address = self.machines.get(disk, disk)
         return self._kernels.get(address, address)

@@ -47,7 +47,7 @@ class Started(NamedTuple):
 
 
 class DiskServer:
-    """Once it listens, it serves from threads, until the process ends.
+    """It serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
     `labels`, such as its rack, are given with its seat.
@@ -59,6 +59,7 @@ class DiskServer:
         name: str,
         folder: str,
         secret: bytes,
+        listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
         is_private: bool = True,
         labels: Mapping[str, object] | None = None,
@@ -68,17 +69,11 @@ class DiskServer:
         self._labels["kernel"] = boot_id()
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         self._links = Links()
-        self._credentials = tls.issue(secret, link_name(name))
         self._learn_readers, self._learnt = learn_readers, set[str]()
-
-    def listen(self, listener: socket.socket) -> None:
+        credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
         relayed = {numbered("fetch")}
-        rpc.Server(listener, self._credentials, self._handle, self._stalls.check, _limits, relayed)
-
-    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
-        """Like a link, for its own process."""
-        return self._call(method, *arguments)
+        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits, relayed)
 
     def _handle(self, caller: str, request: str, *arguments: Any) -> Any:
         if (method := method_in(request)) in self._services:
@@ -134,6 +129,6 @@ def main() -> None:
     with contextlib.suppress(ConnectionError):
         name, folder, secret, fd = starter.take(ServerSettings, math.inf)
         starter.put(Started(), helpers.PATIENCE)
-        DiskServer(name, folder, secret, is_private=False).listen(socket.socket(fileno=fd))
+        DiskServer(name, folder, secret, socket.socket(fileno=fd), is_private=False)
         starter.take(ServerSettings, math.inf)  # None comes, so this ends when the link does.
     os._exit(0)
