@@ -406,6 +406,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)
 - [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
 - [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
+- [A writer could miss that a worker had been given up](bugs/writer-missed-an-overlapping-successor.md)
+- [A second run ignored a patch of NumPy's that a first would have refused](bugs/rerun-ignored-a-patch-of-numpy.md)
 - [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md)
 - [A function on trial could not pickle an object of a module that it imports](bugs/function-on-trial-could-not-pickle-its-own-classes.md)
 - [`generic_filter` left made-up data in the user's function](bugs/scipy-tried-the-users-own-function.md)
@@ -619,6 +621,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
+- [Damage to spill during a median, a sort of zeros or `repeat` ended a worker, or hung it](bugs/damaged-spill-steers-a-step.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
 - [A delayed NetCDF write hung for ever under a Dask `Client`](bugs/delayed-write-deadlocks-a-client.md)
 - [Disks that copied from one another hung the store](bugs/disks-deadlock.md)
@@ -716,6 +719,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
 - [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
 - [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [Everyone restarted soon after a save, and no reason was logged](bugs/no-successor-and-no-reason.md)
+- [A successor began from a save that another mesh had replaced](bugs/epoch-began-at-a-save-that-had-gone.md)
+- [One array of long doubles failed every checkpoint of `resume=`](bugs/long-doubles-failed-every-checkpoint.md)
+- [A function was blamed for damage to the blocks of its audit](bugs/function-blamed-for-a-damaged-block.md)
 - [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).

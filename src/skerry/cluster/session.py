@@ -149,6 +149,11 @@ class Session:
         return self.cuts.healed + self.successions.recoveries
 
     @property
+    def needs_an_epoch(self) -> bool:
+        with self._lock:
+            return self.successions.needs_an_epoch
+
+    @property
     def last_cause(self) -> str | None:
         return self.successions.cause or self.cuts.cause
 

@@ -48,6 +48,7 @@ _STOPPED_TICKS = 3  # after which a stopped worker is suspected
 _STALE = 4 * TICK  # seconds for which readings may still tell of a link to a replaced worker
 _RESTART = 10.0  # seconds that a restart is taken to cost, beside the work that it repeats
 _UNTOLD = 3 * TICK  # seconds for which the warning of a loss may wait to name its successors
+_NO_SUCCESSOR = "skerry: %s can have no successor: %s"
 _log = logging.getLogger("skerry")
 
 
@@ -97,11 +98,13 @@ class Successions:
         self._cases: dict[AgentKey, _Case] = {}
         self._retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
         self._spurned: set[AgentKey] = set()  # suspects for which no successor could be had
+        self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
         self._stopped = Counter[int]()  # for how many ticks each rank has been
         self._laggards = Laggards()
         self._replaced_at: dict[int, float] = {}  # by rank
         self._failure: Failed | None = None
         self.recoveries = 0  # Successions that overlap count as one.
+        self.promotions = 0
         self.cause: str | None = None  # of the last
         self.on_fault: Callable[[], None] = lambda: None
         self.needed_calls: Callable[[], set[int]] = set  # that a restart would make again
@@ -127,6 +130,11 @@ class Successions:
     def has_loss(self) -> bool:
         """Whether any machine that is being replaced is more than slow."""
         return any(case.cause and not case.is_only_slow for case in self._cases.values())
+
+    @property
+    def needs_an_epoch(self) -> bool:
+        """Whether no successor would be tried, even just after a checkpoint."""
+        return not self.history or self.history.seconds_after(0) > _RESTART
 
     def keep(self, work: Work) -> Work:
         """Gives the batch as it is to be sent."""
@@ -201,14 +209,14 @@ class Successions:
                 self._call_off(case)
                 self._spurned.clear()
         for agent in (x for x in self.agents if x.key in suspects - self._spurned):
-            if agent.key not in self._cases and self._is_possible(agent):
+            if agent.key not in self._cases and not self._obstacle(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
                 self._begin(agent)
         if self._cases or not self.history or self.history.runs_users_code:
             self._laggards.forget()
-        elif (slow := self._laggards.look(self.agents, news.readings)) and self._is_possible(slow):
-            _log.info("skerry: %s is slow, so a successor is trying its work", describe(slow))
-            self._begin(slow).trial = Trial(self.history.finished, self.history.seconds_after)
+        elif (old := self._laggards.look(self.agents, news.readings)) and not self._obstacle(old):
+            _log.info("skerry: %s is slow, so a successor is trying its work", describe(old))
+            self._begin(old).trial = Trial(self.history.finished, self.history.seconds_after)
         return self._without_explained_cuts(news.readings)
 
     def advance(self) -> None:
@@ -234,7 +242,8 @@ class Successions:
             self._adopt(case, case.started)
         if case.trial and not case.cause:
             case.trial.note(case.finished, case.fed)
-            if case.trial.has_won and not case.is_held and not self.history.awaits_verdict:
+            may_take_over = self.history.is_whole and not self.history.awaits_verdict
+            if case.trial.has_won and not case.is_held and may_take_over:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
                 case.is_only_slow = True
                 self.counts["slow machines"] += 1
@@ -261,20 +270,29 @@ class Successions:
         if known and known.cause:
             return True
         agent = next((x for x in self.agents if x.key == report.about), None)
-        if report.secondhand or report.lasting or not (agent and self._is_possible(agent)):
+        if report.secondhand or report.lasting or not (agent and self._start.keeps_logs):
+            return False
+        if obstacle := self._obstacle(agent):
+            if agent.key not in self._refused:
+                _log.info(_NO_SUCCESSOR, describe(agent), obstacle)
+            self._refused.add(agent.key)
             return False
         for case in [x for x in self._cases.values() if x.trial and not x.cause and x is not known]:
             self._call_off(case)  # Its spare may be needed.
         (known or self._begin(agent, in_place=report.suspect is None)).cause = report
         return True
 
-    def _is_possible(self, agent: AgentInfo) -> bool:
+    def _obstacle(self, agent: AgentInfo) -> str | None:
         """A successor repeats its whole epoch, where a restart begins at the last checkpoint."""
-        if not (history := self.history) or not history.is_whole or self._relay.finished < 0:
-            return False
+        if not (history := self.history) or not history.is_whole:
+            return "work has been cancelled, or a log was not kept"
+        if self._relay.finished < 0:
+            return "the workers had not all started"
         if any(agent in case.successors.values() for case in self._cases.values()):
-            return False
-        return history.seconds_after(0) <= _RESTART + 2 * self._at_risk()
+            return "it is itself a successor that has not caught up"
+        if history.seconds_after(0) > _RESTART + 2 * self._at_risk():
+            return "a restart would be sooner"
+        return None
 
     def _clear(self, case: _Case, history: History) -> None:
         """Users' code may write files, and one that is repeated halfway leaves them as they once
@@ -358,6 +376,7 @@ class Successions:
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
+        self.promotions += 1
         self._launcher.hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
         self._relay.promote(case.order, list(case.successors))
         everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
@@ -404,7 +423,7 @@ class Successions:
         )
 
     def _give_up(self, case: _Case, why: str, suspect: int | None = None) -> None:
-        _log.info("skerry: %s can have no successor: %s", describe(case.old), why)
+        _log.info(_NO_SUCCESSOR, describe(case.old), why)
         if not (cause := case.cause):
             self._spurned.add(case.old.key)
             self._call_off(case, "failed successors")

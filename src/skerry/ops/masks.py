@@ -41,7 +41,7 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, read_contiguous, writable
 from skerry.worker.loops import copies
-from skerry.worker.spill import pages_of
+from skerry.worker.spill import pages_of, spill
 
 _INT64 = np.dtype(np.int64)
 _SHORT_STRETCH = 8  # elements, which are not worth the start and the length of a run
@@ -164,8 +164,9 @@ class ByCount:
     def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
         counts, totals, ends = shards
         shifts, spent = ends - np.cumsum(totals), list[range]()
+        rows_of = _hits if counts.dtype == bool else partial(_repeats, most=there[0].size)
         for box, rows, done in self.pieces_of(counts):
-            for here in (_hits if counts.dtype == bool else _repeats)(inside(counts, box), limit):
+            for here in rows_of(inside(counts, box), limit):
                 here += rows.start
                 places = np.arange(done, done := done + len(here))
                 places += (
@@ -293,9 +294,14 @@ def _hits(mask: np.ndarray, limit: int) -> Iterator[np.ndarray]:
         yield np.concatenate(pool)
 
 
-def _repeats(counts: np.ndarray, limit: int) -> Iterator[np.ndarray]:
+def _repeats(counts: np.ndarray, limit: int, most: int) -> Iterator[np.ndarray]:
+    """Counts that are negative, or add up to more than `most`, have been damaged on the disk."""
     for (side,) in tiles(counts.shape, limit):
         ends = np.cumsum(counts[side], dtype=np.int64)
+        most -= int(ends[-1])
+        if pages_of(counts) and (most < 0 or ends[0] < 0 or (ends[1:] < ends[:-1]).any()):
+            spill.error = spill.error or spill.damaged("its counts do not match their total")
+            return
         for start in range(0, int(ends[-1]), limit):
             first, last = np.searchsorted(ends, [start, start + limit])
             times: Any = np.diff(ends[first : last + 1].clip(start, start + limit), prepend=start)

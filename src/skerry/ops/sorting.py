@@ -268,7 +268,7 @@ class Buckets:
         self.cuts = np.append(select(group, run, targets.reshape(-1))[1], len(run))
         sizes = np.diff(self.cuts)
         if group.all_reduce(sizes.min(keepdims=True, initial=self.cuts[0]), np.minimum)[0] < 0:
-            raise _disorder()
+            raise disorder()
         self._incoming = group.transpose(sizes.reshape(group.size, rounds))
 
     def marks(self, run: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -393,9 +393,9 @@ def _give_back(stretch: np.ndarray) -> None:
         memory.give_back(stretch, start := memory.address(stretch), start + stretch.nbytes)
 
 
-def _disorder() -> StoreError:
+def disorder(sign: str = "a run that was sorted is no longer in order") -> StoreError:
     """Every member must raise it at the same point."""
-    error = spill.damaged("a run that was sorted is no longer in order")
+    error = spill.damaged(sign)
     error.is_agreed = True
     return error
 
@@ -416,7 +416,7 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
         if not len(left):
             break
         if step > _MOST_STEPS:
-            raise _disorder()
+            raise disorder()
         # Aiming is quickest if the runs are alike, and chance guards against the other cases.
         width, aim = (high - low)[left], (targets - below + 0.5)[left] / (above - below)[left]
         offers, some = np.zeros(len(left), offer), width > 0
@@ -492,7 +492,9 @@ def sort_in_place(lines: np.ndarray) -> None:
         negative, start = np.concatenate(signs), 0
         for box in boxes:
             count = int(np.count_nonzero(zeros := lines[box] == 0))
-            lines[box][zeros] = np.where(negative[start : (start := start + count)], -0.0, 0.0)
+            # A damaged run may have gained zeros. The sum of its bits will show that.
+            own = np.resize(negative[start : (start := start + count)], count)
+            lines[box][zeros] = np.where(own, -0.0, 0.0)
 
 
 def stable_order(lines: np.ndarray) -> np.ndarray:

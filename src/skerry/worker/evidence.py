@@ -13,6 +13,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import google_crc32c
 import numpy as np
 
 from skerry.net import values
@@ -40,6 +41,7 @@ class Sample(NamedTuple):
     results: list[Form]
     is_spare: bool  # it is beyond the budget, and was kept in case no worker has any other
     seconds: float  # that the function took over it
+    checksums: list[int]  # of each operand and result
 
 
 @values.record
@@ -61,14 +63,19 @@ class BlockFile:
             self._descriptor, self.size = os.dup(file.fileno()), 0
         weakref.finalize(self, os.close, self._descriptor)
 
-    def append(self, array: np.ndarray) -> None:
+    def append(self, array: np.ndarray) -> int:
+        """Returns its checksum."""
         data = np.ascontiguousarray(array).reshape(-1).view(np.uint8)
+        checksum: int = google_crc32c.value(data)
         while data.size:
             count = os.pwrite(self._descriptor, data.data, self.size)
             data, self.size = data[count:], self.size + count
+        return checksum
 
     def page(self, number: int) -> bytes:
-        return os.pread(self._descriptor, PAGE, number * PAGE)
+        with contextlib.suppress(OSError):  # The driver takes a short page for a damaged one.
+            return os.pread(self._descriptor, PAGE, number * PAGE)
+        return b""
 
 
 def _folder() -> str | None:
@@ -110,13 +117,12 @@ class Evidence:
         try:
             self.file = self.file or docket.file()
             offset = self.file.size
-            for array in (*operands, *results):
-                self.file.append(array)
+            sums = [self.file.append(array) for array in (*operands, *results)]
         except OSError as error:
             self.trouble = str(error)
             return
         given, made = ([(x.shape, x.dtype) for x in side] for side in (operands, results))
-        self.samples.append(Sample(offset, given, made, is_spare, seconds))
+        self.samples.append(Sample(offset, given, made, is_spare, seconds, sums))
 
 
 class Docket:

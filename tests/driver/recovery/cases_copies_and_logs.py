@@ -103,7 +103,7 @@ def release_relies_on_a_save_that_has_no_pin():
     Expected: False, or the same values. Got: True, and then `MeshError`.
 
     Cause: `Holder.pin` in io/store/pins.py returns an ordinary `Pin` though no disk took it. So
-    `_pin_if_current` in driver/data/saving.py has the lineage cut, and `secure` makes no
+    `pin_if_current` in driver/data/saving.py has the lineage cut, and `secure` makes no
     checkpoint. All else that asks whether a value has a pin is misled too.
     """
     pins = "saves/.skerry/pins"

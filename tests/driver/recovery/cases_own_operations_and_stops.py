@@ -1,14 +1,18 @@
 """Skerry's own operations resume and persist, and a job that was stopped keeps its checkpoint."""
 
 import contextlib
+import functools
 import json
 import resource
 import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
+import pytest
+import xarray as xr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
@@ -118,6 +122,45 @@ def own_operations_are_reused_unless_changed_or_given_the_users_code():
     for text in USERS:
         assert second[text][:2] == [False, True], (text, second)
         assert second[text][2] != first[text][2], text
+
+
+@case("wrong")
+def rerun_notices_a_patch_of_numpy_that_xarray_would_call():
+    """No such patch reaches a worker, so the audit must raise, as it would in a first run."""
+
+    def job():
+        with contextlib.suppress(Bug), sk.Mesh(1, store=store(), resume="job") as mesh:
+            gaps = xr.DataArray(sk.asarray([1, np.nan, 3]), {"t": [0.0, 1, 2]})
+            total = float(gaps.interpolate_na("t").sum())
+            assert mesh.release()
+            raise Bug
+        return total
+
+    def mine(*args, real=np.interp, **kwargs):
+        return real(*args, **kwargs) + 100
+
+    assert job() == 6
+    for patch in (mine, functools.partial(mine), Mock(wraps=mine)) if TRIGGER else ():
+        np.interp = patch
+        with pytest.raises(RuntimeError, match="in your script"):
+            job()
+
+
+@case("promise")
+def live_long_doubles_leave_the_other_arrays_their_checkpoint():
+    """P222. The store has no such type, so they alone are computed again."""
+
+    def job():
+        with contextlib.suppress(Bug), sk.Mesh(2, store=store(), resume="job") as mesh:
+            wide = sk.ones(10**6, dtype=np.longdouble if TRIGGER else float).persist()
+            x = sk.sort(sk.random.default_rng(0).random(10**6)).persist()
+            answer, sent = (float(x[9]), float(wide.sum())), mesh.stats().bytes_moved
+            mesh.release()
+            raise Bug
+        return answer, sent
+
+    (answer, first), (again, second) = job(), job()
+    assert answer == again and second < first / 4, (first, second)
 
 
 @case("promise")

@@ -197,7 +197,7 @@ def the_checkpoints_of_resume_leave_a_job_with_no_successors():
 
     Cause: `_in_store` (driver/recovery/resuming/job.py) gives a plain `Source`, and `saving.reread`
     knows only `_Stored`. So `Baselines._fits` fails, and no checkpoint of such a job begins an
-    epoch. Each still counts as secured, so `Successions._is_possible` soon finds the epoch too
+    epoch. Each still counts as secured, so `Successions._obstacle` soon finds the epoch too
     long. The logs are kept for nothing meanwhile, and are never begun afresh.
     """
     import skerry as sk

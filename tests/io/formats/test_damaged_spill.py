@@ -13,9 +13,9 @@ import pytest
 
 import skerry as sk
 from skerry.api.grouping import reduce_groups
-from skerry.ops import masks, rows
+from skerry.ops import masks, quantiles, rows, sorting
 from skerry.plan.steps import Task
-from skerry.worker import memory, shields, spill
+from skerry.worker import evidence, memory, shields, spill
 from skerry.worker.spill import Spill
 from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
@@ -355,6 +355,79 @@ def test_so_does_a_mask_that_gains_true_elements(tmp_path):
         with pytest.raises(sk.StoreError, match="is damaged"):
             x[mask].to_numpy()
         assert sk.ones(9).sum() == 9
+
+
+@pytest.mark.parametrize("count", [-3, 2**62])
+def test_so_does_a_count_of_repeats(tmp_path, count):
+    def arm(*_):
+        def damaging(self, worker, shards, call=masks.Select.__call__):
+            os.pwrite(spill.pages_of(shards[1]).descriptor, np.int64(count).tobytes(), 80)
+            return call(self, worker, shards)
+
+        masks.Select.__call__ = damaging
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x, counts = sk.ones(2**20, dtype="i1"), (sk.arange(2**20) % 2).persist()
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            np.repeat(x, counts).to_numpy()
+        assert sk.ones(9).sum() == 9
+
+
+def test_so_does_a_line_that_is_blanked_between_the_passes_of_its_median(tmp_path):
+    def arm(*_):
+        def damaging(line, tiles=quantiles._tiles):
+            if next(passes):
+                os.pwrite(spill.pages_of(line).descriptor, bytes(line.nbytes), 0)
+            return tiles(line)
+
+        quantiles._tiles, passes = damaging, iter(range(2))
+
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            float(np.median(noise(N).persist()))
+        assert sk.ones(9).sum() == 9
+
+
+def test_so_does_a_run_that_gains_zeros_as_it_is_sorted(tmp_path):
+    class Failing(np.ndarray):
+        def sort(self):
+            super().sort()
+            if file := spill.pages_of(self):
+                os.pwrite(file.descriptor, bytes(8), self[-1:].ctypes.data - file.address)
+
+    def arm(*_, sort=sorting.sort_in_place):
+        sorting.sort_in_place = lambda lines: sort(lines.view(Failing))
+
+    with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(arm))
+        x = sk.where(noise(2**20) < 0.2, -0.0, noise(2**20)).persist()
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            sk.sort(x).to_numpy()
+        assert sk.ones(9).sum() == 9
+
+
+@pytest.mark.parametrize("harm", ["overwritten", "truncated"])
+@pytest.mark.parametrize("audit", ["auto", 1])
+def test_a_function_is_not_blamed_for_damage_to_the_blocks_of_its_audit(tmp_path, audit, harm):
+    def arm(*_):
+        def damaging(self, number, page=evidence.BlockFile.page):
+            os.pwrite(self._descriptor, b"\x40", 7)
+            os.ftruncate(self._descriptor, self.size * (harm != "truncated"))
+            evidence.BlockFile.page = page
+            return page(self, number)
+
+        evidence.BlockFile.page = damaging
+
+    def total():
+        return float(sk.map_blocks(lambda block: block * 2, sk.ones(9), dtype=float).sum())
+
+    with sk.Mesh(1, spill=tmp_path, audit=audit) as mesh:
+        mesh._program.tell(Task(arm))
+        with pytest.raises(sk.StoreError, match="is damaged"):
+            total()
+        assert total() == 18
 
 
 def test_totals_that_are_damaged_as_their_all_reduce_begins_raise(tmp_path):

@@ -158,7 +158,7 @@ def save(
         place.settle()
         version = _commit(program, name, values, stamps, place.stamp, times, copies)
         committed.append(version)
-        pin = _pin_if_current(program, version) if pinned else None
+        pin = pin_if_current(program, version) if pinned else None
         places = ((version, label, x.layout) for label, x in values.items())
         return [stored(*x, pin, name) for x in places]
 
@@ -178,10 +178,10 @@ def hold(program: Program, version: Version, pin: Pin | None) -> None:
     """Keep a version until this epoch ends, since a successor would read it again."""
     session = _session(program)
     if session and (history := session.successions.history) and version.folder not in history.pins:
-        history.pins[version.folder] = pin or _pin_if_current(program, version)
+        history.pins[version.folder] = pin or pin_if_current(program, version)
 
 
-def _pin_if_current(program: Program, version: Version) -> Pin | None:
+def pin_if_current(program: Program, version: Version) -> Pin | None:
     """Another driver may have replaced it already, and then the lineage must be kept instead."""
     try:
         pin = store_of(program).pin(version.name, _check(program))

@@ -9,7 +9,7 @@ import math
 import pickle
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 from skerry.cluster.session import Payload, Session
@@ -19,6 +19,7 @@ from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError
+from skerry.io.store.pins import Pin
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.steps import Task
@@ -61,10 +62,11 @@ class Baselines:
 
     def _is_urgent(self) -> bool:
         """Where faults are frequent, one that follows a checkpoint is worth whatever it costs.
-        So it is after users' functions, which no successor may repeat once they are saved."""
-        history = self._session.successions.history
+        So it is after users' functions, which no successor may repeat once they are saved, and
+        if the last epoch is of no more use."""
+        history = (session := self._session).successions.history
         is_wanted = self._supervisor.uptimes.are_known or (history and history.runs_users_code)
-        if is_wanted and self._session.securings > self._securings:
+        if session.securings > self._securings and (is_wanted or session.needs_an_epoch):
             return True
         return not self._outlived.issuperset(self._replaced())
 
@@ -114,6 +116,8 @@ class Baselines:
         values = [Value(program, node) for node in program.graph.stored]
         names = {value.node: value.node.name for value in values}
         places = {x: place for x in names if (place := saving.reread(x))}
+        if (pins := _pins(program, places.values())) is None:
+            return
         tasks = {x: place.task(x.spec, program) for x, place in places.items()}
         small = [value for value in values if value.node not in tasks]
         replicas = tuple(tuple(value.layout.replicas) for value in small)
@@ -139,8 +143,8 @@ class Baselines:
             program.graph.drops += [halo.name for halo in program.halos.held.values()]
             program.forget_workers()  # A successor would lack those halos, and all the steps.
             self._made = session.worked
-        for place in places.values():
-            saving.hold(program, place.version, place.pin)
+        for pin in pins:
+            saving.hold(program, pin.version, pin)
         self._hold_loads()
 
     def _hold_loads(self) -> None:
@@ -150,6 +154,13 @@ class Baselines:
         for node in ancestors(unread, lambda x: x.name is not None and not x.is_loaded):
             if node.pin:
                 saving.hold(program, node.pin.version, node.pin)
+
+
+def _pins(program: Program, places: Iterable[saving.Reread]) -> list[Pin] | None:
+    """None if someone has saved over a version, which only the old epoch can then make again."""
+    versions = {place.version.folder: place for place in places}
+    pins = [x.pin or saving.pin_if_current(program, x.version) for x in versions.values()]
+    return list(filter(None, pins)) if all(pins) else None
 
 
 def _copied_bytes(node: Node) -> int:

@@ -1,14 +1,15 @@
 """What has been put into the modules and classes of listed packages, such as an accessor."""
 
 import functools
+import operator
 import sys
 from collections.abc import Collection, Iterator
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from skerry.shipping.packages import TESTED
+from skerry.shipping.packages import LISTED, TESTED
 from skerry.shipping.pickling.fingerprints import is_plain
 from skerry.shipping.pickling.owners import SHARED, attributes_of, is_users, package_of
 
@@ -21,6 +22,7 @@ _OWN = SHARED | _SEARCHED_WHOLE
 _SETTINGS = bool, int, float, str
 _CODE = FunctionType, BuiltinFunctionType, type, np.ufunc, type(np.sum)
 _PARTIALS = functools.partial, functools.partialmethod
+_unpatched: dict[Any, list[Any]] = {}  # by owner, the attributes that `are_any_in` has passed
 
 
 def owners_in(packages: Collection[str]) -> Iterator[Any]:
@@ -46,6 +48,32 @@ def unnamed_in(package: str) -> Iterator[Place]:
         for name, x in list(vars(owner).items()):
             if type(x) in (FunctionType, property) and _is_users(origin_of(x)):
                 yield owner, name
+
+
+def are_any_in(packages: Collection[str]) -> bool:
+    """Whether their own code could call anyone else's, even by a patch that no worker is sent."""
+    for owner in owners_in(packages):
+        attributes, passed = vars(owner).copy(), _unpatched.get(owner, ())
+        if len(attributes) != len(passed) or any(map(operator.is_not, attributes.values(), passed)):
+            if any(callable(x) and _is_stranger(name, x) for name, x in attributes.items()):
+                return True
+            _unpatched[owner] = list(attributes.values())
+    return False
+
+
+def _is_stranger(name: str, function: Any) -> bool:
+    if type(function) in _PARTIALS:
+        is_namesake = getattr(inner := function.func, "__name__", None) == name
+        return (is_namesake and not _is_at_home(inner)) or _is_stranger(name, inner)
+    if type(function) is MethodType:
+        return _is_stranger(name, function.__func__)
+    if (origin := origin_of(function)) in ("__main__", "unittest.mock"):
+        return True
+    is_in_python = str(attributes_of(origin).get("__file__")).endswith(".py")
+    if is_in_python and package_of(origin) not in LISTED:
+        return True
+    wrapped = getattr(function, "__dict__", {}).get("__wrapped__", function)
+    return wrapped is not function and _is_stranger(name, wrapped)
 
 
 def named_values(modules: Collection[str], names: Collection[str]) -> Iterator[tuple[Place, bool]]:

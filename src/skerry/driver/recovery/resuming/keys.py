@@ -23,12 +23,14 @@ from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
 from skerry.shipping.capture import Captured
+from skerry.shipping.environment import patches
 from skerry.shipping.environment.option_table import TABLE
 from skerry.shipping.importing import Imports
 from skerry.shipping.packages import LISTED
 from skerry.shipping.pickling.owners import package_of
 
 LENGTH = 24  # bytes
+_CALLED = "flox", "numpy", "pandas", "scipy", "xarray"  # by the functions that are closed
 _SNAPSHOT = Imports.__module__.encode()  # Each names this in its first bytes.
 
 
@@ -87,6 +89,8 @@ class _Pickler(pickle.Pickler):
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
         if kind is Captured and not x.is_closed:
             raise pickle.PicklingError("nobody can know all that a user's function depends on")
+        if kind is Captured and x.kind != "ufunc in C" and patches.are_any_in(_CALLED):
+            raise pickle.PicklingError("only the audit can tell whether a patch matters")
         if kind is Captured:
             return _as(kind, x.name, x.kind, *_of_snapshot(io.BytesIO(x.blob)))
         if kind is Application:  # Its number and its share of the audit change no bits.

@@ -245,7 +245,7 @@ def draft_for(
     place: Any, parents: Sequence[Any], meshes: Collection[Any] = ()
 ) -> Iterator[Replacement]:
     """The block makes a whole array or group in the draft, from `meshes`, and then swaps it in."""
-    recoveries = [mesh.recoveries for mesh in meshes]
+    turnover = [mesh._turnover for mesh in meshes]
     tree = trees.tree_of(place.store)
     place.store._check_writable()
     made = contextlib.ExitStack()
@@ -258,7 +258,7 @@ def draft_for(
             _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
         replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
         replacement.held = held
-        replacement.has_strays = lambda: recoveries != [mesh.recoveries for mesh in meshes]
+        replacement.has_strays = lambda: turnover != [mesh._turnover for mesh in meshes]
         made.callback(replacement.remove_litter)
         tree.refuse_a_cache(replacement.draft.path)
         return replacement
