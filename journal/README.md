@@ -658,6 +658,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bugs/batch-script-ends-a-sound-job.md)
+- [A reset of the driver's link to the head ended its workers](bugs/reset-at-the-head-ended-a-mesh.md)
 - [A second read is refused because a cache has grown](bugs/cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)

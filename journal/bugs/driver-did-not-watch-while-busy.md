@@ -76,7 +76,10 @@ the caller's thread. A file moves only if its name and options are plain data an
 xarray's own are first asked, on a thread, whether they take it. The tests are in tests/driver/recovery/cases_openings.py.
 
 That costs a thread or two for each file that xarray opens, which was not timed. And off the main thread, a dead worker is reported only after these have returned:
-`preprocess=`, the listing of a wildcard, and an opening through a file object, a store, another backend or an option that is not plain data.
+`preprocess=`, the listing of a URL's wildcard, and an opening through a file object, a store of the user's class, another backend or an option that is not plain data.
+
+The listing of a local wildcard moves too, as do the stores of zarr, Icechunk and fsspec, which zarr reads on its own thread in any case. See tests/driver/recovery/test_hung_openings.py.
+To move a plain file object would gain nothing: the thread that was left behind would hold its lock, and the `with` that closes it would hang.
 
 ## A process for each trial
 

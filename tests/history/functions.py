@@ -29,14 +29,6 @@ def slow_step(rows, seconds):
     return rows + 1
 
 
-def toil(rows):
-    """It takes a fixed amount of the processor's time, so a slow machine takes longer."""
-    until = time.thread_time() + 0.02
-    while time.thread_time() < until:
-        sum(range(10_000))
-    return rows + 1
-
-
 def add_the_peak(comm, shard):
     return (shard + comm.all_reduce(shard.max(initial=0), op="max")) % 1013
 

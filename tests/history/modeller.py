@@ -105,13 +105,14 @@ class Modeller(Analyst):
             self.look(file)
 
     def slow_machine(self):
+        """No successor is tried if it would have to repeat a function of the user's."""
+
         def toil(xp, x, _):
-            x = xp.roll(x, 1, 0)
-            return x + 1 if xp is np else by_rows(functions.toil, x)
+            return (xp.sort(xp.roll(x, 1, 0), axis=1) + x) % 1009
 
         self.close()
         self.open()
-        if self.begin_model(60):
+        if self.begin_model(1100):
             workers, give_up = self.workers, time.monotonic() + 26
             self.strike("dawdle")
             while self.state and self.workers == workers and time.monotonic() < give_up:

@@ -156,6 +156,7 @@ def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_pat
         np.testing.assert_array_equal(everywhere.to_numpy(), data)
 
 
+@both_ways
 def test_a_mesh_still_recovers_after_a_cancellation():
     with recovering() as mesh:
         x = stir(start())

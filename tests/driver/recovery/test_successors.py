@@ -491,18 +491,26 @@ def test_a_silent_machine_ends_a_slow_ones_trial(monkeypatch):
 
 
 @pytest.mark.long
-def test_a_slow_machine_is_replaced(monkeypatch):
-    def dawdle(block):
-        time.sleep(0.5 * (os.getpid() == slow))
-        return block + 1
+def test_a_slow_machine_is_replaced(tmp_path, monkeypatch):
+    """The work is our own, since none is tried that would repeat a function of the user's."""
+
+    def dawdle_if_marked():
+        from skerry.worker.executor import Executor
+
+        def run(self, batch, real=Executor.run):
+            time.sleep(0.5 * (tmp_path / str(os.getpid())).exists())
+            real(self, batch)
+
+        Executor.run = run
 
     monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1.0)
     monkeypatch.setattr(pace, "_WARIER", 1)
-    with recovering(audit=0) as mesh:
+    with recovering(setup=dawdle_if_marked) as mesh:
         slow, turns = mesh.workers[2].pid, 0
+        (tmp_path / str(slow)).touch()
         x = sk.asarray(np.zeros((4, 3)), placements=ROWS)
         while mesh.workers[2].pid == slow:
-            x, turns = sk.apply_along_axis(dawdle, 1, x), turns + 1
+            x, turns = x + 1, turns + 1
             assert float(x.sum()) == 12 * turns and turns < 400
         assert float(x.sum()) == 12 * turns and mesh.recovery_counts["slow machines"]
         assert not mesh.recovery_counts["restarts"]

@@ -7,7 +7,7 @@ driver comes separately, to renew its lease.
 import math
 
 from skerry.cluster.remote import holder, ray_group
-from skerry.cluster.remote.node_pilots import STAY_LABEL, tenure_of
+from skerry.cluster.remote.node_pilots import STAY_LABEL, Tenure, tenure_of
 from skerry.cluster.remote.protocol import Granted, Renew, StartPilot, StopPilot
 from skerry.net.channel import Channel
 from skerry.system.linux import is_readable
@@ -44,6 +44,9 @@ class Adopted:
 
     def is_wanted(self) -> bool:
         return ray_group.others_wait()
+
+    def disown(self) -> None:
+        self._tenure = Tenure(self._grant.title, math.inf)  # which nobody shares
 
     def release(self) -> None:
         self._tenure.is_over = True

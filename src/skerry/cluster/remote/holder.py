@@ -1,10 +1,11 @@
 """Keeping an allocation for a driver, and giving it back when the driver dies or lets go."""
 
 import contextlib
+import errno
 import math
 import os
 from collections.abc import Callable
-from typing import Protocol
+from typing import Protocol, runtime_checkable
 
 from skerry.cluster.helpers import Helper, link_to_starter
 from skerry.cluster.launcher import FalseStart
@@ -28,6 +29,7 @@ PATIENCE = 20.0  # seconds for a message to be read or written
 WITHOUT_UV = {"RAY_ENABLE_UV_RUN_RUNTIME_ENV": "0"}
 _CUT_OFF = 120.0  # seconds for which a driver's machine may be out of reach
 _ASK_QUEUE = 2.0  # seconds between looks at the queue, once a lease has run out
+_RESETS = errno.ECONNRESET, errno.ECONNABORTED  # A driver that hangs up causes neither.
 _SOON = 0.03  # seconds between looks at an allocation that has not started
 
 
@@ -47,16 +49,25 @@ class Allocation(Protocol):
     def release(self) -> None: ...
 
 
+@runtime_checkable
+class Adoptable(Protocol):
+    def disown(self) -> None:
+        """Leave its workers to the next holder, so that `release` does not end them."""
+
+
 def hold(driver: Channel, request: Request, allocate: Callable[[Request], Allocation]) -> None:
     """Serve one driver until it closes its link."""
     with driver.sock, contextlib.suppress(OSError):
         with contextlib.ExitStack() as stack:
+            allocation = None
             try:
                 allocation = allocate(request)
                 stack.callback(allocation.release)
                 ended = _follow(driver, allocation, request.patience)
-            except OSError:
-                raise  # The driver has gone.
+            except OSError as error:
+                if error.errno in _RESETS and isinstance(allocation, Adoptable):
+                    allocation.disown()  # If the driver is dead, they end by themselves.
+                raise
             except ValueError as error:
                 ended = Ended(str(error), lasting=True)
             except Exception as error:  # Ray raises many kinds.

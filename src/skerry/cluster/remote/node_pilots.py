@@ -72,6 +72,13 @@ class NodePilots:
         while not self._news.empty():
             yield self._news.get()
 
+    def hang_up(self) -> None:
+        """Each node then brings its pilot to the head again, if that has workers."""
+        with self._lock:
+            self._is_stopped.set()
+            for link in self._links:
+                link.hang_up()
+
     def stop(self, within: float) -> None:
         """A node hangs up in its turn, once the pilot has ended its workers."""
         with self._lock:

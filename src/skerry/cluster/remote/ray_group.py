@@ -336,6 +336,11 @@ class RayGroup:
     def is_wanted(self) -> bool:
         return others_wait()
 
+    def disown(self) -> None:
+        if isinstance(self._pilots, NodePilots):
+            self._pilots.hang_up()
+            self._tenure = Tenure(self._tenure.title, self._tenure.lease)  # which nobody shares
+
     def release(self) -> None:
         self._tenure.is_over = True
         _closing.add(self)

@@ -54,7 +54,7 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any 
     """Open files for a mesh, whose failure is raised even if they never answer.
 
     Off the main thread that takes a helper, which can be left behind. The user's code may rely on
-    its thread's state and locks, so a helper gets only one file, whose path or URL is `source`.
+    its thread's state and locks, so a helper gets only one file, whose path or store is `source`.
     """
     given, is_left_behind = options.get("from_array_kwargs") or {}, False
     mesh: Any = given.get("mesh") or given.get("device") or current.innermost() or current.newest()
@@ -70,7 +70,7 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any 
     with hooks.setting(_look, look):
         if foreign.listen():
             return foreign.watched(opener, look)
-        is_named = isinstance(source, (str, os.PathLike)) and _is_plain([source, options])
+        is_named = _suits_any_thread(source) and _is_plain(options)
         may_move = is_named and not _holds_a_lock(mesh._program.lock)
         if not (may_move and _is_for_xarrays_backend(source, options.get("engine"), look)):
             return opener()
@@ -79,6 +79,15 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any 
         except BaseException:
             is_left_behind = True
             raise
+
+
+def _suits_any_thread(source: Any) -> bool:
+    """Zarr reads its stores on a thread of its own in any case."""
+    if isinstance(source, (str, os.PathLike)):
+        return _is_plain(source)
+    if isinstance(source, Mapping) and _package_of(type(source)) == "fsspec":
+        return _package_of(type(vars(source).get("fs"))) in ("fsspec", "gcsfs", "s3fs")
+    return _package_of(type(source)) in ("icechunk", "zarr")
 
 
 def _is_plain(value: Any) -> bool:
@@ -167,7 +176,9 @@ def _open_many(original: Function, paths: Any, *args: Any, **kwargs: Any) -> Any
     def opener() -> Any:
         if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
             return original(paths, *args, **kwargs)
-        names = _names_in(found := _find_absolute_paths(paths, **kwargs))
+        listing, look = partial(_find_absolute_paths, paths, **kwargs), _look.get()
+        may_move = type(paths) is str and not foreign.listen()
+        names = _names_in(found := attended(listing, look) if look and may_move else listing())
         is_worthwhile = len(names) >= alike.FEWEST and not kwargs.get("parallel")
         with hooks.setting(alike.current, alike.Opening(names) if is_worthwhile else None):
             return original(found, *args, **kwargs)
