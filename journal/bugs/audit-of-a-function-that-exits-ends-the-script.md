@@ -1,6 +1,6 @@
 # Audit of a function that exits ends the script
 
-Kind: crash. State: open.
+Kind: crash. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -14,9 +14,20 @@ nothing.
 
 Cause: `difference` in shipping/checks/audit.py runs the function in the script's own process.
 
-## What has been tried
+## The fix
 
-No fix is in the library. One attempt (2843a582) failed, and was undone before any release.
+During an audit or a trial, `os._exit(0)` raises, and so the result is refused (system/exits.py). C's `exit`, which is what a Fortran library really calls, still ends the script, but with status 1 and a message that says what to do.
+
+## Still failing
+
+A script does not outlive C's `exit`. By the time a handler runs, later libraries' destructors have, and to park the thread there would keep its locks for good.
+Nothing at all runs for C's `_exit`, or for Python's if it was imported by name beforehand, so those can still give status 0 in silence. A `seccomp` filter would see them, but cannot be taken off, and every program that the script starts would inherit it.
+
+In `tests/shipping/cases_exits.py`: `script_outlives_a_library_that_exits_in_c` and `library_that_skips_the_exit_handlers_does_not_pass_for_success`.
+
+## A failed attempt
+
+One attempt (2843a582) failed, and was undone before any release.
 
 On a mesh with `setup=`, it first called each line's function in a forked copy of the script, which could change no file. If the copy ended within 2 s without returning, `audit="auto"` let the workers' result pass. A second model tester found that:
 
@@ -27,5 +38,5 @@ A copy's end does not tell why it ended, so it is no ground for skipping the aud
 
 ## Tests
 
-In `tests/shipping/cases_functions.py`, expected to fail: `audit_of_a_function_that_exits_ends_the_script` and `audit_of_a_function_that_exits_ends_a_script_that_has_threads`.
+In `tests/shipping/cases_functions.py`: `audit_of_a_function_that_exits_ends_the_script` and `audit_of_a_function_that_exits_ends_a_script_that_has_threads`.
 `audit_checks_a_library_that_needs_a_scratch_file` passes, and failed under the attempt.

@@ -10,11 +10,13 @@ P1, P40. The function has no dtype, and imports a module of the user's that the 
 
 ## The fix
 
-The user's undeclared modules that the trial's thread has loaded are kept only if the trial succeeded, they have not changed since their import, and they imported nothing that has a stand-in (`trial_imports.vetting`). Otherwise they are dropped, and a worker refuses them, as it does when a dtype is given.
+The import runs where the function asks for it, but against the real modules. The function is then captured again, and the trial goes on with the new stand-ins (`Trial` in shipping/snapshots.py). So made-up data never meets the module. If the trial then raises, it is repeated from the new capture, since its older half lacks what the import has registered.
 
-Cost: some programs that ran rightly are refused, such as one that sets a constant of one module and then first imports another that reads it. The manual already said to declare a module that a function imports before the script has.
+Cost: one more capture for each such import. A function is refused if it has changed something in the user's modules or globals, and then first imports a module that imports an older one.
 
 ## Failed attempts
+
+Keeping a module only if its digest had not changed missed what caches hold, and refused harmless imports of a package's constants.
 
 Importing them anew after the trial ran their top level outside the function. A model tester showed that they silently lost a setting or a variable of the environment that the function had made, or were no longer on the path.
 

@@ -1,15 +1,13 @@
 """Modules that a function on trial is the first to import."""
 
-import contextlib
 import os
 import sys
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-@known_bug
 @case("promise")
 def a_function_may_import_a_sibling_that_imports_its_packages_constants():
     """P40. It ran at 444eece. Cause: `vetting` takes any import from the package for entangled."""
@@ -22,7 +20,6 @@ def a_function_may_import_a_sibling_that_imports_its_packages_constants():
         assert float(sk.map_blocks(__import__("ocean").f, sk.ones(4)).mean()) == 2
 
 
-@known_bug
 @case("wrong")
 def a_cache_of_a_module_that_the_trial_imported_keeps_none_of_its_made_up_data():
     """P1, P40. Cause: `_digest` misses what `functools.cache` holds, so the module is kept."""
@@ -36,7 +33,7 @@ def a_cache_of_a_module_that_the_trial_imported_keeps_none_of_its_made_up_data()
 
         return block + tops.table().setdefault("top", block.max())
 
-    with sk.Mesh(1), contextlib.suppress(*[sk.PlanError] * TRIGGER):
+    with sk.Mesh(1):
         assert (got := float(sk.map_blocks(raised, sk.full(8, 5.0)).max())) == 10, got
 
 

@@ -629,7 +629,6 @@ def outlives_a_function_that_exits(first="pass"):
     assert said in ("2.0", "refused"), f"the script has ended, saying {said!r}"
 
 
-@known_bug
 @case("crash", seconds=60)
 def audit_of_a_function_that_exits_ends_the_script():
     """K44. P20 and P112. Rare: a library that ends its process unless it has been set up, as
@@ -643,7 +642,6 @@ def audit_of_a_function_that_exits_ends_the_script():
     outlives_a_function_that_exits()
 
 
-@known_bug
 @case("crash", seconds=60)
 def audit_of_a_function_that_exits_ends_a_script_that_has_threads():
     """The same, as in a notebook."""

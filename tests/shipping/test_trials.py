@@ -88,13 +88,9 @@ def test_a_trial_that_has_reached_the_real_module_says_so(mesh, package):
 @pytest.mark.parametrize(
     "statement", ["from .notes import seen", "from . import notes; seen = notes.seen"]
 )
-def test_a_module_that_the_trial_imported_and_changed_is_refused(mesh, package, statement):
+def test_a_module_that_the_trial_was_first_to_import_is_left_unchanged(mesh, package, statement):
     tried = package(statement)
     del sys.modules["tried.notes"], tried.notes
-    with pytest.raises(sk.PlanError, match="imports="):
-        float(sk.map_blocks(tried.noting, sk.full(8, 5.0)).max())
-    assert "tried.notes" not in sys.modules and not hasattr(tried, "notes")
-    __import__("tried.notes")
     y = sk.map_blocks(tried.noting, sk.full(8, 5.0))
     assert tried.notes.seen == []
     assert y.max() == 1

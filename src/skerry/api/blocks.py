@@ -4,7 +4,6 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -166,8 +165,9 @@ def _dtype_of(
         return np.dtype(meta.dtype if dtype is None else dtype), "stated"
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
     look = arrays[0]._program.look_for_failure if arrays else bool
-    first = captured_for(arrays[0] if arrays else None, functools.partial(_first_result, call))
-    (tried,) = trial(replace(first, name=name_of(call)), dtypes, shapes, 1, "dtype", look)
+    first = functools.partial(_first_result, call)
+    captured = captured_for(arrays[0] if arrays else None, first, name_of(call))
+    (tried,) = trial(captured, dtypes, shapes, 1, "dtype", look)
     return tried.dtype, "same values"
 
 

@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, ParamSpec, TypeVar, cast
 
 from skerry.driver import hooks
 from skerry.errors import Cancelled, MeshError, Unwinding
+from skerry.system import exits
 from skerry.system.catching import insist, would_swallow
 from skerry.system.linux import end_awaited_program
 from skerry.system.signals import held_back_at_locks, is_at_a_lock
@@ -67,7 +68,8 @@ def watched(call: Callable[[], _T], look: Look) -> _T:
 
     Once that raises, the caller gets its error, whatever the function would make of it.
     """
-    return _in_place(call, look) if listen() else _at_arms_length(call, look)
+    with exits.guarded():
+        return _in_place(call, look) if listen() else _at_arms_length(call, look)
 
 
 def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:

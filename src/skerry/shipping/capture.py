@@ -22,7 +22,7 @@ from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
 from skerry.shipping.pickling.numba_functions import OutOfDate
 from skerry.shipping.pickling.pickler import dumps, is_unchanged
-from skerry.shipping.snapshots import Snapshot
+from skerry.shipping.snapshots import Snapshot, Trial
 from skerry.system.catching import chain_of
 
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
@@ -80,9 +80,20 @@ class Captured:
     def on_trial(self, *operands: Any, **keywords: Any) -> Any:
         """On the driver, just after the capture: call a copy, so that nothing which the function
         remembers of made-up operands reaches the script or a worker."""
-        snapshot = Snapshot(self.blob, is_on_trial=True)
-        with _FailingAlone(self.name), snapshot.tried(self.name):
-            return snapshot.function(*operands, **keywords)
+        original = self._original
+        assert original
+        blob = vars(self).get("_tried", self.blob)  # It has what earlier trials have imported.
+        trial = Trial(self.name, blob, lambda x: _pickled(original[0], self.name, x)[0])
+        try:
+            with _FailingAlone(self.name):
+                return trial(*operands, **keywords)
+        except Exception as error:
+            if len(trial.blobs) == 1 or isinstance(error, PlanError) or trial.has_changed():
+                raise
+        finally:
+            vars(self)["_tried"] = trial.blobs[0]
+        # The copy's older half may have lacked what an import has added, as to a registry.
+        return self.on_trial(*operands, **keywords)
 
     def __reduce__(self) -> Any:
         original = _is_recapturing.get() and self._original

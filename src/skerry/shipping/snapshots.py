@@ -12,7 +12,8 @@ import re
 import sys
 import threading
 import warnings
-from collections.abc import Iterator
+from collections import ChainMap
+from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -25,10 +26,11 @@ from skerry.shipping.environment import options, transforms
 from skerry.shipping.environment.option_table import Options, is_simple
 from skerry.shipping.environment.surroundings import Surroundings
 from skerry.shipping.importing import Importer, Imports
+from skerry.shipping.packages import Declared
 from skerry.shipping.pickling.fingerprints import Digester, state_of
 from skerry.shipping.pickling.namespaces import StandIn, is_beside_threads
 from skerry.shipping.pickling.numba_functions import Attribute
-from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users
+from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users, package_of
 
 _MISSING = object()
 # Every worker would print these. The script's filters and the function's own still come first.
@@ -86,9 +88,8 @@ class _Unpickler(pickle.Unpickler):
 
 
 class Snapshot:
-    def __init__(self, blob: bytes, is_on_trial: bool = False) -> None:
-        """One that `is_on_trial` has just been taken in this process, so its state is in place."""
-        file, self._is_on_trial = io.BytesIO(blob), is_on_trial
+    def __init__(self, blob: bytes) -> None:
+        file = io.BytesIO(blob)
         imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
         self._surroundings = opening.surroundings
@@ -111,10 +112,8 @@ class Snapshot:
                 importer.require_version(name)
         self._options |= opening.options
         with self.entered():
-            closing = self._load(unpickler := _Unpickler(file, importer))
+            closing = self._load(_Unpickler(file, importer))
             filters = list(_with_categories(closing.filters, imports))
-        if is_on_trial:
-            self._modules = unpickler.stand_ins()
         for name, more in closing.options.items():
             self._options[name] |= more
         self._backends, self._imports_own = closing.backends, closing.imports_own
@@ -132,7 +131,7 @@ class Snapshot:
         self.sources = [(x, state_of(x)) for x in (*closing.sources, *_sources_in(imported))]
         self.uses_random = closing.uses_random or bool(imported)
 
-    def _load(self, unpickler: pickle.Unpickler) -> Closing:
+    def _load(self, unpickler: _Unpickler) -> Closing:
         self.function = unpickler.load()
         while not isinstance(more := unpickler.load(), Closing):
             self._attributes += more
@@ -146,19 +145,6 @@ class Snapshot:
         for name in more.packages:
             self._importer.require_version(name)
         return more
-
-    @contextlib.contextmanager
-    def tried(self, name: str) -> Iterator[None]:
-        """Enter it on trial, and watch what the copy could still reach in the script."""
-        with _lock, trial_imports.vetting(self._modules, self._declared):
-            has_changed = trial_imports.watch(self._modules if self._imports_own else {})
-            with self.entered():
-                yield
-            if has_changed():
-                raise RuntimeError(
-                    f"one of your modules changed while {name} was tried, so it may hold made-up "
-                    f"data. Reload it"
-                )
 
     @property
     def is_entered(self) -> bool:
@@ -179,14 +165,6 @@ class Snapshot:
             raise PlanError(refusal)
 
     def _enter(self, undo: contextlib.ExitStack) -> None:
-        if self._is_on_trial:
-            undo.callback(is_beside_threads.set, is_beside_threads.get())
-            is_beside_threads.set(True)
-            if self._modules:
-                trial_imports.redirect(self._modules, undo)
-            if self._imports_own:
-                trial_imports.forward(self._modules, undo)
-            return
         _use_filters(self._filters, undo)
         if is_beside_threads.get():
             if not self._is_in_place():
@@ -224,6 +202,93 @@ class Snapshot:
         names = [name for name in self._by_value if name in sys.modules]
         self._modules |= {name: sys.modules.pop(name) for name in names}
         sys.modules.update(hidden)
+
+
+class _Copy(Snapshot):
+    """One that has just been taken in this process, so that its state is in place."""
+
+    def _load(self, unpickler: _Unpickler) -> Closing:
+        closing = super()._load(unpickler)
+        self._modules = unpickler.stand_ins()
+        return closing
+
+    def _enter(self, undo: contextlib.ExitStack) -> None:
+        undo.callback(is_beside_threads.set, is_beside_threads.get())
+        is_beside_threads.set(True)
+
+
+class Trial(_Copy):
+    """A copy that is called on made-up data, which must reach none of the script's modules."""
+
+    def __init__(self, name: str, blob: bytes, capture: Callable[[Declared], bytes]) -> None:
+        """`capture` takes the snapshot again. That is done whenever the copy is the first to import
+        a module of the user's, so that it goes on with a stand-in for that one too."""
+        self._name, self._capture, self.blobs, self._is_tried = name, capture, [blob], False
+        super().__init__(blob)
+        self._stand_ins = ChainMap(self._modules)  # of each of the blobs. The latest comes first.
+
+    def __call__(self, /, *operands: Any, **keywords: Any) -> Any:
+        with _lock:
+            self._is_tried = True
+            self._watch()
+            with self.entered():
+                result = self.function(*operands, **keywords)
+            if self.has_changed():
+                raise RuntimeError(
+                    f"one of your modules changed while {self._name} was tried, so it may hold "
+                    f"made-up data. Reload it"
+                )
+        return result
+
+    def _watch(self) -> None:
+        self.has_changed = trial_imports.watch(dict(self._stand_ins) if self._imports_own else {})
+
+    def _enter(self, undo: contextlib.ExitStack) -> None:
+        super()._enter(undo)
+        if self._is_tried:
+            trial_imports.surround_loads(self._loading, undo)
+            trial_imports.redirect(self._stand_ins, undo)
+            if self._imports_own:
+                trial_imports.forward(self._stand_ins, undo)
+
+    @contextlib.contextmanager
+    def _loading(self, module: str) -> Iterator[None]:
+        """The script keeps what is loaded, so that must meet the real modules."""
+        loads, was_changed = trial_imports.Loads([module]), True
+        try:
+            _switch_to(None)
+            was_changed = self.has_changed()
+            with loads.noting(self._declared):
+                yield
+        finally:
+            try:
+                if loads.new:
+                    self._adopt(loads)
+                    if not was_changed:  # An import may add to another module's tables.
+                        self._watch()
+            finally:
+                _switch_to(self)
+        if module in loads.new and module not in self._stand_ins:
+            self._refuse(module, "without naming it in an `import` statement")
+
+    def _adopt(self, loads: trial_imports.Loads) -> None:
+        digest, twins = trial_imports.digest_of, zip(self._stand_ins.maps, self.blobs, strict=True)
+        try:
+            if loads.met and any(digest(x) != digest(_Copy(blob)._modules) for x, blob in twins):
+                self._refuse(loads.new[0], "after it has changed something which that may read")
+            copy = _Copy(blob := self._capture(self._declared))
+        except BaseException:  # The function may catch it, and ask for them again.
+            loads.drop()
+            raise
+        self.blobs.insert(0, blob)
+        self._stand_ins.maps.insert(0, copy._modules)
+        self._imports_own |= copy._imports_own
+
+    def _refuse(self, module: str, how: str) -> None:
+        refusals.refuse(
+            f"{self._name} is the first to import your module {module}, {how}. Import it in the "
+            f"script too. Or else: {self._declared.advice([package_of(module)])}"
+        )
 
 
 def _sources_in(modules: list[str]) -> list[Any]:

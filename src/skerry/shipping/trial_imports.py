@@ -8,19 +8,23 @@ import builtins
 import contextlib
 import sys
 import threading
+from collections import ChainMap
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
 from importlib.util import resolve_name
 from types import ModuleType
 from typing import Any
 
 from skerry.shipping.importing import wrap
 from skerry.shipping.packages import Declared
+from skerry.shipping.pickling import memos
 from skerry.shipping.pickling.fingerprints import Digester
 from skerry.shipping.pickling.namespaces import Unsent
 from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users, package_of
 
 
-def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) -> None:
+def redirect(stand_ins: ChainMap[str, ModuleType], undo: contextlib.ExitStack) -> None:
+    """The code of any of them gets the latest."""
     thread = threading.get_ident()
 
     def on_import(
@@ -33,7 +37,7 @@ def redirect(stand_ins: Mapping[str, ModuleType], undo: contextlib.ExitStack) ->
     ) -> ModuleType:
         module = run(name, globals, locals, fromlist, level)
         is_by_call = globals is None and threading.get_ident() == thread
-        if not (is_by_call or any(globals is vars(x) for x in stand_ins.values())):
+        if not (is_by_call or any(globals is vars(x) for y in stand_ins.maps for x in y.values())):
             return module
         name = resolve_name("." * level + name, globals and globals.get("__package__"))
         return stand_ins.get(name if fromlist else package_of(name), module)
@@ -77,57 +81,74 @@ def _forwarding(copies: dict[str, Any], thread: int) -> type[ModuleType]:
     return Forwarding
 
 
-@contextlib.contextmanager
-def vetting(stand_ins: Mapping[str, ModuleType], declared: Declared) -> Iterator[None]:
-    """The user's modules that the copy is the first to import have no stand-ins, and would be sent
-    as it leaves them. They are dropped, so that a worker refuses them, if they have changed since
-    their import, or have imported what has a stand-in: they may hold parts of the wrong twin.
-    """
-    thread, loaded = threading.get_ident(), list[str]()
-    copied = set(map(package_of, stand_ins))
-    digests: dict[tuple[str, ...], bytes] = {}
-    is_loading = is_entangled = is_sound = False
+@dataclass
+class Loads:
+    """What one import has done, together with those that it has led to."""
 
-    def own(names: list[str]) -> tuple[str, ...]:
-        return tuple(x for x in dict.fromkeys(names) if is_users(x) and not declared.covers(x))
+    new: list[str]
+    met: set[str] = field(default_factory=set)
 
-    def on_load(run: Callable[..., ModuleType], name: str, *more: Any) -> ModuleType:
-        nonlocal is_loading
-        if threading.get_ident() != thread or name in sys.modules:
+    @contextlib.contextmanager
+    def noting(self, declared: Declared) -> Iterator[None]:
+        """In the end it has only the modules that go by value, and `met` only the older ones."""
+        thread, before = threading.get_ident(), set(sys.modules)
+
+        def on_load(run: Callable[..., ModuleType], name: str, *more: Any) -> ModuleType:
+            if threading.get_ident() == thread and name not in before:
+                self.new.append(name)
             return on_import(run, name, *more)
-        start, was_loading, is_loading = len(loaded), is_loading, True
-        loaded.append(name)
+
+        def on_import(run: Callable[..., ModuleType], *arguments: Any, **named: Any) -> ModuleType:
+            module = run(*arguments, **named)
+            if threading.get_ident() == thread:
+                self.met.add(getattr(module, "__name__", ""))
+            return module
+
+        def is_sent(name: str) -> bool:
+            return name == "__main__" or (is_users(name) and not declared.covers(name))
+
         try:
-            return run(name, *more)
+            with contextlib.ExitStack() as undo:
+                wrap(sys.modules["importlib._bootstrap"], "_find_and_load", on_load, undo)
+                wrap(builtins, "__import__", on_import, undo)
+                yield
         finally:
-            if not was_loading and (names := own(loaded[start:])):
-                digests[names] = _digest(names)
-            is_loading = was_loading
+            self.new = list(filter(is_sent, dict.fromkeys(self.new)))
+            self.met = set(filter(is_sent, self.met & before))
 
-    def on_import(run: Callable[..., ModuleType], *arguments: Any, **named: Any) -> ModuleType:
-        nonlocal is_entangled
-        module = run(*arguments, **named)
-        if is_loading and threading.get_ident() == thread:
-            is_entangled |= package_of(getattr(module, "__name__", "")) in copied
-        return module
-
-    try:
-        with contextlib.ExitStack() as undo:
-            wrap(sys.modules["importlib._bootstrap"], "_find_and_load", on_load, undo)
-            wrap(builtins, "__import__", on_import, undo)
-            yield
-        is_sound = not is_entangled and all(_digest(x) == old for x, old in digests.items())
-    finally:
-        for name in () if is_sound else own(loaded):
+    def drop(self) -> None:
+        for name in self.new:
             parent, _, child = name.rpartition(".")
             if sys.modules.pop(name) is attributes_of(parent).get(child):
                 del attributes_of(parent)[child]
 
 
-def _digest(modules: tuple[str, ...]) -> bytes:
-    """A package may gain submodules without changing."""
-    values = [x for y in modules for name, x in attributes_of(y).items() if is_ordinary(name)]
-    return Digester(modules).digest([x for x in values if not isinstance(x, ModuleType)])
+def surround_loads(
+    around: Callable[[str], contextlib.AbstractContextManager[None]], undo: contextlib.ExitStack
+) -> None:
+    """Have this thread load each new module within `around(name)`."""
+    thread = threading.get_ident()
+
+    def on_load(run: Callable[..., ModuleType], name: str, *more: Any) -> ModuleType:
+        if threading.get_ident() != thread or name in sys.modules:
+            return run(name, *more)
+        with around(name):
+            return run(name, *more)
+
+    wrap(sys.modules["importlib._bootstrap"], "_find_and_load", on_load, undo)
+
+
+class _WithCaches(Digester):
+    def _code(self, x: Any) -> Any:
+        if type(x) is memos.CACHED:
+            return self._each(x.__wrapped__, *memos.all_entries_of(x))
+        return super()._code(x)
+
+
+def digest_of(stand_ins: Mapping[str, ModuleType]) -> bytes:
+    held = (x for name in sorted(stand_ins) for x in vars(stand_ins[name]).items())
+    sent = [(name, x) for name, x in held if is_ordinary(name) and type(x) is not Unsent]
+    return _WithCaches(stand_ins).digest(sent)
 
 
 def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:

@@ -14,6 +14,7 @@ from skerry.shipping.pickling.fingerprints import closure_of, is_plain
 from skerry.shipping.pickling.owners import is_users, mentions_of, package_of
 
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]  # arguments, keywords and the result
+CACHED = type(functools.cache(abs))
 _MAKING_ITS_OWN = {
     *("mkdtemp", "mkstemp", "TemporaryDirectory", "NamedTemporaryFile"),
     *("getpid", "gethostname", "fileno"),
@@ -32,7 +33,7 @@ def entries_of(cached: Any, declared: Declared) -> Iterator[Entry]:
     if packages & {"ctypes", "cffi"} or any(map(declared.covers, packages)):
         return
     is_carried = any(map(_holds_state, _called_by(function)))
-    for arguments, keywords, result in _all_entries_of(cached):
+    for arguments, keywords, result in all_entries_of(cached):
         is_handle = isinstance(result, ModuleType | io.IOBase)
         is_descriptor = type(result) is int and names >= {"os", "open"}
         can_repeat = not (is_carried or any(map(_is_state, (*arguments, *keywords.values()))))
@@ -72,7 +73,7 @@ def _called_by(function: Any) -> list[FunctionType]:
     return found
 
 
-def _all_entries_of(cached: Any) -> Iterator[Entry]:
+def all_entries_of(cached: Any) -> Iterator[Entry]:
     """Only the garbage collector shows the keys. Each result is then asked for, and is a hit."""
     held, count = gc.get_referents(cached), cached.cache_info().currsize
     tables = [x for x in held if type(x) is dict and x is not vars(cached) and len(x) == count]

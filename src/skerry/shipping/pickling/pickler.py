@@ -66,7 +66,6 @@ from skerry.shipping.pickling.owners import (
 from skerry.shipping.snapshots import Closing, Opening
 from skerry.units import KiB, MiB
 
-_CACHED = type(functools.cache(abs))
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _MOST_REMEMBERED = MiB  # bytes of what one cached function has returned
 _ABSTRACT = [
@@ -420,7 +419,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif kind in _LOCKS and self._copies_locks:
             self.has_locks = True
             return _LOCKS[kind], ()
-        elif kind is _CACHED and self._sends(obj.__module__):
+        elif kind is memos.CACHED and self._sends(obj.__module__):
             return self._cached(obj)
         elif kind in (threading.local, contextvars.ContextVar):
             return reductions.of_context(obj)
