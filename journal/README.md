@@ -392,6 +392,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
+- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
+- [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
+- [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 
 def blocks():
@@ -201,6 +201,31 @@ def run_keeps_the_status_of_a_script_that_exits_after_a_lost_worker():
 def run_abandons_its_work_when_the_script_exits_with_success():
     """The same for `sys.exit(0)`, after which the mesh stays open for the script's threads."""
     ends_on_sigterm_with(0)
+
+
+@known_bug
+@case("wrong")
+def file_that_is_rewritten_during_every_block_of_one_worker_has_one_version():
+    """P145. Cause: to `Opener._take`, that is just what the function's own scratch looks like."""
+
+    def add(block):
+        os.write(asking := os.open("asks", os.O_WRONLY), b".")
+        os.read(answer := os.open("answers", os.O_RDONLY), 1)
+        os.close(asking), os.close(answer)
+        return block + np.load("table.npy")[0]
+
+    def rewrite():
+        while os.read(asks, 1):
+            if TRIGGER:
+                np.save("table.npy", np.load("table.npy") + 1)
+            os.write(answers, b".")
+
+    np.save("table.npy", [0.0])
+    asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
+    threading.Thread(target=rewrite, daemon=True).start()
+    with sk.Mesh(1, audit=0), contextlib.suppress(*[RuntimeError] * TRIGGER):
+        found = np.unique(sk.map_blocks(add, blocks(), dtype=float).persist().to_numpy())
+        assert len(found) == 1, f"one array has several versions: {found}"
 
 
 if __name__ == "__main__":

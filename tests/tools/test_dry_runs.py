@@ -224,6 +224,9 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
         "pa.parquet.write_table(table, old.as_uri())",
         "table.to_pandas().to_parquet(old.as_uri())",
         "pa.csv.write_csv(table, old)",
+        "pa.csv.CSVWriter(old, table.schema).close()",
+        "pa.OSFile(str(old), 'wb').close()",
+        "pa.OSFile(path=bytes(old), mode='w').close()",
         "pa.orc.write_table(table, where=old)",
         "pa.output_stream(old).close()",
         "pa.create_memory_map(str(old), 1).close()",
@@ -246,6 +249,24 @@ def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypa
     with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really"):
         exec(job, names | {"table": pyarrow.table({"a": [1]})})
     assert old.read_text() == "last week's"
+
+
+def test_arrows_files_work_as_ever_in_and_after_a_dry_run(mesh, tmp_path):
+    import pyarrow as pa
+
+    (old := tmp_path / "old").write_text("1")
+    with sk.Mesh(2, dry_run=True):
+        for name, mode in ("old", "ab"), ("new", "wb"):
+            with pa.OSFile(str(tmp_path / name), mode) as file:
+                file.write(b"2")
+        with pa.OSFile(str(old)) as file, pa.input_stream(old) as stream:
+            assert file.read() == b"12" and isinstance(stream, pa.OSFile)
+    held, path = pa.OSFile, str(old)
+    for add in (
+        lambda x: x + int(pa.OSFile(path).read()),
+        lambda x: x + int(held(path).read()),
+    ):
+        assert sk.map_blocks(add, sk.zeros(4)).max() == 12
 
 
 def test_a_package_may_still_ask_about_the_machine():

@@ -12,7 +12,7 @@ def local_path(where: Any, filesystem: Any = None) -> str | None:
     """The path on this machine that Arrow takes these for, if it is one."""
     from pyarrow import fs
 
-    if not isinstance(where, (str, os.PathLike)):
+    if not isinstance(where, (str, bytes, os.PathLike)):
         return None
     path = os.fsdecode(where)
     if isinstance(filesystem, str) and filesystem.startswith("file:"):
@@ -31,12 +31,18 @@ def local_path(where: Any, filesystem: Any = None) -> str | None:
     "pyarrow.orc:ORCWriter.__init__",
     "pyarrow:output_stream",
     "pyarrow:create_memory_map",
+    "pyarrow:OSFile",
+    "pyarrow.csv:CSVWriter",
     always=True,
 )
 def _open(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    given = inspect.signature(original).bind(*args, **kwargs).arguments
-    for name in given.keys() & {"sink", "output_file", "where", "source", "path"}:
-        report_opening(local_path(given[name]), writes=True)
+    if isinstance(original, type):  # A compiled class has no signature.
+        given = dict(zip(("path", "mode"), args, strict=False)) | kwargs
+    else:
+        given = inspect.signature(original).bind(*args, **kwargs).arguments
+    if original.__name__ != "OSFile" or given.get("mode", "r") not in ("r", "rb", "a", "ab"):
+        for name in given.keys() & {"sink", "output_file", "where", "source", "path"}:
+            report_opening(local_path(given[name]), writes=True)
     return original(*args, **kwargs)
 
 

@@ -165,6 +165,9 @@ class Switch:
             return patch.wrapper(original, *args, **kwargs)
 
         wrapped.__module__, wrapped.__qualname__ = module, path  # where `pickle` will look for it
+        if isinstance(found, type):
+            self._replace(owner, name, _made_by(wrapped, found))
+            return original
         if is_redirected:
             self._redirect(found, wrapped)
         if patch.in_place:
@@ -208,6 +211,24 @@ def _duplicate(function: Function) -> Function:
     twin.__kwdefaults__ = function.__kwdefaults__
     for name in (*functools.WRAPPER_ASSIGNMENTS, "__dict__"):
         setattr(twin, name, getattr(function, name))
+    return twin
+
+
+def _made_by(wrapped: Function, compiled: type) -> type:
+    """What stands for a class that cannot be changed. A call of it goes to `wrapped`."""
+
+    class Twin(type):
+        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+            return (wrapped if cls is twin else super().__call__)(*args, **kwargs)
+
+        def __subclasscheck__(cls, other: type) -> bool:
+            return type.__subclasscheck__(compiled if cls is twin else cls, other)
+
+        def __instancecheck__(cls, x: Any) -> bool:
+            return issubclass(type(x), cls)
+
+    names = {"__module__": wrapped.__module__, "__doc__": compiled.__doc__}
+    twin: type = Twin(compiled.__name__, (compiled,), names)
     return twin
 
 

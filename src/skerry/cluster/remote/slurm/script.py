@@ -66,9 +66,7 @@ class Script(NamedTuple):
 
 def job_options(job: Mapping[str, object]) -> tuple[tuple[str, str | None], ...]:
     """`job=`, over the site's defaults and Slurm's variables, as a `Request` carries it."""
-    options = _defaults() | _normalised(job)
-    if {"mem", "mem-per-cpu"} & set(_normalised(job)):  # Slurm takes only one of the two
-        options = options | {"mem": None, "mem-per-cpu": None} | _normalised(job)
+    options = _overruled(_defaults(), job)
     if taken := [key for key in options if key in _SET_BY_US]:
         raise ValueError(f"job cannot set {taken[0]!r}, which Skerry sets itself")
     if isinstance(lines := options.get("prologue"), list | tuple):
@@ -78,6 +76,12 @@ def job_options(job: Mapping[str, object]) -> tuple[tuple[str, str | None], ...]
     port_range(str(options.get("ports") or ""))
     given = ((k, v) for k, v in options.items() if v is not None and v is not False)
     return tuple((key, None if value is True else str(value)) for key, value in given)
+
+
+def _overruled(options: dict[str, object], later: Mapping[str, object]) -> dict[str, object]:
+    if {"mem", "mem-per-cpu"} & set(_normalised(later)):  # Slurm takes only one of the two
+        options = options | {"mem": None, "mem-per-cpu": None}
+    return options | _normalised(later)
 
 
 def _normalised(job: Mapping[str, object]) -> dict[str, object]:
@@ -92,7 +96,8 @@ def _defaults() -> dict[str, object]:
         Path, ("/etc/skerry/slurm.toml", f"{sys.prefix}/etc/skerry/slurm.toml", personal)
     ):
         try:
-            options |= _normalised(tomllib.loads(path.read_text()) if os.path.exists(path) else {})
+            if os.path.exists(path):
+                options = _overruled(options, tomllib.loads(path.read_text()))
         except tomllib.TOMLDecodeError as error:
             raise ValueError(f"{path} cannot be read: {error}") from None
     if account := os.environ.get("SLURM_JOB_ACCOUNT"):  # of the job that the driver is in
