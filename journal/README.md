@@ -441,7 +441,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
 - [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
-- [A product with a masked array does not mask later steps](bugs/product-with-a-masked-array-is-plain.md). **Open.**
+- [A product with a masked array does not mask later steps](bugs/product-with-a-masked-array-is-plain.md).
 - [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
@@ -753,7 +753,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Lineage keeps an audited block of every function](bugs/lineage-keeps-an-audited-block-of-every-function.md).
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
 - [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
-- [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md). **Open.**
+- [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)

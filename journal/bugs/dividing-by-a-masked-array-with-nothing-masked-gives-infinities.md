@@ -20,7 +20,7 @@ operand for a plain array. The control has no zero.
 `api/masked.py` raises where NumPy would mask some of the result: for a zero divisor of the four divisions, and for any result of `/`, `//` or `**` that is not finite.
 To refuse every masked array would have been simpler, but would stop `x * area` with an area from netCDF4, which is right today.
 
-Any other result is a plain array, where NumPy's is a masked one with nothing masked. So a later step, such as the logarithm of its zeros, gives what it gives for a plain array: [that is open](product-with-a-masked-array-is-plain.md).
+That left later steps unmasked. [Results that carry a mask](product-with-a-masked-array-is-plain.md) have since replaced this check, and the patch below.
 
 A second model tester found two faults in this fix:
 

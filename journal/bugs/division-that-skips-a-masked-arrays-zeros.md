@@ -1,6 +1,6 @@
 # A division that skips a masked array's zeros is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model's review of [the fix for masked divisors](dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
 
@@ -11,8 +11,11 @@ Found by a model's review of [the fix for masked divisors](dividing-by-a-masked-
 ## What was weighed
 
 The plain fix is to check only the chosen places. But NumPy masks a zero divisor even where it is not chosen: for ones over `[2, 0, 2]` its mean is 0.5, and ours would be 1/3, with no error.
-So the refusal stays until a result can carry a mask. With `out=`, or with `depth.filled()`, the call runs.
 
-## Still failing
+## Fix
+
+The result now [carries its mask](product-with-a-masked-array-is-plain.md).
+
+## Tests
 
 `tests/api/cases_numpys_ways.py`: `a_division_that_skips_a_masked_arrays_zeros_is_refused`.

@@ -1,6 +1,6 @@
 # A product with a masked array does not mask later steps
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by the model developer who mended [division by a masked array](dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
 
@@ -11,11 +11,22 @@ Ours is a plain array, so those elements are infinite or NaN, and so is the mean
 
 ## What was weighed
 
-Neither was built.
-
 - To refuse every masked operand would stop `x * area`, which is common and nearly always right.
-- To mark such results, and check their later steps, needs the mark to follow every function, view and write just as NumPy's subclass does, and makes each such step wait. That is the fix left to try.
+- A mark alone, with a refusal wherever NumPy would mask, would stop `np.nansum(x * area / total)` over land, since `/` masks NaN.
+- To let NaN stand for the mask cannot tell the NaN that NumPy masks from those that it keeps, as `sqrt` does.
 
-## Still failing
+## Fix
 
-`tests/api/cases_numpys_ways.py`: `a_product_with_a_masked_array_does_not_mask_later_steps`.
+`api/masked.py`. Such a result has a subclass of its own, so plain arrays pay nothing. It carries its mask as a second array, and is NaN beneath it.
+Ufuncs, views and the usual reductions follow NumPy. Any other operation raises if something is masked. We do not know whether its result is a masked array in NumPy,
+so a later step raises if the two kinds would differ. The same goes for a mean along an axis, where NumPy masks NaN or not by how it holds the mask.
+
+This also mends `s /= masked` for a scalar and `np.divide(masked, tiny)`, and lets `DataArray % masked` and NaN over a masked array run. The patch to `Variable._binary_op` has gone.
+
+## Cost
+
+A mask takes a byte for each element. A division no longer waits, but an operation that cannot keep the mask does. Beneath the mask NumPy leaves arbitrary numbers, which `np.where` and `np.asarray` show. Ours are NaN.
+
+## Tests
+
+`tests/api/cases_numpys_ways.py`: `a_product_with_a_masked_array_does_not_mask_later_steps`. The siblings are in `tests/api/test_masked.py`.

@@ -275,7 +275,6 @@ def our_own_divide_does_not_drop_the_mask_of_a_division_by_zero():
         assert found == np.divide(np.ones(3), depths).mean(), found
 
 
-@known_bug
 @case("wrong")
 def a_product_with_a_masked_array_does_not_mask_later_steps():
     """P1, P154. NumPy's product is a masked array, whose logarithm masks the zeros.
@@ -288,7 +287,6 @@ def a_product_with_a_masked_array_does_not_mask_later_steps():
         assert np.isclose(found, np.log(np.ones(3) * areas).mean()), found
 
 
-@known_bug
 @case("promise")
 def a_division_that_skips_a_masked_arrays_zeros_is_refused():
     """P1. Expected: NumPy's quotients at the chosen places, as at 444eece. Got: `TypeError`."""

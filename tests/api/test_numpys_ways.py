@@ -68,11 +68,13 @@ def test_what_is_built_on_the_evaluators(mesh):
         "np.divide(x, ma([0, 1, 2]), where=[False, True, True], out=None)",
     ],
 )
-def test_a_result_that_numpy_would_mask_is_refused(mesh, line):
+def test_a_result_is_masked_where_numpys_is(mesh, line):
     with np.errstate(all="ignore"):
-        assert np.ma.is_masked(run(line, np))
+        assert np.ma.is_masked(expected := run(line, np))
+    found = run(line, sk)
+    assert np.array_equal(np.ma.getmaskarray(found), expected.mask)
     with pytest.raises(TypeError, match="mask would be lost"):
-        run(line, sk)
+        np.cumsum(found)
 
 
 @pytest.mark.parametrize(

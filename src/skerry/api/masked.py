@@ -1,46 +1,277 @@
-"""Arithmetic with a masked array that has nothing masked, as netCDF4 gives for most variables.
+"""Results that would be masked arrays in NumPy, as `x * area` is if netCDF4 has read `area`.
 
-It counts as a plain array, unless NumPy would mask some of the result. That depends on the
-elements, so such a division or power is waited for.
+No masked value comes onto the mesh, but NumPy masks what a later step leaves undefined. So such a
+result has a type of its own, and every operation on it comes here. Its mask is a second array, and
+its floats are NaN beneath that. An operation that is not listed raises if anything is masked.
 """
 
-from collections.abc import Sequence
+import inspect
+import operator
+from collections.abc import Iterable, Sequence
+from contextvars import ContextVar
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
 
-from skerry.api.array import Array
+from skerry.api import lazy, wrappers
+from skerry.api.arguments import Function
+from skerry.api.array import TYPE_NAME, Array
 from skerry.api.calls import operation
-from skerry.api.wrappers import unmasked
+from skerry.api.chunks import arrays_among
 from skerry.driver.data import transfers
 
-# These mask a division by zero.
-DIVISIONS = np.divide, np.floor_divide, np.remainder, np.fmod
+_DIVISIONS = np.divide, np.floor_divide, np.remainder, np.fmod
+_DOMAINS: dict[np.ufunc, Any] = vars(np.ma.core)["ufunc_domain"]
+
+# Our operations, by what becomes of the mask.
+_DROPPING = {"array", "asarray", "ascontiguousarray", "to_numpy", "where", "_save"}
+_DROPPING |= {"compute_together", "to_zarr", "write_by_workers", "write_into"}
+_BLIND = {"_refreshed_placements", "_is_read_from", "is_unread", "persist"}
+_KEEPING = {"copy", "imag", "in_order", "real", "rechunk", "redistribute", "round"}
+_BY_ELEMENT = {"astype", "clip"}
+_MOVING = {"get_item", "expand_dims", "flip", "matrix_transpose", "moveaxis", "permute_dims"}
+_MOVING |= {"ravel", "reshape", "roll", "squeeze", "swapaxes", "take", "transpose"}
+_MOMENTS = {"mean", "std", "var"}
+_EXTREMES: dict[str, Any] = {"min": np.ma.minimum_fill_value, "max": np.ma.maximum_fill_value}
+_SKIPPING = {"nanmax", "nanmean", "nanmin", "nanprod", "nanstd", "nansum", "nanvar"}
+_REDUCING = {"all", "any", "prod", "sum", *_MOMENTS, *_EXTREMES, *_SKIPPING}
+
+_is_taken = ContextVar("is_taken", default=False)  # Operations then see only the elements.
 
 
-def plain(x: Any) -> Any:
-    """An operand, for a result that has no mask in NumPy either."""
-    return np.asarray(unmasked(x)) if isinstance(x, np.ma.MaskedArray) else x
+class Masked(Array):
+    """NumPy's array would be a masked one. `_hidden` is its mask, or None if nothing is masked."""
+
+    __slots__ = ()
+
+    @property
+    def _mask(self) -> Any:
+        """`np.ma` looks for this beside the elements that it gathers."""
+        return np.ma.nomask if self._hidden is None else np.array(self._hidden)
 
 
-def check_finite(a: Any, b: Any, result: Array) -> None:
-    """Raise if NumPy's `/`, `//` or `**` would have masked some of `result`."""
-    if any(map(np.ma.isMaskedArray, (a, b))):
-        _refuse_any(~np.isfinite(result))
+class _Unsure(Masked):
+    """It might be one. So it has a plain array's elements, and raises where the two would part."""
+
+    __slots__ = ()
 
 
-def check_ufunc(ufunc: np.ufunc | None, operands: Sequence[Any]) -> None:
-    """Raise if NumPy's ufunc would mask some of a new result."""
-    if ufunc in DIVISIONS and any(map(np.ma.isMaskedArray, operands)):
-        divisor = operands[1] if isinstance(operands[1], Array) else np.asarray(operands[1])
-        _refuse_any(~divisor.astype(bool))
+Masked.__name__ = _Unsure.__name__ = TYPE_NAME
+
+
+def _on_elements(function: Function, /, *args: Any, **kwargs: Any) -> Any:
+    was_taken = _is_taken.get()
+    try:
+        _is_taken.set(True)
+        return function(*args, **kwargs)
+    finally:
+        _is_taken.set(was_taken)
+
+
+def hide_infinite(a: Any, b: Any, result: Array) -> Array:
+    """The operators `/`, `//` and `**` mask whatever is not finite, which their ufuncs do not."""
+    if not isinstance(result, Masked):
+        if _kind([a, b]) and result._is_scalar and not _is_taken.get():
+            _refuse_any(~np.isfinite(result))
+        return result
+    if result.dtype.kind not in "fc":
+        return result
+    return _on_elements(lambda: _filled(result, type(result), ~np.isfinite(result)))
+
+
+def with_gaps(x: Masked) -> Array:
+    """A plain array with NaN for whatever is masked, as xarray makes it."""
+    if type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu":
+        return x.__array_namespace__().asarray(x.astype(np.result_type(x.dtype, "f4")))
+    return x.__array_namespace__().asarray(x)
+
+
+def _taker(function: Function, others: list[Any]) -> Function | None:
+    if _is_taken.get() or not (kind := _kind([*others, *arrays_among(others)])):
+        return None
+    if hasattr(function, "new_forms"):
+        return partial(_in_place, function)
+    return lambda *args, **kwargs: _on_elements(_call, function, kind, args, kwargs)
+
+
+def _kind(operands: Sequence[Any]) -> type[Array] | None:
+    """The type of their sum, unless that is plain."""
+    if any(type(x) is Masked or isinstance(x, np.ma.MaskedArray) for x in operands):
+        return Masked
+    return _Unsure if any(type(x) is _Unsure for x in operands) else None
+
+
+def _masks(operands: Iterable[Any]) -> list[Any]:
+    return [x._hidden for x in operands if isinstance(x, Masked) and x._hidden is not None]
+
+
+def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, Any]) -> Any:
+    name, first = function.__name__, args[0] if args else None
+    call, given = partial(function, *args, **kwargs), list(arrays_among([*args, kwargs]))
+    if name in _BLIND:
+        return call()
+    if ufunc := getattr(function, "ufunc", None):
+        return _ufunc(
+            call, ufunc, args[: ufunc.nin], [*args[ufunc.nin :], kwargs.get("out")], given
+        )
+    if name == "array_ufunc" and args[1] in ("__call__", "outer"):
+        ufunc, method, (x, *rest), options = args
+        if method == "outer":
+            x = _call(np.reshape, kind, (x, np.shape(x) + (1,) * np.ndim(*rest)), {})
+            given = list(arrays_among([x, rest, options]))
+        return _ufunc(call, ufunc, [x, *rest], options.get("out", ()), given)
+    if name in _DROPPING:
+        read = arrays_among(args[1:]) if name == "where" and args[1:] else given
+        _refuse(x for x in read if x.dtype.kind not in "fc")
+        result = call()
+        is_same = result is first and isinstance(result, Masked)
+        return _marked(lazy.alias(result) if is_same else result, Array)
+    is_only = isinstance(first, Array) and not _masks(given[1:])
+    if is_only and (result := _of_one(function, args, kwargs)) is not None:
+        return result
+    return _unlisted(call, given)
+
+
+def _unlisted(call: Function, given: Sequence[Any]) -> Any:
+    _refuse(given)
+    result = call()
+    for x in arrays_among([result] if given else []):
+        if not _masks([x]) and not any(x is operand for operand in given):
+            _marked(x, _Unsure)
+    return result
+
+
+def _of_one(function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
+    """A result that takes after the first argument, or None if we cannot say what it masks."""
+    (x, *rest), name = args, function.__name__
+    kind, mask = _kind([x]) or Array, next(iter(_masks([x])), None)
+    words = {word.upper() for word in (*rest, *kwargs.values()) if isinstance(word, str)}
+    if name in _MOVING and not words & {"A", "K"}:  # The mask may lie in another order.
+        mask = None if mask is None else function(mask, *rest, **kwargs)
+    elif name not in _KEEPING | _BY_ELEMENT | _REDUCING:
+        return None
+    options = inspect.signature(function).bind(*args, **kwargs).arguments
+    if options.get("out") is not None or options.keys() & {"where", "initial"}:
+        return None
+    if name in _REDUCING and kind is not Array:
+        return _reduced(lambda x, **more: function(x, *rest, **kwargs, **more), name, x, options)
+    if (result := function(*args, **kwargs)) is x:
+        return x
+    if name in _BY_ELEMENT:
+        return _filled(result, _kind([*args, *kwargs.values()]) or Array, mask)
+    return _marked(result, kind, mask)
+
+
+def _reduced(function: Function, name: str, x: Masked, options: dict[str, Any]) -> Any:
+    kind, mask, empty = type(x), x._hidden, None
+    along = {key: options[key] for key in ("axis", "keepdims") if key in options}
+    if mask is not None:
+        empty = mask.all(**along)
+    if mask is None or name in _SKIPPING:
+        result = function(x)
+    elif kind is _Unsure:
+        _refuse_any(mask.any(**along) & ~mask.all(**along))
+        result = function(x)
+    elif name in _EXTREMES:
+        result = function(np.where(mask, x.dtype.type(_EXTREMES[name](x.dtype)), x))
+    else:
+        result = function(x, where=~mask)
+    if name in _MOMENTS and not result._is_scalar:
+        # NumPy masks those that are not finite, unless it happens to hold no array for the mask.
+        return _filled(result, _Unsure, ~np.isfinite(result))
+    return _filled(result, kind, empty)
+
+
+def _ufunc(call: Function, ufunc: np.ufunc, inputs: Any, outs: Any, given: Sequence[Any]) -> Any:
+    kind = _kind(inputs)
+    if not kind or ufunc.signature or any(x is not None for x in outs):
+        if _kind([*outs, *arrays_among(outs)]):
+            _refuse_any(_undefined(ufunc, inputs))
+        return _unlisted(call, given)
+    _refuse(x for x in given if not any(x is operand for operand in inputs))
+    results = call() if ufunc.nout > 1 else [call()]
+    if isinstance(results[0], Array):
+        masks = [x for x in (*_masks(inputs), _undefined(ufunc, inputs)) if x is not None]
+        mask = reduce(operator.or_, masks) if masks else None
+        results = [_filled(x, kind, mask) for x in results]
+    return tuple(results) if ufunc.nout > 1 else results[0]
+
+
+def _undefined(ufunc: np.ufunc, inputs: Sequence[Any]) -> Any:
+    """Where the operands are outside the ufunc's domain, if it has one."""
+    if (domain := _DOMAINS.get(ufunc)) is None:
+        return None
+    arrays: list[Any] = [x if isinstance(x, Array) else np.asarray(x) for x in inputs]
+    if ufunc not in _DIVISIONS:
+        return domain(*arrays)
+    a, b = arrays
+    if a.dtype.kind == "m":
+        return b == np.zeros((), b.dtype)
+    with np.errstate(all="ignore"):
+        return abs(a) * np.finfo(float).tiny >= abs(b)
+
+
+def _in_place(function: Function, x: Array, other: Any) -> Any:
+    as_operator, as_ufunc = vars(function)["new_forms"]
+    if x._is_scalar:
+        return as_operator(x, other)
+    if not isinstance(x, Masked):
+        return _on_elements(_unlisted, partial(function, x, other), [x, other])
+    new = as_ufunc(x, other)
+    mask = next(iter(_masks([new])), None)
+    if mask is not None and mask is not x._hidden and x._family:  # Its views have their own masks.
+        _refuse_any(mask if x._hidden is None else mask != x._hidden)
+    result = _on_elements(function, x, other)
+    if mask is not None and x.dtype.kind in "fc":
+        _on_elements(np.copyto, x, np.nan, where=mask)
+    x._hidden = mask
+    return result
+
+
+def _filled(result: Any, kind: type[Array], mask: Any) -> Any:
+    """A new result, with NaN beneath a mask that need only broadcast to it."""
+    if mask is None or result._is_scalar or result.dtype.kind in "mM":
+        return _marked(result, kind, mask)
+    if not (isinstance(mask, Array) and mask.shape == result.shape):
+        mask = np.zeros_like(result, bool) | mask
+    if result.dtype.kind in "fc":
+        if kind is _Unsure:
+            _refuse_any(mask & ~np.isnan(result))
+        else:
+            result = np.where(mask, np.nan, result)
+    return _marked(result, kind, mask)
+
+
+def _marked(result: Any, kind: type[Array], mask: Any = None) -> Any:
+    """NumPy's scalars have no masks, and nor have our times."""
+    if type(result) not in (Array, Masked, _Unsure):
+        _refuse_any(mask)
+        return result
+    if result._is_scalar:
+        _refuse_any(mask)
+        kind, mask = Array, None
+    result.__class__, result._hidden = kind, mask
+    return result
+
+
+def _refuse(operands: Iterable[Any]) -> None:
+    for mask in _masks(operands):
+        _refuse_any(mask)
+
+
+def _refuse_any(mask: Any) -> None:
+    if mask is not None and (_has_any(mask) if isinstance(mask, Array) else mask.any()):
+        raise TypeError(
+            "NumPy would mask results that are undefined or infinite, as they come from a masked "
+            "array, and here the mask would be lost. Pass data.filled() in place of that array, or "
+            "go on with sk.asarray(result), whose floats are NaN there"
+        )
 
 
 @operation
-def _refuse_any(masked: Any) -> None:
-    found = masked.any()
-    if transfers.read_or_assume(found._get(), False) if isinstance(found, Array) else found:
-        raise TypeError(
-            "NumPy would mask the results that are undefined or infinite, as an operand is a "
-            "masked array, and a mask would be lost on the mesh; pass data.filled() instead"
-        )
+def _has_any(mask: Array) -> bool:
+    return bool(transfers.read_or_assume(mask.any()._get(), False))
+
+
+wrappers.TAKERS.insert(0, _taker)

@@ -87,7 +87,7 @@ def unmasked(x: Any) -> Any:
     if any(map(is_dasks, parts := list(unusual([x])))):  # Only its chunks can show a mask.
         parts = list(unusual([x := sys.modules["dask"].compute(x)[0]]))
     refuse(parts)
-    if any(map(np.ma.is_masked, parts)):
+    if any(np.ma.is_masked(part) for part in parts if not isinstance(part, Handle)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
     return x
 

@@ -7,7 +7,6 @@ import copy
 import functools
 import itertools
 import math
-import operator
 import traceback
 from collections.abc import Mapping
 from contextvars import ContextVar
@@ -155,25 +154,6 @@ def _from_dask(x: Any, mesh: Any) -> Any:
         return x
     computed = x.compute()
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
-
-
-def _meets_masked(args: Any, kwargs: Any) -> bool:
-    """xarray 2026.12 makes the operand a plain array first, and so keeps infinities."""
-    if not any(isinstance(x, np.ma.MaskedArray) for x in args) or array_in(args) is None:
-        return False
-    return bool(np.isnan((xarray.Variable("x", [1.0]) / np.ma.zeros(1)).values[0]))
-
-
-@wraps("xarray.core.variable:Variable._binary_op", applies=_meets_masked)
-def _masked_arithmetic(
-    original: Function, self: Any, other: Any, f: Any, *args: Any, **kwargs: Any
-) -> Any:
-    """NumPy masks whatever these operators give that is not finite, and xarray puts NaN there."""
-    if f in (operator.truediv, operator.floordiv, operator.pow):
-        result = original(self, masked.plain(other), f, *args, **kwargs)
-        if isinstance(x := result.data, Array) and x.dtype.kind == "f":
-            return result.copy(deep=False, data=np.where(np.isfinite(x), x, np.nan))
-    return original(self, other, f, *args, **kwargs)
 
 
 @wraps("xarray.core.groupby:GroupBy._binary_op")
@@ -361,10 +341,12 @@ def _einsum(original: Function, *args: Any, **kwargs: Any) -> Any:
 
 @wraps(
     "xarray.core.variable:as_compatible_data",
-    applies=lambda args, _: bool(args) and isinstance(args[0], TimeArray),
+    applies=lambda args, _: bool(args) and isinstance(args[0], (TimeArray, masked.Masked)),
 )
-def _in_pandas_units(original: Function, data: Any, *args: Any, **kwargs: Any) -> Any:
-    """xarray converts only NumPy's times. In days or hours, a mean would lose its fraction."""
+def _converted(original: Function, data: Any, *args: Any, **kwargs: Any) -> Any:
+    """xarray converts only NumPy's masks and times. In days, a mean would lose its fraction."""
+    if isinstance(data, masked.Masked):
+        return masked.with_gaps(data)
     dtype = original(np.empty(0, data.dtype), *args, **kwargs).dtype
     return data if dtype == data.dtype else data.astype(dtype)
 
