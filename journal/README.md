@@ -329,6 +329,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
+- [A persisted view went back to its file](bugs/persisted-view-lost-to-a-relative.md).
 - [`persist()` left a variable that had no chunks in its file](bugs/persist-leaves-a-plain-variable.md)
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bugs/stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bugs/unmounted-store-taken-for-new.md)

@@ -110,6 +110,8 @@ def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, An
     name, first = function.__name__, args[0] if args else None
     call, given = partial(function, *args, **kwargs), list(arrays_among([*args, kwargs]))
     if name in _BLIND:
+        for mask in _masks(given) if name == "persist" else ():
+            function(mask, *args[1:], **kwargs)
         return call()
     if ufunc := getattr(function, "ufunc", None):
         return _ufunc(

@@ -70,6 +70,48 @@ def test_a_persisted_view_may_be_written_to_while_its_unread_parent_lives(mesh, 
     assert_array_equal(ours.to_numpy(), theirs)
 
 
+VIEWS = [
+    *("x[6:]", "x[1:11:3, ::-2]", "x[7].T[None]", "x[:8][2:]", "x[4:9].reshape(5, -1)"),
+    *("x.reshape(-1, 30)[100:]", "x[:0]", "x.diagonal()", "np.broadcast_to(x[7], (2, 20, 30))"),
+]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        *("x[0] = 1", "x[6:] = 2", "x[::-2, 3::4] = DATA[:6, :5, :1]", "x[...] = DATA[::-1]"),
+        *(
+            "x.T[3] = DATA[0, :, :12]",
+            "x.reshape(-1)[4300:4400] = 3",
+            "x[7, 7, 7] = 4",
+            "x[:0] = 5",
+        ),
+        *(f"v = views[{k}]; v -= 1" for k in range(6)),
+    ],
+)
+def test_persisted_views_follow_a_write_to_any_relative_without_the_file(mesh, tmp_path, write):
+    def written(x):
+        names = {"np": np, "DATA": DATA, "x": x}
+        views = names["views"] = [eval(view, names) for view in VIEWS]
+        if isinstance(x, sk.Array):
+            for view in views:
+                view.persist()
+            shutil.rmtree(tmp_path / "x")
+        exec(f"{write}; {write}", names)
+        return views
+
+    for ours, theirs in zip(written(opened(tmp_path / "x")), written(DATA.copy()), strict=True):
+        assert_array_equal(ours.to_numpy(), theirs, strict=True)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_a_mask_is_persisted_with_its_array(mesh, tmp_path):
+    ours, theirs = (np.log(x - np.ma.array(0.5)) for x in (opened(tmp_path / "x"), DATA))
+    ours.persist()
+    shutil.rmtree(tmp_path / "x")
+    assert np.isclose(float(ours.mean()), theirs.mean())
+
+
 def test_and_its_parent_sees_that(mesh, tmp_path):
     ours, theirs = opened(tmp_path / "x"), DATA.copy()
     found = []

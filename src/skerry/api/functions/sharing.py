@@ -43,7 +43,7 @@ def _mimics(a: Any, b: Any) -> tuple[np.ndarray, np.ndarray] | bool | None:
 
 @operation
 def base_of(x: Array) -> Array | None:
-    if not x._chain or not x._family:
+    if not x._chain or not x._family or x._family.is_blank:
         return None
     for relative in x._relatives():
         if isinstance(relative, Array) and not relative._chain:

@@ -25,14 +25,15 @@ _LONGEST_INDEX = 2**18  # it travels inside the instruction
 
 
 class Repeated(Deferred):
-    elements: Value | None = None  # once they have been persisted
-
-    def __init__(self, table: Value, dim: int, index: np.ndarray, layout: Layout) -> None:
+    def __init__(
+        self, source: Value, table: Spec, dim: int, index: np.ndarray, layout: Layout
+    ) -> None:
+        self.source = source  # the table, or the repeated elements once they have been persisted
         self.table, self.dim, self.index, self.spec = table, dim, index, Spec(layout, table.dtype)
         rows, count = layout.dims[dim], table.shape[dim]
         self.needs = Spec(layout.with_dim(dim, Dim.whole(count)), table.dtype)
         self.touched: Touched = ()  # the rows that each part fetches, if it does not take them all
-        if self.needs.shard_bytes > max(table.spec.shard_bytes, table.program.policy.floor):
+        if self.needs.shard_bytes > max(table.shard_bytes, source.program.policy.floor):
             is_plain = table.layout.plain and not table.layout.partial
             self.touched = touched_by(rows, index, count) if is_plain else ()
         if self.touched:
@@ -40,27 +41,27 @@ class Repeated(Deferred):
 
     def persisted(self, value: Value) -> Self:
         own = super().persisted(value)
-        own.elements = value
+        own.source = value
         return own
 
     def if_bounded(self) -> Value | None:
         """Its value, unless each worker would need too much of the table."""
-        program, needs = self.table.program, self.needs
+        program, needs = self.source.program, self.needs
         large = program.policy.large_beside(self.spec.shard_bytes)
         gathers = needs.layout.largest == needs.layout.size and needs.nbytes > large
         fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
         if gathers or not fits:
             return None
-        if self.elements:  # the table may be in a file that has gone
-            return self.attached(operations.align(self.elements, self.spec.layout))
+        if self.is_persisted:  # the table may be in a file that has gone
+            return self.attached(operations.align(self.source, self.spec.layout))
         rows, index = self.spec.layout.dims[self.dim], self.index
         if self.touched:
             params = needs.layout, self.dim, tuple(itertools.chain(*self.touched))
-            (table,) = operations.apply(fetching, [self.table], *params)
+            (table,) = operations.apply(fetching, [self.source], *params)
             parts = zip(self.touched, np.split(index, rows.cuts[1:-1]), strict=True)
             index = np.concatenate([np.searchsorted(own, part) for own, part in parts])
         else:
-            table = operations.align(self.table, needs.layout)
+            table = operations.align(self.source, needs.layout)
         spec = Spec(Layout(program.mesh, [rows]), index.dtype)
         operands = [table, operations.generate(program, spec, pick, index)]
         step = Compute(Take((self.dim,), self.dim), (self.spec,))
@@ -69,8 +70,9 @@ class Repeated(Deferred):
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:
             return None
-        moved = Repeated(self.table, self.dim, self.index, layout)
-        if beside := (moved.persisted(self.elements) if self.elements else moved).if_bounded():
+        moved = Repeated(self.source, self.table, self.dim, self.index, layout)
+        moved.is_persisted = self.is_persisted
+        if beside := moved.if_bounded():
             return beside
         # The repeats then move. If the other operand did, a write would have to move it back.
         return operations.align(cast(Value, self.if_bounded()), layout)
@@ -90,4 +92,4 @@ def repeated(table: Value, dim: int, index: np.ndarray) -> Value | None:
     layout = Layout(mesh, others).with_dim(dim, Dim.whole(len(index)))
     even = Layout(mesh, spread_dims(mesh, range(len(mesh)), shape))
     layout = layout if layout.largest <= 1.2 * even.largest else even
-    return Repeated(table, dim, index, layout).if_bounded()
+    return Repeated(table, table.spec, dim, index, layout).if_bounded()

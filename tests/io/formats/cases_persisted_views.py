@@ -1,0 +1,203 @@
+"""Persisted views, whose files have gone."""
+
+import os
+import shutil
+
+import numpy as np
+import psutil
+import zarr
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, main
+from tests.support.processes import assert_all_end
+from tests.support.scenes.mishaps import noise
+
+
+def _file(rows=1200, columns=1000):
+    data = noise(rows, columns)
+    zarr.create_array("source", data=data, chunks=(100, columns), compressors=None)
+    return data
+
+
+@case("lost")
+def persisted_slice_outlives_its_file_though_another_slice_is_written_to():
+    """P57. `Family.replace_root` drops the value of every view that is not on the write's own
+    chain, and with it the checkpoint. The view is then taken from the root's file again."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        north, south = x[:600].persist(), x[600:].persist()
+        del x
+        shutil.rmtree("source")
+        if TRIGGER:
+            north -= 273.15
+        else:
+            north = north - 273.15
+        assert np.array_equal(south.to_numpy(), data[600:])
+
+
+@case("lost")
+def view_of_a_persisted_slice_may_be_written_to_once_that_slice_is_dropped():
+    """P57. `Family.persisted` goes by handles, and `leave` forgets one that is dropped, though its
+    views live. A write to such a view then starts from the root, which is still in its file."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        recent = x[600:].persist()
+        shutil.rmtree("source")
+        _kept = None if TRIGGER else recent
+        recent = recent.T
+        recent[0] = data[:, 0] = 0
+        assert np.array_equal(recent.to_numpy(), data[600:].T)
+
+
+@case("lost")
+def windows_of_a_persisted_slice_outlive_that_slice_and_its_file():
+    """P57. `Handle._slide` gives windows no value, so nothing holds the persisted elements once
+    their own handle goes, and the windows are taken from the root's file."""
+    data, windows = _file(), np.lib.stride_tricks.sliding_window_view
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        recent = x[600:].persist()
+        shutil.rmtree("source")
+        _kept = None if TRIGGER else recent
+        recent = windows(recent, 3, axis=0)
+        assert np.array_equal(recent.max(-1).to_numpy(), windows(data[600:], 3, axis=0).max(-1))
+
+
+@case("lost")
+def slice_that_was_checkpointed_before_it_was_persisted_may_be_written_to():
+    """P57. Any save or release copies small arrays to the driver. `sources.keep` then gives False,
+    as the slice needs no file already, so `persist` does not add it to `Family.persisted`."""
+    data = _file()
+    with sk.Mesh(2, machines=2, store="saves"):
+        x = sk.open_zarr("source")
+        first = x[:100].persist(copy=False)
+        if TRIGGER:
+            sk.save(sk.ones(3), "unrelated")
+        first.persist()
+        shutil.rmtree("source")
+        first[0] = data[0] = 0
+        assert np.array_equal(first.to_numpy(), data[:100])
+
+
+@case("promise")
+def slice_taken_before_its_array_was_persisted_comes_from_memory():
+    """P57, P37; data.md: "its slices and joins come from memory". `persist` of a root leaves its
+    family's views with their own reads of the file."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        early = x[:300]
+        x.persist()
+        shutil.rmtree("source")
+        assert np.array_equal((early if TRIGGER else x[:300]).to_numpy(), data[:300])
+
+
+def _lose_a_worker(mesh):
+    (worker := psutil.Process(mesh.workers[0].pid)).kill()
+    assert_all_end([worker])
+
+
+@case("lost")
+def two_persisted_slices_of_a_dropped_formula_are_recovered_without_its_file():
+    """P57, P28. `Family.root` keeps the whole formula stored while two views live, though the user
+    has no handle on it. `Replay` wants all that is stored, so `recover()` refuses for good."""
+    data = _file()
+    with sk.Mesh(2) as mesh:
+        x = sk.open_zarr("source") * 2
+        north, south = x[:600].persist(), x[600:].persist()
+        del x
+        if not TRIGGER:
+            del north
+        mesh.wait()
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        mesh.recover()
+        assert np.array_equal(south.to_numpy(), 2 * data[600:])
+
+
+@case("lost")
+def two_persisted_slices_of_a_functions_result_are_recovered_without_that_function():
+    """P14, P57. The same root, here of a function whose file has gone. It is run again, and the
+    mesh fails for good, even under "recover"."""
+    np.save("offset.npy", 3.0)
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.map_blocks(lambda b: b + np.load("offset.npy"), sk.zeros((1200, 1000)), dtype=float)
+        north, south = x[:600].persist(), x[600:].persist()
+        del x
+        if not TRIGGER:
+            del north
+        mesh.wait()
+        os.remove("offset.npy")
+        _lose_a_worker(mesh)
+        assert (south.to_numpy() == 3).all()
+
+
+@case("lost")
+def persisted_climatology_for_every_day_is_recovered_without_its_file():
+    """P57, P28. `Repeated.persisted` keeps `table`, which stays stored and has no copy. The user
+    has no handle on it, and `recover()` refuses for as long as the persisted array lives."""
+    data, months = _file(), np.arange(12000) % 12
+    with sk.Mesh(2) as mesh:
+        daily = sk.open_zarr("source").reshape(100, 12, 1000).max(axis=0)[months]
+        daily = (daily if TRIGGER else daily + 0).persist()
+        mesh.wait()
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        mesh.recover()
+        assert np.array_equal(daily[12:24].to_numpy(), data.reshape(100, 12, 1000).max(axis=0))
+
+
+@case("lost")
+def persisted_windows_are_reduced_without_their_file_after_a_recovery():
+    """P57, P14. `reducing._source` reduces windows from the array behind them, even if the windows
+    themselves were persisted, and only they have a copy."""
+    data, windows = _file(), np.lib.stride_tricks.sliding_window_view
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        threes = windows(sk.open_zarr("source"), 3, axis=0).persist()
+        shutil.rmtree("source")
+        if TRIGGER:
+            _lose_a_worker(mesh)
+        assert np.array_equal(threes.max(-1).to_numpy(), windows(data, 3, axis=0).max(-1))
+
+
+@case("lost")
+def persisted_array_may_be_written_through_a_slice_that_was_taken_earlier():
+    """P57, P37. The earlier slice still reads the file, so its error is written into the array."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        surface = x[:300]
+        x.persist()
+        shutil.rmtree("source")
+        surface = surface if TRIGGER else x[:300]
+        surface += 1
+        data[:300] += 1
+        assert np.array_equal(x.to_numpy(), data)
+
+
+@case("wrong")
+def persisted_slice_keeps_its_values_when_a_source_with_no_version_is_replaced():
+    """P57, P8. The source is unchanged until `persist()` has returned, after which it may be
+    replaced. A write to one slice has the other read from it again; see `Family.replace_root`."""
+    import dask.array
+
+    np.save(path := os.path.abspath("source.npy"), data := noise(1200, 1000))
+
+    def rows(block_id=(0, 0)):
+        return np.load(path)[100 * block_id[0] :][:100]
+
+    lazy = dask.array.map_blocks(rows, chunks=((100,) * 12, (1000,)), meta=np.empty((0, 0)))
+    with sk.Mesh(2):
+        x = sk.asarray(lazy, unchanging=True)
+        north, south = x[:600].persist(), x[600:].persist()
+        del x
+        np.save(path, data + 1)
+        if TRIGGER:
+            north -= 273.15
+        assert np.array_equal(south.to_numpy(), data[600:]), "it has the new file's values"
+
+
+if __name__ == "__main__":
+    main()
