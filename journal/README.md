@@ -170,6 +170,7 @@ The developers, readers and testers in these entries are models. None of their r
 
 - [Work that is kept aside](work-kept-aside.md)
 - [Verdicts on what was known at 444eece](verdicts.md)
+- [Leads on files](leads/files.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
@@ -327,6 +328,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Applying a function deletes finished results, or starts meshes without end](bugs/module-run-again.md)
 - [A job whose account could not be looked up was told that nothing is saved](bugs/nameless-account-finds-nothing-saved.md)
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
+- [A slow addition undid a colleague's coordinate](bugs/slow-addition-undoes-a-coordinate.md)
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [`persist()` left a variable that had no chunks in its file](bugs/persist-leaves-a-plain-variable.md)
@@ -446,6 +448,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
+- [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
+- [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
@@ -756,6 +760,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md). **Open.**
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
+- [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
 - [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)

@@ -14,7 +14,10 @@ Dtypes that differ only in their metadata are equal, so every cache of plans gav
 
 ## Fix
 
-Plans and values have dtypes with no metadata. Only the array that `asarray` or `astype` returns has it, which is where xarray's and h5py's writers look. So a slice, or `to_numpy()`, has none.
+Plans and values have dtypes with no metadata. The array itself has it, which is where xarray's and h5py's writers look.
+
+At first a slice or a copy lost it, which was worse than 444eece. `api/dtype_metadata.py` now passes it on through the operations that only select or move elements.
+To pass it to every result of the same dtype would give it to indices too. Arithmetic and reductions drop it, though NumPy keeps it for some.
 
 ## Tests
 

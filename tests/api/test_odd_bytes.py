@@ -50,3 +50,18 @@ def test_metadata_stays_with_the_array_that_was_given_it(mesh):
         for x in sk.asarray(np.ones((7, 5), kind)), sk.ones((7, 5)).astype(kind):
             assert x.dtype.metadata == kind.metadata
             assert (x + x).dtype.metadata in (None, kind.metadata)
+
+
+MOVES = """x[1:] x[[0,1]] x[x>0] x.copy() x.T x.reshape(-1) x.flatten() np.asarray(x) np.roll(x,1)
+np.take(x,[0],0) np.broadcast_to(x,(2,4,4)) np.zeros_like(x) np.sort(x) np.repeat(x,2) np.pad(x,1)
+np.tile(x,2) np.flip(x) np.split(x,2)[1] np.squeeze(x[None]) np.moveaxis(x,0,1) np.array(x)
+x.astype("i8") x==1 np.argsort(x) x.astype("i8")[x]"""
+
+
+@pytest.mark.parametrize("expression", MOVES.split())
+def test_metadata_follows_the_elements_as_in_numpy(mesh, expression):
+    for name in "land", "cloud":
+        data = np.ones((4, 4), np.dtype("i8", metadata={"enum": {name: 1}}))
+        expected = eval(expression, {"np": np, "x": data}).dtype.metadata
+        for x in sk.asarray(data).rechunk(2), sk.ones((4, 4), data.dtype):
+            assert eval(expression, {"np": np, "x": x}).dtype.metadata == expected

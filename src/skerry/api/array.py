@@ -130,7 +130,8 @@ class Array(Handle, Methods):
     @operation
     def to_numpy(self) -> np.ndarray:
         """Wait for the elements and read them. Refuses what the driver cannot hold."""
-        return transfers.download(self._get())
+        elements = transfers.download(self._get())
+        return elements.view(self.dtype) if self.dtype.metadata else elements
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
         try:

@@ -391,8 +391,8 @@ def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
     library makes room for it, and the workers fill that in."""
     with lock:
         extent = extents.allocated(draft.own_path, name, x.shape)
-    if not extent or extent.dtype.name != x.dtype.name:
-        return False
+    if not extent or extent.dtype.name != x.dtype.name or extent.dtype.metadata:
+        return False  # The library checks that an enumeration has a name for each value.
     recoveries = x.mesh.recoveries
     try:
         filled = NetcdfTarget(draft.shared_path, os.stat(draft.own_path).st_ino, extent, x.shape)

@@ -170,5 +170,26 @@ def a_variable_with_no_coordinate_is_not_added_too_short():
     xr.open_zarr("a.zarr", chunks=None)
 
 
+@case("lost", seconds=90)
+def a_slow_addition_does_not_undo_a_colleagues_coordinate():
+    """P70. A job adds a variable, with the store's own `depth`. Meanwhile a colleague corrects it.
+
+    Expected: `StoreError`, unless the two agree. Got: both return, and the old levels are back.
+    """
+    with sk.Mesh(2):
+        for levels in [0, 10], [5, 15] if TRIGGER else [0, 10]:
+            xr.Dataset(coords={"depth": [0, 10]}).to_zarr("a.zarr", mode="w")
+            note = _waiting_for(
+                f"xr.Dataset({{'oxygen': ('depth', sk.ones(2))}}, {{'depth': {levels}}})"
+                ".to_zarr('a.zarr', mode='a')"
+            )
+            added = {"nitrate": ("depth", sk.ones(2)), "note": ("one", note)}
+            with contextlib.suppress(sk.StoreError):
+                xr.Dataset(added, {"depth": [0, 10]}).to_zarr("a.zarr", mode="a")
+            stored = xr.open_zarr("a.zarr", chunks=None)
+            assert stored.depth.values.tolist() == levels, stored.depth.values
+            assert ("nitrate" in stored) == (levels == [0, 10])
+
+
 if __name__ == "__main__":
     main()

@@ -1,5 +1,6 @@
 """Garbage that is collected on fsspec's thread, while h5py waits for that thread."""
 
+import os
 import subprocess
 import sys
 
@@ -7,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 from tests.support.cases import TRIGGER, case, main
-from tests.support.scenes.remote_files import DIMS
+from tests.support.scenes.remote_files import DIMS, noise, web_server
 
 _OPEN_ONCE = """
 import contextlib, gc, gzip, http.server, os, pathlib, re, sys, threading
@@ -72,6 +73,41 @@ def opening_remote_netcdf_ends_though_the_script_has_left_garbage_of_h5pys():
     xr.Dataset({"sst": (DIMS, values)}, {"time": range(4)}).to_netcdf("a.nc")
     scene = "litter" if TRIGGER else "none"
     subprocess.run([sys.executable, "-c", _OPEN_ONCE, scene], check=True, timeout=80)
+
+
+_OPEN_IN_S3 = """
+import gc, os, sys
+import h5py, s3fs, skerry as sk, xarray as xr
+
+class Bucket(s3fs.S3FileSystem):
+    async def _call_s3(self, *args, **kwargs):
+        if not kwargs.get("Range", "bytes=0").startswith("bytes=0"):
+            gc.collect()  # Any allocation may do this.
+        return await super()._call_s3(*args, **kwargs)
+
+with sk.Mesh(1):
+    gc.disable()
+    if sys.argv[2] == "litter":
+        (cycle := [h5py.File("ocean/a.nc")]).append(cycle)
+        del cycle
+    bucket = Bucket(anon=True, endpoint_url=sys.argv[1], client_kwargs={"region_name": "us-east-1"})
+    file = bucket.open("ocean/a.nc", block_size=2**14)
+    try:
+        xr.open_dataset(file, engine="h5netcdf", chunks={}, chunked_array_type="skerry").close()
+    except sk.StoreError:
+        assert sys.argv[2] == "litter"
+os._exit(0)
+"""
+
+
+@case("hang", seconds=150)
+def opening_netcdf_through_s3fs_ends_though_there_is_garbage_of_h5pys():
+    """P7. The same deadlock, with another of fsspec's file systems."""
+    os.mkdir("ocean")
+    xr.Dataset({"sst": (DIMS, noise(4, 20000))}, {"time": range(4)}).to_netcdf("ocean/a.nc")
+    with web_server() as url:
+        command = [sys.executable, "-c", _OPEN_IN_S3, url, "litter" if TRIGGER else "none"]
+        subprocess.run(command, check=True, timeout=120)
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import shutil
+import threading
 from pathlib import Path
 
 import fsspec
@@ -240,3 +241,49 @@ def test_a_file_that_is_copied_over_is_read_anew_while_its_old_array_lives(mesh,
     assert np.nanmean(old) == 1
     shutil.copyfile("b.nc", "a.nc")
     assert np.nanmean(opened()) == 2
+
+
+@pytest.mark.parametrize("shards", [None, (4,)])
+def test_a_server_that_compresses_all_but_ranges_has_versions(mesh, shards):
+    stored = zarr.create_array("a", data=np.arange(8.0), chunks=(2,), shards=shards)
+    with web_server(compresses=True) as url:
+        assert_array_equal(sk.open_zarr(f"{url}/a"), np.arange(8))
+        assert_array_equal(sk.open_zarr(f"{url}/a")[2:4], [2, 3])
+        x = sk.open_zarr(f"{url}/a")
+        stored[:] = 1
+        with pytest.raises(sk.StoreError, match="has changed"):
+            x[2:4].to_numpy()
+
+
+def test_so_it_has_for_references(mesh):
+    np.arange(4.0).tofile("raw")
+    with web_server(compresses=True) as url:
+        options = write_references(f"{url}/raw", 0, 16) | {"remote_options": {"asynchronous": True}}
+        x, y = (sk.open_zarr("reference://", storage_options=options) for _ in range(2))
+        assert_array_equal(x[:2], [0, 1])
+        np.ones(4).tofile("raw")
+        with pytest.raises(sk.StoreError, match="has changed"):
+            y[2:].to_numpy()
+
+
+def test_a_zipped_neighbours_chunks_are_not_taken_for_an_arrays_own(mesh):
+    with ZipStore("a.zip", mode="w") as store:
+        group = zarr.open_group(store, zarr_format=2)
+        group.create_array("u", shape=(4, 4), chunks=(2, 2), dtype=float, fill_value=0)[2:] = 3
+        group.create_array("u1", data=np.ones((4, 4)), chunks=(2, 2))
+        slashes = {"name": "v2", "separator": "/"}
+        group.create_array("v", shape=(4, 4), dtype=float, fill_value=0, chunk_key_encoding=slashes)
+        group.create_array("v10", data=np.ones(4))
+    with ZipStore("a.zip") as store:
+        assert [sk.open_zarr(store, name).sum() for name in "uv"] == [24, 0]
+
+
+def test_a_store_that_cannot_be_pickled_is_not_said_to_have_changed(mesh):
+    class Store(xr.backends.NetCDF4DataStore):
+        state = threading.local()
+
+    field(1).to_netcdf("a.nc")
+    with pytest.raises(sk.StoreError, match="cannot be pickled"):
+        xr.open_dataset(Store.open("a.nc"), **SKERRY)
+    with xr.open_dataset(Store.open("a.nc"), unchanging=True, **SKERRY) as ds:
+        assert ds.sst.mean() == 1

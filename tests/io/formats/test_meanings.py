@@ -149,3 +149,56 @@ def test_a_filter_is_given_nothing_that_it_would_wrap(mesh, tmp_path, version, n
     with pytest.raises(ValueError, match="cannot hold"):
         data.assign(v=400 * data.ours).to_zarr(path, mode="a")
     assert xr.load_dataset(path).v.values.tolist() == [1, 100]
+
+
+@engines
+def test_only_flags_are_written_over_a_boolean_netcdf_variable(mesh, tmp_path, engine):
+    def write(values, mode="a"):
+        data = xr.Dataset({"v": ("x", sk.asarray(values, device=mesh))})
+        data.to_netcdf(tmp_path / "a.nc", mode=mode, engine=engine)
+        return xr.load_dataset(tmp_path / "a.nc").v.values.tolist()
+
+    write([True, False], "w")
+    for values in [5, 0], [-1.0, 1.0]:
+        with refused():
+            write(values)
+    assert write([0, 1]) == [False, True]
+    assert write([True, True]) == [True, True]
+
+
+def enumerated(mesh, values, **names):
+    kind = np.dtype("u1", metadata={"enum": names, "enum_name": "_".join(names)})
+    return xr.Dataset({"v": ("x", sk.asarray(np.array(values, kind), device=mesh))})
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_a_variable_is_not_written_over_in_another_enumeration(mesh, tmp_path, engine):
+    enumerated(mesh, [0, 1], sea=0, land=1).to_netcdf(path := tmp_path / "a.nc", engine=engine)
+    with refused():
+        enumerated(mesh, [0, 0], land=0, sea=1).to_netcdf(path, mode="a", engine=engine)
+    enumerated(mesh, [1, 1], sea=0, land=1).to_netcdf(path, mode="a", engine=engine)
+    assert xr.load_dataset(path).v.values.tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("size", [4, 2**21])
+def test_a_number_with_no_name_is_refused_at_any_size(mesh, tmp_path, size):
+    enumerated(mesh, np.ones(size), sea=0, land=1).to_netcdf(path := tmp_path / "a.nc")
+    with pytest.raises(ValueError, match="illegal value"):
+        enumerated(mesh, np.full(size, 7), sea=0, land=1).to_netcdf(path)
+    assert (xr.load_dataset(path).v == 1).all()
+
+
+@pytest.mark.parametrize("name", ["b.nc", "b.zarr"])
+@pytest.mark.parametrize("dtype", ["i1", "i4"])
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}])
+def test_unsigned_integers_with_no_fill_value_are_written_back(
+    mesh, tmp_path, name, dtype, packing
+):
+    stored = "x", np.array([1, -3], dtype), {"_Unsigned": "true", **packing}
+    xr.Dataset({"v": stored, "w": stored}).to_netcdf(tmp_path / "a.nc")
+    expected = xr.load_dataset(tmp_path / "a.nc")
+    data = expected.assign(v=expected.v.copy(data=sk.asarray(expected.v.values, device=mesh)))
+    (data.to_netcdf if name == "b.nc" else data.to_zarr)(tmp_path / name)
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / name), expected)
+    assert "_Unsigned" in data.v.encoding
+    assert not data.v.attrs

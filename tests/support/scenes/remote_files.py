@@ -2,6 +2,7 @@
 
 import contextlib
 import email.utils
+import gzip
 import http.server
 import re
 import threading
@@ -29,6 +30,7 @@ def web_server(
     cache=None,
     descriptions=None,  # a dict, to keep the first answer to each HEAD
     untagged=None,  # a method whose answers have a date, but no ETag
+    compresses=False,  # every whole answer, whatever the client accepts
 ):
     """It serves the working folder on the loopback, and allows no listing. It gives its URL."""
 
@@ -64,6 +66,8 @@ def web_server(
             headers = [("ETag", f'"{tag(about)}"'), ("Last-Modified", date)] if tag else []
             headers = headers[self.command == untagged :]
             asked = re.match(r"bytes=(\d*)-(\d*)", self.headers.get("Range", ""))
+            if compresses and not asked:
+                body, headers = gzip.compress(body), [*headers, ("Content-Encoding", "gzip")]
             if not (asked and longest_range):
                 return self.answer(200, body, headers)
             start = int(asked[1]) if asked[1] else max(0, len(body) - int(asked[2]))

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import chunks, files, memory_order
+from skerry.api import chunks, dtype_metadata, files, memory_order
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -70,7 +70,7 @@ def asarray(
         data = np.asarray(unmasked(obj), dtype)
         layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
         uploaded = Array(transfers.upload(running(), data, layout))._as_scalar(False)
-        return _annotated(uploaded, data.dtype)
+        return dtype_metadata.given(uploaded, data.dtype)
     if obj._is_scalar:
         obj = Array(obj._get())._as_scalar(False)
     array = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
@@ -123,14 +123,7 @@ def astype(
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     cast = _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
-    return _annotated(cast, asked)
-
-
-def _annotated(new: Array, asked: np.dtype) -> Array:
-    """Only the array itself has its dtype's metadata, where writers look for an enumeration."""
-    if asked.metadata:
-        new._annotated = np.dtype(new.dtype, metadata=dict(asked.metadata))
-    return new
+    return dtype_metadata.given(cast, asked)
 
 
 def _without_objects(old: np.dtype, new: np.dtype) -> np.dtype:
@@ -163,7 +156,8 @@ def full(
         filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
         return asarray(filled, device=device, placements=placements)
     fill = np.full((), fill_value, dtype)
-    return generated(shape, fill.dtype, device, placements, creation.constant, fill)
+    made = generated(shape, fill.dtype, device, placements, creation.constant, fill)
+    return dtype_metadata.given(made, fill.dtype)
 
 
 @operation_with(chunks=chunks.like_first, order=memory_order.as_asked(3, "K"))
@@ -190,7 +184,8 @@ def full_like(
     if x._windows:  # like the windows, it takes no memory
         return by_rule(placing.spreading, [fill.reshape((1,) * x.ndim), x])
     made = generated_like(x, fill.dtype, creation.constant, fill)._get()
-    return Array(operations.with_origin(made, [x._get()]))._as_scalar(False)
+    filled = Array(operations.with_origin(made, [x._get()]))._as_scalar(False)
+    return dtype_metadata.given(filled, fill.dtype)
 
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:

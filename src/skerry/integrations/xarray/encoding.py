@@ -40,9 +40,8 @@ def checked_for_encoding(variable: Any, name: object, packing: Mapping[str, Any]
     if not may_wrap(variable.dtype, stored := np.dtype(encoding.get("dtype", variable.dtype))):
         return variable
     masks, gaps = fill_values(encoding), []
+    declared, sign = stored, str(attrs.get("_Unsigned", encoding.get("_Unsigned")))
     if stored.kind in "iu":
-        sign = str(attrs.get("_Unsigned", masks and encoding.get("_Unsigned")))
-        declared = stored
         stored = np.dtype({"true": "u", "false": "i"}.get(sign, stored.kind) + str(stored.itemsize))
         # This attribute alone is stored as it is given. All other fill values are cast.
         missing = fill_values({"missing_value": attrs.get("missing_value")})
@@ -52,7 +51,13 @@ def checked_for_encoding(variable: Any, name: object, packing: Mapping[str, Any]
     label = f"a variable over {variable.dims}" if name is None else repr(name)  # Zarr's have none.
     options = {"is_rounded": True, "is_masked": np.isfinite(masks).any(), "gaps": tuple(gaps)}
     data = checked(variable.data, stored, label, **options)
-    return variable.to_base_variable().copy(deep=False, data=data)
+    variable = variable.to_base_variable().copy(deep=False, data=data)
+    if stored.kind != declared.kind and not masks:  # xarray would leave the attribute out.
+        whole = np.rint(data) if data.dtype.kind == "f" else data
+        variable.data = whole.astype(stored).astype(declared)
+        variable.attrs["_Unsigned"] = sign
+        variable.encoding.pop("_Unsigned", None)
+    return variable
 
 
 def fill_values(among: Mapping[str, Any]) -> list[Any]:

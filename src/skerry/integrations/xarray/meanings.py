@@ -48,6 +48,7 @@ def kept_in_netcdf(store: Any, variables: Mapping[Any, Variable]) -> Iterator[di
         for name in again:
             _check_gaps(name, given[name], stored[name])
             _check_sign(name, given[name], stored[name])
+            _check_kinds(name, given[name], stored[name], old[name].encoding.get("dtype"))
 
 
 def _attributes_of(variables: Mapping[Any, Variable]) -> dict[Any, _Attributes]:
@@ -115,6 +116,17 @@ def _check_sign(name: object, variable: Variable, stored: _Attributes) -> None:
     differs = dtype.kind in "iu" and len({kinds.get(x or "", dtype.kind) for x in marks}) > 1
     if differs and _any(variable.data.astype(f"i{dtype.itemsize}") < 0):
         raise _misread(name, "_Unsigned", *marks)
+
+
+def _check_kinds(name: object, variable: Variable, stored: _Attributes, dtype: Any) -> None:
+    """Integers may stand for truth values, or for the names in an enumeration."""
+    is_flag = stored.get("dtype") == "bool" != _attributes_of({name: variable})[name].get("dtype")
+    if is_flag and _any((variable.data != 0) & (variable.data != 1)):
+        raise _misread(name, "dtype", variable.dtype, "bool")
+    given = variable.dtype.metadata, getattr(dtype, "metadata", None)
+    ours, theirs = ((x or {}).get("enum") for x in given)
+    if ours and theirs and not ours.items() <= theirs.items():
+        raise _misread(name, "enum", ours, theirs)
 
 
 def _any(flags: Any) -> bool:

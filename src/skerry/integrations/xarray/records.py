@@ -403,6 +403,13 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
     reads = [(read.place, read.key) for read in use.reads]
     try:
         asked = current_folder.pickled(store), list(before), reads
+    except Exception as error:
+        raise StoreError(
+            f"{layers.name_of(backend)} cannot be checked for changes, as its "
+            f"{type(store).__name__} cannot be pickled. Open it by its path, or pass "
+            f"unchanging=True"
+        ) from error
+    try:
         if isinstance(layers.opened_by(store), str):
             *found, count = reader_process.call(_open_again, *asked)
         else:

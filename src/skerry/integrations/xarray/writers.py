@@ -31,7 +31,7 @@ from skerry.integrations.wrapping import Function, array_in, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray import meanings
 from skerry.integrations.xarray.dry_writing import unless_dry_run
-from skerry.integrations.xarray.encoding import checked, checked_for_encoding, passed_through
+from skerry.integrations.xarray.encoding import checked, checked_for_encoding
 from skerry.integrations.xarray.layers import path_behind
 from skerry.integrations.xarray.pending_fills import close_writers
 from skerry.integrations.xarray.without_dask import even_without_dask
@@ -159,6 +159,7 @@ def _write_at(
     replacing.recover(target)
     store = transaction.MetadataLast(place.store, () if mode == "w-" else _shared_in(data))
     store.is_template, call["storage_options"] = not call["compute"], None
+    store.coordinates = {name for node in _nodes_of(data) for name in node.coords}
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)
         _refuse_to_clear_saves(target)
@@ -281,8 +282,8 @@ def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **
         target, "variable_name"
     ):  # An old one keeps its type.
         source = checked(source, target.dtype, repr(target.variable_name))
-    if is_writing.get() and array_in([source]) is None and (check := filters.check_for(target)):
-        source = passed_through(check, source)  # as `write_into` does for ours
+    if is_writing.get() and array_in([source]) is None and filters.has_filters(target):
+        target = filters.Guarded(target)
     with publish_steps.moving(getattr(source, "nbytes", 0)):
         return original(self, source, target, *args, **kwargs)
 

@@ -96,8 +96,14 @@ def in_entry(entry: Mapping[str, Any]) -> int:
     marks = {x: str(entry[x]) for x in _MARKS if entry.get(x) not in (None, "")}
     if not marks:
         raise NoVersion(f"the server of {entry.get('name')} gives it no ETag or date")
-    size = entry["size"]
-    return Told.by({k: version_of(size, x.removeprefix("W/").strip('"')) for k, x in marks.items()})
+    # A compressed answer tells no size, and its ETag may have been made weak or given a suffix.
+    size, found = entry["size"], {}
+    for name, text in marks.items():
+        mark = text.removeprefix("W/").strip('"').removesuffix("-gzip")
+        if size is not None:
+            found[f"{name} and size"] = version_of(size, mark)
+        found[name] = version_of(None, mark)
+    return Told.by(found)
 
 
 def of_answers(found: Collection[int]) -> int:

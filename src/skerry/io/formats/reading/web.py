@@ -5,11 +5,11 @@ that has the bytes, which must also be the ones that were asked for.
 """
 
 import asyncio
-import concurrent.futures
 import contextlib
 import re
 import sys
-from collections.abc import Callable, Coroutine, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,7 +17,8 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.reading import timeouts
-from skerry.system.watchdog import TICK, Watchdog
+from skerry.system.threads import attended
+from skerry.system.watchdog import Watchdog
 
 _WHOLE, _PART = 200, 206
 
@@ -85,10 +86,11 @@ def heard(file: Any, found: set[int] | None = None, afresh: bool = False) -> Ite
     note = (set[int]() if found is None else found).add
     own = cache.fetcher
     fetch = _fetcher_of(file, note) if hasattr(file, "async_fetch_range") else own
+    loop = getattr(file.fs, "loop", None)
 
     def checked(start: int, end: int) -> Any:
         try:
-            stored = fetch(start, end)
+            stored = _while_turning(loop, partial(fetch, start, end)) if loop else fetch(start, end)
         except TimeoutError as error:
             raise StoreError(f"{file.path} has not answered in time") from error
         if file.size and len(stored) < min(end, file.size) - start:
@@ -104,7 +106,7 @@ def heard(file: Any, found: set[int] | None = None, afresh: bool = False) -> Ite
         cache.fetcher = own
 
 
-def _fetcher_of(file: Any, note: Callable[[int], object]) -> Callable[[int, int], Any]:
+def _fetcher_of(file: Any, note: Callable[[int], object]) -> Any:
     """A thread that waits within h5py has its lock, and cannot be left behind. So the request
     itself is given up, unless the script has chosen a limit."""
     import aiohttp
@@ -113,21 +115,20 @@ def _fetcher_of(file: Any, note: Callable[[int], object]) -> Callable[[int, int]
     if "timeout" not in options | file.fs.client_kwargs:
         patience = timeouts.PATIENCE
         options["timeout"] = aiohttp.ClientTimeout(sock_connect=patience, sock_read=patience)
-    twin = type(file)(file.fs, file.url, file.session, size=file.size, cache_type="none", **options)
-    return lambda start, end: _answer_to(twin.async_fetch_range(start, end), file.loop)
+    options |= {"size": file.size, "loop": file.loop, "cache_type": "none"}
+    twin = type(file)(file.fs, file.url, file.session, **options)
+    return twin._fetch_range
 
 
-def _answer_to(request: Coroutine[Any, Any, Any], loop: asyncio.AbstractEventLoop) -> Any:
+def _while_turning(loop: asyncio.AbstractEventLoop, request: Callable[[], Any]) -> Any:
     """If the loop's thread collects one of h5py's objects, it waits for the lock that ours holds.
     It then keeps no time limit of its own."""
-    future, watchdog = asyncio.run_coroutine_threadsafe(request, loop), Watchdog(timeouts.PATIENCE)
-    signs = list[bool]()
-    try:
-        while not concurrent.futures.wait([future], TICK).done:
-            if watchdog.expired(alive=bool(signs)):
-                raise TimeoutError("fsspec's thread has stopped")
-            signs.clear()
-            loop.call_soon_threadsafe(signs.append, True)
-        return future.result()
-    finally:
-        future.cancel()
+    watchdog, signs = Watchdog(timeouts.PATIENCE), list[bool]()
+
+    def look() -> None:
+        if watchdog.expired(alive=bool(signs)):
+            raise TimeoutError("fsspec's thread has stopped")
+        signs.clear()
+        loop.call_soon_threadsafe(signs.append, True)
+
+    return attended(request, look)

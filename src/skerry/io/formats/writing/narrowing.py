@@ -15,6 +15,19 @@ def may_wrap(dtype: Any, stored: Any) -> bool:
     return are_numbers and not np.can_cast(dtype, stored)
 
 
+def check_fits(values: Any, stored: Any, label: str) -> None:
+    """For an assignment, which may drop fractions but must not wrap."""
+    if may_wrap(getattr(values, "dtype", None), stored):
+        for piece in pieces_of(values):
+            is_cut = piece.dtype.kind == "f" and stored.kind in "iu"
+            RangeCheck(stored, label, is_rounded=True)(np.trunc(piece) if is_cut else piece)
+
+
+def pieces_of(values: Any) -> Iterator[Any]:
+    """All of them, a few at a time, so that a check takes little memory."""
+    return np.nditer(values, ["external_loop", "buffered", "zerosize_ok"], buffersize=2**14)
+
+
 @dataclass(frozen=True)
 class RangeCheck:
     """An elementwise function that gives its operand back, or raises if a cast would lose it."""

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, Part, chunks_in, span
-from skerry.io.formats.zarr import fetching, stores
+from skerry.io.formats.zarr import fetching, filters, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import Encoding, encoding_of
 from skerry.layout.tiles import Box, intersect, relative, whole
@@ -132,4 +132,4 @@ def _by_zarr(array: Any, chunks: list[tuple[Key, np.ndarray]]) -> None:
     """Many at once. Given them all, zarr would raise at the first that failed and go on writing the
     rest, perhaps over what a second try had written."""
     with ThreadPoolExecutor(_AT_ONCE) as threads:
-        list(threads.map(lambda chunk: array.__setitem__(*chunk), chunks))
+        list(threads.map(lambda chunk: filters.assign(array, *chunk), chunks))

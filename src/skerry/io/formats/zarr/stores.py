@@ -142,7 +142,7 @@ class Stamps:
                 yield path[len(top) :].lstrip("/"), versions.of_entry(entry)
         elif self.kind == "ZipStore":
             with zipfile.ZipFile(store.path) as archive:
-                keys = [key for key in archive.namelist() if key.startswith(prefix)]
+                keys = [key for key in archive.namelist() if key[:skip] in ("", f"{prefix}/")]
             yield from ((key[skip:], versions.of_path(store.path)) for key in keys)
 
     def of_references(self, keys: list[str]) -> list[int]:

@@ -12,7 +12,7 @@ import re
 import time
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -23,7 +23,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import span
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import filters, stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
@@ -170,6 +170,7 @@ class ChunkDraft:
         self.finished = 0  # of those, how many had only writers that are known to have stopped
         self._has_only_chunks = False
         self._versions: dict[Index, object] = {}  # of the old chunks that are only partly written
+        self._relied_on: dict[Index, object] = {}  # the same of those that are written whole
         self._chunks, self._absent, self._is_only_copy = set[str](), set[str](), False
 
     def stage(self, array: Any, region: Region) -> Any:
@@ -183,6 +184,22 @@ class ChunkDraft:
             self._store.taken_for_absent.update(map(self.array.metadata.encode_chunk_key, absent))
             self._tree.outwait(versions.values(), self.key)
         return stores.placed_at(array, self.array.store_path)
+
+    def rely_on_all(self) -> None:
+        """Note the versions of all the old chunks, for `would_undo_a_change`."""
+        if self._old_shape is not None:
+            indices = itertools.product(*map(_chunks_of, map(range, self._old_shape), self._grain))
+            self._relied_on = self._versions_of(indices)
+            self._tree.outwait(self._relied_on.values(), self.key)
+
+    def would_undo_a_change(self) -> bool:
+        """Whether somebody has since written those, with other values than ours."""
+        return self._versions_of(self._relied_on) != self._relied_on and self.has_other_values()
+
+    def _versions_of(self, indices: Iterable[Index]) -> dict[Index, object]:
+        found: dict[Index, object] = {}
+        in_threads(lambda index: found.setdefault(index, self._version(index)), indices)
+        return found
 
     def _version(self, index: Index) -> object:
         return self._tree.version(join(self._folder, self.array.metadata.encode_chunk_key(index)))
@@ -228,7 +245,7 @@ class ChunkDraft:
             name = metadata.encode_chunk_key(index)
             self._tree.delete(self.key, [join(_CHUNKS, name), join(_ABSENT, name)])
             for key, values in zip(keys, ours, strict=True):
-                array[key] = values
+                filters.assign(array, key, values)
 
     def blank_beyond(self, old_shape: Sequence[int] | None) -> None:
         """Stage the fill value wherever a write that failed may have left values beyond the end."""

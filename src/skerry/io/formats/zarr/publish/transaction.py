@@ -48,6 +48,7 @@ class MetadataLast(Wrapper):
         super().__init__(store)
         self.tree, self._shared = trees.tree_of(store), shared
         self.is_holding = True
+        self.coordinates: Container[str] = ()  # the names of arrays that label others' values too
         self.is_template = False  # the values of chunked arrays come after the commit
         self.reads_itself = False  # some of the values come from the arrays that are written
         self.own_node: str | None = None  # one that we have written by other means
@@ -92,6 +93,8 @@ class MetadataLast(Wrapper):
                 _check_is_current(self.tree, array, self._seen[key])
             begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
             self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
+            if array.basename in self.coordinates and region == tuple(map(range, array.shape)):
+                self.tree.attend(self._drafts[array.path].rely_on_all)
         return self._drafts[array.path].stage(array, region)
 
     def note_finished(self, array: Any) -> None:
@@ -364,6 +367,8 @@ class MetadataLast(Wrapper):
                 raise _overtaken(self.tree, folder)
             if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
+            if draft.would_undo_a_change():
+                raise _overtaken(self.tree, folder)
             self._check_is_decoded_alike(draft.array)
             draft.merge(_shape(key, now))
         self._check_lengths(grown)

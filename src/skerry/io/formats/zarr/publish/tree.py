@@ -221,7 +221,7 @@ class Tree(ABC):
         """Under the claim, and before anything is changed."""
 
 
-def in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
+def in_threads(function: Callable[[Any], object], names: Iterable[Any]) -> None:
     """A network's file system takes a round trip for each call. All have ended when this does."""
     if len(names := list(names)) <= 4:
         for name in names:

@@ -1,0 +1,20 @@
+# Leads on files
+
+A model followed these. "By reading" means that nothing was run.
+
+| Lead | Outcome |
+|---|---|
+| Integers over a boolean NetCDF variable; an enumeration's values go unchecked | [Fixed](../bugs/integers-that-stand-for-names.md). Zarr already refused them |
+| A slow `mode="a"` undoes a colleague's coordinate | [Fixed](../bugs/slow-addition-undoes-a-coordinate.md) |
+| A narrowing `Delta` filter; `dask.array.store` wraps | [Fixed](../bugs/filters-and-assignments-wrap.md) |
+| h5py's deadlock through s3fs | [Fixed](../bugs/collector-waits-for-h5py.md) |
+| A slice loses its enumeration | [Fixed](../bugs/dtype-metadata-in-caches.md) |
+| A compressed HEAD, `_Unsigned`, a zip's keys, a subclass of a store | [Fixed](../bugs/sound-files-refused.md). Each raised, and none gave a wrong value |
+| A relative external link, after a change of folder | Not reproduced: two folders in turn, on one mesh, each gave its own values |
+| Only the first `missing_value` is checked, and none among the attributes | Not reproduced: a value that is packed to the second of two attributes raises |
+| `xr.open_dataset(mode="a")` is refused | Reproduced, and kept. HDF5 changes a file as it opens it for writing, so it has no steady version. SciPy's engine raises `TypeError` |
+| `_Requests` keeps only the last version of a shard | By reading: `_piece` compares every piece's version with that of the index that located it |
+| A HEAD with `Content-Length: 0` | By reading: it raises that the chunk is cut short. Such a server cannot be told from one with an empty file |
+| Unfiltered edge chunks | By reading: `pipeline_of` now leaves them to the library |
+| An unconsolidated group on the web gives `{}` | Not run again. A tester found that zarr gives the same, as nothing can list it |
+| SFTP's times count whole seconds; a virtual source that only a worker cannot open; headers of over 2 GiB; one stalled GET through obstore | Not tried |
