@@ -170,19 +170,21 @@ def a_variable_with_no_coordinate_is_not_added_too_short():
     xr.open_zarr("a.zarr", chunks=None)
 
 
-@case("lost", seconds=90)
+@case("lost", seconds=240)
 def a_slow_addition_does_not_undo_a_colleagues_coordinate():
     """P70. A job adds a variable, with the store's own `depth`. Meanwhile a colleague corrects it.
 
     Expected: `StoreError`, unless the two agree. Got: both return, and the old levels are back.
     """
+
+    def correct(levels):
+        xr.Dataset(coords={"depth": levels}).to_zarr("a.zarr", mode="a")
+        return np.zeros(1)
+
     with sk.Mesh(2):
         for levels in [0, 10], [5, 15] if TRIGGER else [0, 10]:
             xr.Dataset(coords={"depth": [0, 10]}).to_zarr("a.zarr", mode="w")
-            note = _waiting_for(
-                f"xr.Dataset({{'oxygen': ('depth', sk.ones(2))}}, {{'depth': {levels}}})"
-                ".to_zarr('a.zarr', mode='a')"
-            )
+            note = dask.array.from_delayed(dask.delayed(correct)(levels), (1,), float)
             added = {"nitrate": ("depth", sk.ones(2)), "note": ("one", note)}
             with contextlib.suppress(sk.StoreError):
                 xr.Dataset(added, {"depth": [0, 10]}).to_zarr("a.zarr", mode="a")

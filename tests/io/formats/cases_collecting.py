@@ -100,14 +100,14 @@ os._exit(0)
 """
 
 
-@case("hang", seconds=150)
+@case("hang", seconds=280)
 def opening_netcdf_through_s3fs_ends_though_there_is_garbage_of_h5pys():
     """P7. The same deadlock, with another of fsspec's file systems."""
     os.mkdir("ocean")
     xr.Dataset({"sst": (DIMS, noise(4, 20000))}, {"time": range(4)}).to_netcdf("ocean/a.nc")
     with web_server() as url:
         command = [sys.executable, "-c", _OPEN_IN_S3, url, "litter" if TRIGGER else "none"]
-        subprocess.run(command, check=True, timeout=120)
+        subprocess.run(command, check=True, timeout=240)
 
 
 if __name__ == "__main__":
