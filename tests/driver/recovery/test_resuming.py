@@ -370,6 +370,7 @@ def test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin(tmp_path)
         raise Crash
 
     def pin(*arguments):
+        store.pin = real  # After a slow checkpoint, the closing error is worth another.
         with store.catalog() as catalog, contextlib.suppress(Crash):
             claim.Claim(store, "job")._outwait_holders(catalog, waits)
         return real(*arguments)
