@@ -136,6 +136,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [A job gets further, however often its machines are taken](getting-further.md)
 - [A mesh outlives its head](outliving-the-head.md)
 - [A new driver carries on from the last one's checkpoint](resuming.md)
+- [Leads on recovery that got no case](leads/recovery.md)
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 
@@ -299,6 +300,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save committed a manifest that no load accepts](bugs/manifest-that-no-load-accepts.md)
 - [Loaded version that is removed on full disks is never repaired](bugs/loaded-version-that-is-removed-on-full-disks-is-never-repaired.md)
 - [A live reader's pins were lost](bugs/live-pins-were-lost.md)
+- [An array that was persisted from a read-only store went with its version](bugs/persist-of-an-unpinned-load.md)
 - [Arrays were let go for copies that nobody had checked](bugs/let-go-for-an-unchecked-copy.md).
 - [A successor put a function's files back to an earlier turn](bugs/successor-rolled-files-back.md).
 - [Two jobs that made one coordinate relabelled each other's values](bugs/two-jobs-make-one-coordinate.md)
@@ -721,6 +723,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
 - [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
 - [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [`recover()` went on refusing for an array that had been deleted](bugs/recover-refused-for-a-deleted-parent.md)
 - [Everyone restarted soon after a save, and no reason was logged](bugs/no-successor-and-no-reason.md)
 - [A successor began from a save that another mesh had replaced](bugs/epoch-began-at-a-save-that-had-gone.md)
 - [One array of long doubles failed every checkpoint of `resume=`](bugs/long-doubles-failed-every-checkpoint.md)

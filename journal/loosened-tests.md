@@ -46,3 +46,4 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `test_every_rule_and_every_kind_of_candidate_is_forced` | It passed 300 s with nearly two tasks to a core. One pass takes 32 s under such load, as it did at 0b8eded6 | It has 900 s |
 | `test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader` | Once, two disks had a dropped version's folders again, with no chunks. Probably a server's own repair was still copying | The servers restart before the last repair. A model that read it found it slightly less strict, and the race remains |
 | `repair_copies_what_a_restarting_machine_has` | [A second cause](bugs/spare-copies-of-a-slow-disks-files.md) | That cause has its own case |
+| `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |

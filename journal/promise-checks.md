@@ -1122,3 +1122,7 @@ Another model tester, with the same outside checker, and `tests/history` for 941
 
 In 94104 a successor also failed because "its version has been replaced", while one disk was out of date. That was not reproduced.
 Not checked: Slurm, racks, buckets, bounds on memory, and security.
+
+Seed 95001 ran `models` for 3 minutes at 0d9ae883, on four busy cores: 427 calls, 77 faults and 7 successors. No promise was broken, but two paths were `unreached`.
+"Slow machines" could no longer be reached, as that episode used a function. It now uses a sort, and seed 95002, with the modeller alone, reached it and had no violation.
+"Woke beside its successor" is still rare there, since a local mesh kills a stopped agent as soon as it is given up.

@@ -14,12 +14,13 @@ A job's checkpoint is one save, and Zarr has no such type.
 
 ## Fix
 
-Those arrays are left out, and so are computed again.
+A checkpoint holds their bytes as integers. The first fix only left them out, but another tester showed that `release()` then still gave False.
 
 ## Cost
 
-None.
+One more copy of each such shard, as it is written or read. Not timed.
 
 ## Tests
 
 `tests/driver/recovery/cases_own_operations_and_stops.py`: `live_long_doubles_leave_the_other_arrays_their_checkpoint`.
+`tests/driver/recovery/cases_kept_copies.py`: `job_with_a_large_long_double_array_is_checkpointed` and `long_doubles_come_back_from_a_release_with_all_their_digits`.

@@ -14,7 +14,7 @@ Writers compared `mesh.recoveries`, which counts successions that overlap once, 
 
 ## Fix
 
-They compare a count that changes as each successor takes over.
+A whole Zarr draft compares `Mesh._turnover`, which changes as each successor takes over. Writes to a region and to NetCDF have yet to use it.
 
 ## Cost
 

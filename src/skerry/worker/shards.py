@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.layout import Layout
+from skerry.layout import Layout, Spec
 from skerry.plan.steps import Task
 from skerry.worker.context import Worker
 
@@ -23,6 +23,11 @@ def flattened(worker: Worker, shards: list[Any]) -> list[np.ndarray]:
 
 def unflattened(worker: Worker, shards: list[Any], layout: Layout) -> list[np.ndarray]:
     return [shards[0].reshape(layout.local_shape(worker.rank))]
+
+
+def recast(worker: Worker, shards: list[Any], spec: Spec) -> list[np.ndarray]:
+    """The same bytes. They are read-only, and so are copied as they are stored."""
+    return [shards[0].reshape(-1).view(spec.dtype).reshape(spec.layout.local_shape(worker.rank))]
 
 
 def _nothing(worker: Worker, shards: list[Any]) -> None:

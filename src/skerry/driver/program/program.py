@@ -417,7 +417,7 @@ class Program:
     def compute_all(self) -> None:
         """Start on every live array that fits. Raises if one could never be read."""
         self.approach(None)
-        self._collect()
+        self.collect()
         self.graph.waited_at = next_serial()
         wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
         self._flush([], [node for node in wanted if not node.is_passed], everything=True)
@@ -511,7 +511,7 @@ class Program:
 
     def _send_older_half(self) -> None:
         """A batch that ended at the newest call would store every temporary that is in scope."""
-        self._collect()
+        self.collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
         self._haste = _HASTE if _largest(graph.fresh) <= _SMALL_WORK else 1
@@ -566,7 +566,7 @@ class Program:
         payloads: Sequence[Payload] = (),
     ) -> None:
         self._refuse_strangers()
-        self._collect()
+        self.collect()
         graph = self.graph
         if (disks := self.known_disks()) != self._disks_of_loads:  # One is new, or has moved.
             self.renew_loads(self)
@@ -647,7 +647,7 @@ class Program:
     def counted(self, nodes: list[Node], planned: Schedule) -> None:
         """Is shown each batch as it leaves, for `explain`."""
 
-    def _collect(self) -> None:
+    def collect(self) -> None:
         if self.callbacks and not self.in_operation:
             self._run_callbacks()
         self.graph.collect()

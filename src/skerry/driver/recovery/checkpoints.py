@@ -101,11 +101,14 @@ def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
 
 
 def flattened(value: Value) -> Value:
-    return value.program.emit(_flatten(flat_spec(value.spec)), [value])[0]
+    flat = flat_spec(value.spec)
+    step = _flatten(flat) if flat.dtype == value.dtype else Task(shards.recast, (flat,))
+    return value.program.emit(step, [value], () if step.borrows else (flat,))[0]
 
 
 def on_driver(shards: np.ndarray, spec: Spec) -> Source:
-    fetch = partial(restored, partial(_uploaded, shards, flat_spec(spec)), spec)
+    flat = flat_spec(spec)
+    fetch = partial(restored, partial(_uploaded, shards.view(flat.dtype), flat), spec)
     return Source(fetch, shards.nbytes, shards=shards)
 
 
@@ -128,6 +131,8 @@ def _uploaded(data: np.ndarray, flat: Spec, program: Program) -> Value:
 
 
 def restored(fetch: Fetch, spec: Spec, program: Program) -> Value:
+    if flat_spec(spec).dtype != spec.dtype:
+        return program.emit(Task(shards.recast, (spec,)), [fetch(program)], (spec,))[0]
     step = Task(shards.unflattened, (spec,), overwrites=True)
     return program.emit(step, [fetch(program)], (spec.layout,))[0]
 
@@ -139,11 +144,13 @@ def _flatten(flat: Spec) -> Task:
 
 @lru_cache(maxsize=1024)
 def flat_spec(spec: Spec) -> Spec:
-    layout = spec.layout
+    """Zarr has no long doubles, so those are kept as their words."""
+    layout, dtype = spec.layout, np.dtype(np.uint64) if spec.dtype.char in "gG" else spec.dtype
+    words = spec.dtype.itemsize // dtype.itemsize
     axes = tuple(axis for axis in range(len(layout.mesh)) if axis not in layout.replicas)
-    sizes = (math.prod(layout.local_shape(rank)) for rank in _holders(layout))
+    sizes = (words * math.prod(layout.local_shape(rank)) for rank in _holders(layout))
     cuts = itertools.accumulate(sizes, initial=0)
-    return Spec(Layout(layout.mesh, [Dim.cut(axes, cuts)]), spec.dtype)
+    return Spec(Layout(layout.mesh, [Dim.cut(axes, cuts)]), dtype)
 
 
 @lru_cache(maxsize=1024)

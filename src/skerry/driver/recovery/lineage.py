@@ -41,11 +41,12 @@ def is_safe(node: Node) -> bool:
 
 
 def reads_files(node: Node, by_functions: bool = False) -> bool:
-    """Whether it could be had again only from the user's files, which nothing pins. If
+    """Whether it could be had again only from files or saves that nothing pins. If
     `by_functions`, any function of the user's is taken to read some."""
     return any(
         x.came_from_files
         or (x.step.is_file and not x.step.stays_loaded)
+        or (x.pin is not None and not x.pin.is_held)
         or (by_functions and may_read_anything(x))
         for x in ancestors([node], is_safe)
         if not is_safe(x)

@@ -219,7 +219,6 @@ class Job:
                     program, self._lineage, nodes, None, math.inf, copies.__setitem__
                 )
                 large = [x for x in nodes if x not in copies and x not in failed]
-                large = [x for x in large if x.spec.dtype.char not in "gG"]  # Zarr has none.
                 large = [x for x in large if _is_sound(program, x)]
             small = {x.key: copy.shards.tobytes() for x, copy in copies.items()}
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
