@@ -47,3 +47,4 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader` | Once, two disks had a dropped version's folders again, with no chunks. Probably a server's own repair was still copying | The servers restart before the last repair. A model that read it found it slightly less strict, and the race remains |
 | `repair_copies_what_a_restarting_machine_has` | [A second cause](bugs/spare-copies-of-a-slow-disks-files.md) | That cause has its own case |
 | `test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin` | On a busy machine the mesh checkpointed again before its error, and the name was seen to be held twice | It watches only the checkpoint that it asks for |
+| `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |
