@@ -247,6 +247,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects: the store, the nodes and security](suspects-store.md)
 - [Suspected wrong values](suspects-values.md)
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
+- [Leads on functions, dry runs and clusters](leads/functions-and-clusters.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What changed before 1df7273, and what each fix cost](earlier-changes.md)
@@ -392,6 +393,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
+- [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)

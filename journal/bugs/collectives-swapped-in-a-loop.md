@@ -16,6 +16,8 @@ The calls have the same line, shape and dtype, and differ only in their data.
 
 Nothing was built, as no check can tell. A right program makes just these calls when its ranks mean to add unlike terms, as in a ring where each begins with its own part. To compare the loop's variable would refuse that one.
 
+The case's own function is a right program too, if its author means to add one rank's total to the other's count. The code, the data and the messages are then the same, and 1 is the answer that is wanted. No rule can both return that and refuse it.
+
 ## Tests
 
 `collectives_in_a_loop_are_swapped_with_no_error`.

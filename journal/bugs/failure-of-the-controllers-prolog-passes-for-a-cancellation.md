@@ -15,7 +15,8 @@ Cause: `_failed_prolog` in cluster/remote/slurm/job.py goes only by drained node
 
 ## What has been tried
 
-No fix is in the library.
+No fix is in the library. On Slurm 22.05.8, `scontrol show job` was compared for this job and for one that `scancel` had ended during a slow prolog. Both had `JobState=CANCELLED Reason=None`, `ExitCode=0:0`, `Restarts=0`, a node, and no run time.
+So by that record, to replace one is to replace the other, which somebody has cancelled on purpose. Accounting may say who cancelled a job, but not every site has it, and it was not tried.
 
 ## Tests
 

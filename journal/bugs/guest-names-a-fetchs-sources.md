@@ -1,0 +1,21 @@
+# A guest can have a disk server call any address
+
+Kind: security. State: open.
+
+Found by a model tester, who read the code.
+
+## How it showed
+
+A person with a certificate asked a server to `fetch` a chunk of her own from a port that was no server's, and the server connected to it. The link is TLS under the store's secret, so a stranger there gets only a handshake. She can learn from the error whether a port is open.
+
+## Cause
+
+`DiskServer._fetch` takes addresses from the request. Guests' saves use that request too (io/store/copies.py), so it cannot just be refused.
+
+## What a fix needs
+
+None was tried. Servers would look sources up by name in a list of their own, or guests would copy through their own process.
+
+## Tests
+
+`tests/io/store/cases_guests.py`: `disk_server_copies_only_from_the_stores_own_servers`.
