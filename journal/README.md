@@ -728,10 +728,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A successor failed at another rank's error in the data](bugs/successor-took-hearsay-for-a-fault.md).
 - [A successor could not begin from a saved array that was spilled](bugs/successor-from-a-spilled-save.md).
 - [`pd.array` and `case_when` took our arrays for lists](bugs/two-more-entrances-to-pandas.md).
-- [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md). **Open.**
+- [Transform along the split axis holds two shards](bugs/transform-along-the-split-axis-holds-two-shards.md).
 - [To device does not notice that its mesh has failed](bugs/to-device-does-not-notice-that-its-mesh-has-failed.md).
 - [A successor could not begin from a save that had been replaced](bugs/successor-from-a-replaced-save.md)
-- [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md). **Open.**
+- [Writes to a streamed array take ever longer](bugs/streamed-writes-take-ever-longer.md).
 - [Repair copied what a restarting machine had](bugs/repair-copied-what-a-restarting-machine-had.md)
 - [A load that could not pin its version lost it](bugs/unpinned-load-lost-its-version.md)
 - [A pin that was let go came back with its disk](bugs/pin-came-back-with-its-disk.md)
@@ -744,7 +744,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Repair never came, or could not be made](bugs/repair-that-never-came.md)
 - [Recovery restarts the workers for each array of a removed save](bugs/recovery-restarts-the-workers-for-each-array-of-a-removed-save.md).
 - [`reduceat` of singles added four shards](bugs/reduceat-widened-its-operand.md).
-- [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md). **Open.**
+- [Reading a slice of a formula decodes it again for every tile](bugs/reading-a-slice-of-a-formula-decodes-it-again-for-every-tile.md).
 - [Planning in panels hides a dead worker](bugs/planning-in-panels-hides-a-dead-worker.md).
 - [Pause within a long deadline times local map out](bugs/pause-within-a-long-deadline-times-local-map-out.md).
 - [`power` raised for exponents that `where` left out](bugs/power-ignored-where.md).
@@ -756,7 +756,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [More memory refuses a program that loads a save](bugs/more-memory-refuses-a-program-that-loads-a-save.md).
 - [Kept sparse matrices crowd out work that fitted](bugs/kept-sparse-matrices-crowd-out-work-that-fitted.md).
 - [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md).
-- [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md). **Open.**
+- [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md).
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
@@ -809,7 +809,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A load that meets a throttled bucket has no pin for a while](bugs/throttled-load-has-no-pin.md)
 - [Ranks that take turns at a line with two collectives are refused](bugs/turns-at-two-collectives.md).
 - [A tall QR with many columns passes a tight limit as it spills](bugs/wide-block-passes-the-limit.md).
-- [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md). **Open.**
+- [With two meshes open, `fillna` and `where` fail on the one that is not the default](bugs/xarray-scalars-on-the-default-mesh.md).
 - [The block of rows that a tall QR works on was in no plan](bugs/block-of-rows-not-counted.md)
 - [Both kinds of store could win the race to found one](bugs/both-kinds-won-a-race.md)
 - [A file that was given as bytes took four times its size to open](bugs/bytes-taken-for-a-name.md)

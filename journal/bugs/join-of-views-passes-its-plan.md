@@ -1,6 +1,6 @@
 # A join of two interleaved views holds more than its plan
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -14,11 +14,11 @@ It takes 385 MiB where a dry run predicts 330.
 
 ## Fix
 
-None was tried.
+`_freed` in `passes/liveness.py`. If an exchange sends k views of one buffer, and a large one is flipped or transposed, only the last kth of the result counts as reused. That is the worst that any order can do.
 
 ## Cost
 
-None.
+Such a join is planned with more memory, even if its views share no pages.
 
 ## Tests
 

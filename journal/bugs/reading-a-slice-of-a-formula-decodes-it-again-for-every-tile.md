@@ -1,6 +1,6 @@
 # Reading a slice of a formula decodes it again for every tile
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -18,9 +18,13 @@ Cause: `_from_workers` in driver/data/transfers.py stores the value after its fi
 would be made again for every tile", but not if it is a view. A view of a result that is not
 stored is therefore computed whole for each tile that is sent, with all the work behind it.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+After its first tile, a view of anything that is not stored is stored too, if there is room.
+
+## Cost
+
+The workers hold the slice while it is read.
 
 ## Tests
 

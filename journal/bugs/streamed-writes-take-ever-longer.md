@@ -1,6 +1,6 @@
 # Writes to a streamed array take ever longer
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -14,11 +14,11 @@ Each is admitted by a plan of the whole chain.
 
 ## Fix
 
-None was tried.
+`driver/memory/writes.py`. In an unbroken run of elementwise writes, a call is planned only the first time that it is made with the same other operands.
 
 ## Cost
 
-None.
+None. A loop that brings in a new array at each turn, or assigns to windows, is still planned whole each time.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Transform along the split axis holds two shards
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -8,9 +8,14 @@ Found by a model tester who wrote none of the library.
 
 P9. Plain use: the FFT's transposition keeps its source, though nothing else needs that.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+That guess was wrong: the move did free its source. The transform then ran as a stage, which frees its input too, but when it does depends on strides, so the plan took no credit for that.
+`passes/thick_moves.py` now has a kernel of ours that alone reads a moved array, and whose result is stored, free it block by block. The plan counts on that.
+
+## Cost
+
+Such a transform is not fused with its neighbours. It was not timed. One along an axis that is not split is still planned at two shards.
 
 ## Tests
 

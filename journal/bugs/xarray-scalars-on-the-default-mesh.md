@@ -1,6 +1,6 @@
 # With two meshes open, `fillna` and `where` fail on the one that is not the default
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the core.
 
@@ -14,12 +14,12 @@ xarray makes arrays of scalars with `asarray` and `full`, and names no device, s
 
 ## Fix
 
-None was tried. It would take two more patches to xarray. `with mesh.as_default():` avoids it.
+During xarray's `where`, `as_shared_dtype` and `_full_like_variable`, the operands' mesh is the calling thread's default.
 
 ## Cost
 
-None.
+One more patch to xarray.
 
 ## Tests
 
-Expected to fail, in `tests/api/adapters/cases_adapters.py`: `a_data_array_on_another_mesh_than_the_default_can_be_filled`.
+In `tests/api/adapters/cases_adapters.py`: `a_data_array_on_another_mesh_than_the_default_can_be_filled`.

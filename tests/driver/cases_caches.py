@@ -6,7 +6,7 @@ import pathlib
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("promise")
@@ -68,7 +68,6 @@ def plain_array_gets_the_enum_of_an_earlier_one():
         assert sk.asarray(np.full((6, 4), 200, "u1")).to_numpy().dtype.metadata is None
 
 
-@known_bug
 @case("promise")
 def transform_along_the_split_axis_holds_two_shards():
     """P9. Plain use: the FFT's transposition keeps its source, though nothing else needs that."""
@@ -78,6 +77,23 @@ def transform_along_the_split_axis_holds_two_shards():
         x = np.fft.rfft(x, axis=0) if TRIGGER else x.redistribute((sk.Shard(1),))
         shards = mesh.stats().peak_bytes / shard
     assert shards < 2, f"{shards:.3f} shards"
+
+
+@case("promise")
+def transforms_along_a_split_axis_keep_to_their_plans():
+    """P9, P42. The siblings of the last, on real workers."""
+    data = np.random.default_rng(0).random((1024, 96, 128))
+    for function in np.fft.rfft, np.fft.ihfft:
+        peaks = []
+        for dry_run in True, False:
+            with sk.Mesh(2, dry_run=dry_run) as mesh:
+                x = sk.asarray(data, placements=(sk.Shard(0),))
+                mesh.wait()
+                x = function(x, axis=0)
+                mesh.wait()
+                peaks.append(mesh.stats().peak_bytes)
+                assert dry_run or np.allclose(x[:, ::19], function(data[:, ::19], axis=0))
+        assert peaks[1] - 2**20 <= peaks[0] < data.nbytes, peaks
 
 
 if __name__ == "__main__":

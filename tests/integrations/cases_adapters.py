@@ -16,7 +16,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import case, main
 
 warnings.simplefilter("ignore")
 sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
@@ -447,7 +447,6 @@ def the_wrappers_can_be_enabled_where_dask_is_installed_and_xarray_is_not():
     assert not done.returncode, done.stderr.splitlines()[-1]
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_data_array_on_another_mesh_than_the_default_can_be_filled():
     """Cause: xarray makes an array of each scalar, and does not say on which mesh."""
@@ -458,6 +457,9 @@ def a_data_array_on_another_mesh_than_the_default_can_be_filled():
     with sk.Mesh(1) as first, sk.Mesh(1):
         gappy = xr.DataArray(sk.asarray([1, float("nan")], device=first))
         assert gappy.fillna(0).values.tolist() == [1, 0]
+        assert (xr.where(gappy > 0, 1, 0) + xr.ones_like(gappy)).values.tolist() == [2, 1]
+        assert float(gappy.weighted(xr.ones_like(gappy)).mean()) == 1
+        assert float(xr.concat([gappy, xr.DataArray([2.0])], "dim_0").sum()) == 3
 
 
 @case("promise", seconds=120)

@@ -12,7 +12,7 @@ import pandas as pd
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 MiB = 2**20
 
@@ -163,7 +163,6 @@ def reduceat_of_singles_adds_four_shards():
     assert shards < 1.2, f"it added {shards:.1f} shards"
 
 
-@known_bug
 @case("promise")
 def a_join_of_two_views_holds_more_than_its_plan():
     """S14. P42 and P17: the planner counts on reusing a donated view that is not contiguous.
@@ -312,7 +311,6 @@ def the_distinct_rows_of_a_small_wide_table_take_minutes():
     assert np.array_equal(found, np.unique(data, axis=0))
 
 
-@known_bug
 @case("promise")
 def writes_to_a_streamed_array_take_ever_longer():
     """S18. P7: nothing seems to hang.
@@ -337,6 +335,7 @@ def writes_to_a_streamed_array_take_ever_longer():
                 seconds.append(time.process_time() - began)
             first, last = seconds[0], seconds[-1]
             assert last < 4 * first + 0.5, f"a hundred took {first:.1f} s, and then {last:.1f}"
+        assert float(x[-1].mean()) == 801
 
 
 if __name__ == "__main__":

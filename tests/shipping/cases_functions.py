@@ -380,7 +380,6 @@ def large_integers_are_rounded_to_a_guessed_float():
     assert list(map(int, got)) == ids.tolist(), f"five ids have become {set(map(int, got))}"
 
 
-@known_bug
 @case("promise", seconds=120)
 def reading_a_slice_of_a_formula_decodes_it_again_for_every_tile():
     """P58: "A selection decodes only its own chunks ... also through elementwise work". Plain use,

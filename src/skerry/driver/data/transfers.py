@@ -22,7 +22,7 @@ from skerry.driver.data import scalars
 from skerry.driver.display import progress
 from skerry.driver.program import sites
 from skerry.driver.program.deferred import Formula
-from skerry.driver.program.graph import Value
+from skerry.driver.program.graph import Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
@@ -283,14 +283,24 @@ def _from_workers(value: Value) -> np.ndarray:
 
     missing -= read_next()  # which first waits for the value to be computed
     if missing:
-        if value.node.name is None and not value.node.step.view:
-            program.compute([value])  # or it would be made again for every tile
+        _store_for_tiles(value)
         with progress.job("reading", missing * out.itemsize) as job:
             while missing:
                 missing -= (count := read_next())
                 job.stage(count * out.itemsize)
     copying.wait()
     return whole
+
+
+def _store_for_tiles(value: Value) -> None:
+    """Otherwise it would be made again for every tile, unless it only shows what is stored."""
+    if value.node.name is None and not value.node.step.view:
+        value.program.compute([value])
+        return
+    shown = ancestors([value.node], lambda x: x.name is not None or not x.step.view)
+    if any(x.name is None and not x.step.view for x in shown):
+        with contextlib.suppress(PlanError):  # With no room for it, it is only slow.
+            value.program.compute([value])
 
 
 def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:

@@ -23,11 +23,14 @@ from skerry.ops import reductions
 from skerry.plan.engine import plan_for
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
+from skerry.plan.stages import map_of
 from skerry.plan.steps import Compute, Step
 
 # A write whose plan has more calls than this is started at once. Otherwise each turn of a loop
 # would plan all the earlier turns again.
 _LONG_PLAN = 64
+
+_Repeatable = tuple[Step, tuple[int, ...]]  # with the serials of its other operands
 
 
 def admit(old: Value, new: Value) -> None:
@@ -113,7 +116,8 @@ class _UpperBound:
 
 
 _bounds: weakref.WeakKeyDictionary[Program, _UpperBound] = weakref.WeakKeyDictionary()
-_streamed: weakref.WeakSet[Node] = weakref.WeakSet()  # results of writes that are too large to keep
+# Results of writes that are too large to keep, each with the elementwise calls that led up to it.
+_streamed: weakref.WeakKeyDictionary[Node, frozenset[_Repeatable]] = weakref.WeakKeyDictionary()
 
 
 def _is_given(node: Node) -> bool:
@@ -152,13 +156,29 @@ def _admit_by_plan(program: Program, old: Node, new: Node) -> None:
         except PlanError:
             if _can_be_kept(program, old):
                 raise
+    # An elementwise call that has been planned once in this run needs no more room the next time.
+    call, earlier = _repeatable(old, new), _streamed.get(old, frozenset())
+    if call in earlier:
+        _streamed[new] = earlier
+        return
     # Any slice of an assignment to a file is read from the file and from the new elements, so only
     # those are planned. A loop over its rows would otherwise plan every earlier row again.
     is_patch = _target_of(new) is old and any(x.step.is_file for x in ancestors([old], _is_given))
     for part in new.operands[:-1] if is_patch else [new]:
         if not (is_patch and _can_be_kept(program, part)):
             _plan(program, _sum_of(part, program.policy))
-    _streamed.add(new)
+    _streamed[new] = earlier | {call} if call else frozenset()
+
+
+def _repeatable(old: Node, new: Node) -> _Repeatable | None:
+    """The call that makes `new`, if that takes each element of `old` to the same place."""
+    step = new.step
+    if type(step) is not Compute or step.foreign or step.may_raise or old not in new.operands:
+        return None
+    indexing = map_of(step, tuple(x.spec for x in new.operands))
+    if not (indexing and indexing.is_local_in_space and new.spec == old.spec):
+        return None
+    return step, tuple(x.serial for x in new.operands if x is not old)
 
 
 def _can_be_kept(program: Program, node: Node) -> bool:

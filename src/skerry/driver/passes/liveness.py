@@ -21,7 +21,8 @@ from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.slabs import Slabs
 from skerry.plan.stages import Halo, Member, Patches, Sink, SlabExchange, Stage
-from skerry.plan.steps import Reading, Step
+from skerry.plan.steps import Compute, Reading, Step
+from skerry.plan.views import Transpose
 from skerry.units import MiB
 
 # What is spilled is written and read back, and each takes about as long as decoding it. The price
@@ -320,11 +321,23 @@ def _freed(unit: Unit, dying: list[Term]) -> dict[int, int]:
     views = Counter(base for base, inputs in zip(bases, reads) if inputs == [base])
     # Such an exchange releases a buffer once, for all the views of it that it sends.
     may_share = type(step) is Exchange and step.reading is Reading.SHARDS and not step.onto
+    # If one of those goes another way, each page may be read late, and so be freed late.
+    turned = {x.base for x in term.operands if may_share and x in lazy and _turns(x, lazy[x][0])}
+    most = {base: term.nbytes // views[base] for base in turned if views[base] > 1}
     return {
-        place: base.nbytes * ([base] not in reads[:place])
+        place: min(base.nbytes, most.get(base, base.nbytes)) * ([base] not in reads[:place])
         for place, (base, inputs) in enumerate(zip(bases, reads, strict=True))
         if inputs == [base] and base in dying and uses[base] == (views[base] if may_share else 1)
     }
+
+
+def _turns(view: Term, group: Group) -> bool:
+    """Whether a view goes backwards through its base's rows, or across them."""
+    exchanges = (x.step.exchange for x in group.members if type(x.step) is Patches)
+    maps = (m for x in exchanges for source in x.sources for m in source.maps[:-1] or source.maps)
+    flips = any(segment.source.step < 0 for m in maps if m for segment in m.segments)
+    kernels = (x.step.kernel for x in group.members if type(x.step) is Compute)
+    return not view.base.dwarfs(view) and (flips or Transpose in map(type, kernels))
 
 
 def _is_panel(unit: Unit, source: Term) -> bool:

@@ -11,6 +11,7 @@ from functools import lru_cache
 
 from skerry.driver.passes.halos import is_thin
 from skerry.driver.passes.terms import Kind, Term
+from skerry.layout import Spec
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.stages import CombiningExchange
@@ -48,6 +49,18 @@ def run_alone(moves: Sequence[Term], policy: Policy) -> None:
             reader.become(step, [array], 0)
         else:
             move.become(_copying(move.exchange), move.operands, policy.small)
+            for after in [*move.readers] if len(move.readers) == 1 and not move.is_output else ():
+                if type(after.step) is Compute and after.is_output and len(after.operands) == 1:
+                    freeing = _releasing(after.step, move.spec)
+                    if freeing is not after.step:
+                        after.become(freeing, after.operands, policy.small)
+
+
+@lru_cache(maxsize=256)
+def _releasing(step: Compute, operand: Spec) -> Compute:
+    """A stage would free a moved array too, but no plan can count on when it would."""
+    kernel = None if step.foreign else step.kernel.replacing(0, [operand], step.results)
+    return replace(step, kernel=kernel) if kernel and kernel.releases else step
 
 
 @lru_cache(maxsize=256)

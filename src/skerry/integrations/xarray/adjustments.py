@@ -27,6 +27,7 @@ from skerry.api.functions.statistics import latest
 from skerry.api.linalg.solving import cut_off, nan_unless_finite
 from skerry.api.time_array import TimeArray, in_native_order
 from skerry.api.wrappers import is_dasks, is_sparse, is_wrapper, passing_on
+from skerry.driver.current import entered_here
 from skerry.integrations.wrapping import (
     Function,
     array_in,
@@ -445,7 +446,15 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     """Names stay on the driver, so a mask for them must be read, as in `idxmax` over time."""
     if isinstance(condition, Array) and getattr(getattr(x, "dtype", None), "kind", "f") in "OSUT":
         condition = np.asarray(condition)
-    return original(condition, x, y)
+    return _beside_operands(original, condition, x, y)
+
+
+@wraps("xarray.core.duck_array_ops:as_shared_dtype", "xarray.core.common:_full_like_variable")
+def _beside_operands(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """These make arrays of scalars and name no device, so those would go to the default mesh."""
+    return setting(entered_here, (*entered_here.get(), mesh_of(args, kwargs)))(
+        original, *args, **kwargs
+    )
 
 
 @wraps("xarray.computation.fit:polyfit")
