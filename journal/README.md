@@ -170,6 +170,7 @@ The developers, readers and testers in these entries are models. None of their r
 
 - [Work that is kept aside](work-kept-aside.md)
 - [Verdicts on what was known at 444eece](verdicts.md)
+- [Leads on files](leads/files.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
@@ -284,7 +285,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
-- [A disk of a backup that has been used can still pass for the store's](bugs/backup-served-beside-the-store.md)
+- [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
+- [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
+- [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
+- [Repair removed a copy of the wrong size without reading the others](bugs/wrong-sized-copy-removed-unchecked.md)
 - [A job's own file hid a bare mount point](bugs/jobs-own-file-hid-a-bare-mount-point.md)
 - [A renamed store took a copy's disk](bugs/renamed-store-took-a-copys-disk.md)
 - [Writes went to a copy, or only rebound a name](bugs/writes-that-went-to-a-copy.md)
@@ -327,6 +331,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Applying a function deletes finished results, or starts meshes without end](bugs/module-run-again.md)
 - [A job whose account could not be looked up was told that nothing is saved](bugs/nameless-account-finds-nothing-saved.md)
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
+- [A slow addition undid a colleague's coordinate](bugs/slow-addition-undoes-a-coordinate.md)
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [A persisted view went back to its file](bugs/persisted-view-lost-to-a-relative.md).
@@ -393,6 +398,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
+- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
+- [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
+- [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
@@ -407,6 +415,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A source of a virtual dataset that could not be opened read as zeros](bugs/unopened-source-reads-as-zeros.md)
 - [One result came from two versions of a function's file](bugs/two-versions-of-a-functions-file.md)
 - [The trial of dtypes left made-up data in the user's function](bugs/trial-spoilt-the-function.md)
+- [A writer could miss that a worker had been given up](bugs/writer-missed-an-overlapping-successor.md)
+- [A second run ignored a patch of NumPy's that a first would have refused](bugs/rerun-ignored-a-patch-of-numpy.md)
 - [Trial leaves made up data in a module that the function imports](bugs/trial-leaves-made-up-data-in-a-module-that-the-function-imports.md)
 - [A function on trial could not pickle an object of a module that it imports](bugs/function-on-trial-could-not-pickle-its-own-classes.md)
 - [`generic_filter` left made-up data in the user's function](bugs/scipy-tried-the-users-own-function.md)
@@ -447,6 +457,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
+- [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
+- [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
@@ -620,6 +632,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
 - [`cancel()` does not end a queue, nor `close()` a replay](bugs/cancel-and-close-missed-a-recovery.md)
 - [The end of the `with` block holds up the error](bugs/closing-held-up-the-error.md)
+- [Damage to spill during a median, a sort of zeros or `repeat` ended a worker, or hung it](bugs/damaged-spill-steers-a-step.md)
 - [A NetCDF write with Dask's variables hung under a `Client`](bugs/dasks-threads-cross-their-locks.md)
 - [A delayed NetCDF write hung for ever under a Dask `Client`](bugs/delayed-write-deadlocks-a-client.md)
 - [Disks that copied from one another hung the store](bugs/disks-deadlock.md)
@@ -656,6 +669,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bugs/batch-script-ends-a-sound-job.md)
+- [A reset of the driver's link to the head ended its workers](bugs/reset-at-the-head-ended-a-mesh.md)
 - [A second read is refused because a cache has grown](bugs/cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
@@ -718,6 +732,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Undecoded counts keep their fill value](bugs/undecoded-counts-keep-their-fill-value.md)
 - [A percent sign in a Zarr URL led to another store](bugs/percent-sign-in-a-zarr-url.md)
 - [Dask's positional arguments were taken in NumPy's order](bugs/dasks-positional-arguments.md)
+- [Everyone restarted soon after a save, and no reason was logged](bugs/no-successor-and-no-reason.md)
+- [A successor began from a save that another mesh had replaced](bugs/epoch-began-at-a-save-that-had-gone.md)
+- [One array of long doubles failed every checkpoint of `resume=`](bugs/long-doubles-failed-every-checkpoint.md)
+- [A function was blamed for damage to the blocks of its audit](bugs/function-blamed-for-a-damaged-block.md)
 - [A variable that was added during an append left two lengths of time](bugs/variable-added-during-an-append.md)
 - [The distinct rows of a wide table took minutes](bugs/unique-of-wide-rows.md).
 - [Two threads cannot copy between meshes in opposite directions](bugs/two-threads-cannot-copy-between-meshes-in-opposite-directions.md).
@@ -758,6 +776,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md).
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
+- [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
 - [Function that unpacks each day to one scratch file is refused](bugs/function-that-unpacks-each-day-to-one-scratch-file-is-refused.md)
