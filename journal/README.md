@@ -247,6 +247,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Suspects about users' functions](suspects-shipping.md)
 - [Suspects: the store, the nodes and security](suspects-store.md)
 - [Suspected wrong values](suspects-values.md)
+- [Leads on values](leads/values.md).
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)

@@ -16,6 +16,9 @@
 | 1,240 random programs, from seed 72000000 | 9deafc8 | None failed |
 | Over 600 random programs, from seed 81000000, until their machine was shut down | About 2a58c4d | Two failed, both in a dry run's counts. [One is fixed](bugs/block-of-rows-not-counted.md). Seed 81000022 spilled 1 KiB more than its bound, and 13 replays did not |
 | 536 random programs, from seed 83000000, in 17 minutes on five processes | 440e02f | None failed |
+| All five commands of `make suites`, on two processes | 0d9ae88 | None failed |
+| 178 of the tests in `tests/ops/rules`, about a tenth, in 40 minutes | 0d9ae88 | None failed |
+| 181 random programs, from seed 91000000, in 40 minutes on the same five cores | 0d9ae88 | None failed |
 
 Not run in their long forms: much of the rule checker, 182 of the 263 in the sweep of writes (but see [the writers' reading](readings/writers-again.md)), and the tests that measure.
 

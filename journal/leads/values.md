@@ -1,0 +1,13 @@
+# Leads on values
+
+Each was run once beside NumPy, on two workers. Earlier ones are in [the suspects](../suspects-values.md).
+
+| Lead | Result |
+|---|---|
+| `s /= masked`, `np.divide(masked, tiny)`, `DataArray % masked`, and NaN over a masked array | [Fixed](../bugs/product-with-a-masked-array-is-plain.md) |
+| `diff(x, np.int8(2))`, and a rolling sum of `uint8` | They do not reproduce |
+| `integers * TimedeltaIndex`, and `np.maximum(x, Series)` | They raise `TypeError`, and give no value. Not fixed, and no case yet |
+| `histogram` with one edge and weights | It raises `IndexError`, where NumPy's is empty. Not fixed, and no case yet |
+| `select([b], [300], bytes)` | It wraps to 44, where NumPy raises. Not fixed, and no case yet |
+| `Timestamp + integers` | It adds ticks, where pandas raises. Not fixed, and no case yet |
+| `hypot` of a signalling `float32` NaN and infinity | Ours is infinite, as for a quiet NaN, and NumPy's is NaN. Not fixed, and no case yet |
