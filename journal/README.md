@@ -769,7 +769,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
-- [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
+- [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
 - [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md).
 - [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md).
@@ -789,7 +789,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md)
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
-- [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
+- [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md)
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md).
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md).

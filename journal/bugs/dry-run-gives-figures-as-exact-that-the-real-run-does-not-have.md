@@ -1,6 +1,6 @@
 # Dry run gives figures as exact that the real run does not have
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,10 +19,11 @@ out the move to the file's chunks. The other branches on `mesh.dry_run` deserve 
 `histogram` and `einsum` leave a few bytes out, and `apply_along_axis` takes a shape from
 made-up data.
 
-## What has been tried
+## Fix
 
-No fix is in the library.
+`has_gaps` counts a bound. For `to_netcdf`, `dry_netcdf.py` encodes each variable, defines it in a file in memory to learn the chunks that the library would choose, and plans the workers' write.
+It takes the variable to be new. One that an append writes over keeps its old chunks, and one that the library rounds or enumerates goes through the driver, so those figures can still differ. Nor were the other branches looked at.
 
 ## Tests
 
-`tests/tools/cases_dry_runs.py`: `dry_run_gives_figures_as_exact_that_the_real_run_does_not_have`.
+`tests/tools/cases_dry_runs.py`: `dry_run_gives_figures_as_exact_that_the_real_run_does_not_have`. `tests/io/formats/test_dry_netcdf.py`.

@@ -1,6 +1,6 @@
 # Reading a huge chunk can pass the limit by one or two chunks
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by the reader who wrote [this review](../readings/openings-and-buffers.md).
 
@@ -18,10 +18,15 @@ by 210 for every second element of a Zarr array, and by 187 through xarray's eng
 zarr was given the block's place as its `out=`, to save one copy. The case grew by 316 MiB with that and without, so it was not kept.
 Counting more for every file would refuse work that fits today.
 
+So each reader now says how many more it holds, and those are counted for chunks of over 16 MiB: three for zarr's own pipeline and for xarray's layers, and otherwise one if any chunk is only partly wanted.
+With chunks of 80 MiB a worker grew by up to 398 MiB through zarr's pipeline, 277 with a step or a cut, and 197 for whole chunks, with or without a compressor. Two more copies for zarr were tried first, and were too few.
+
+Through `h5netcdf` it grew by 1,162 MiB. The check of the file's version listed each of ten million positions, though such a file has only one version. It is now given one.
+
 ## Cost
 
-None.
+Such reads are refused under limits that they used to pass.
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `huge_chunks_in_fortran_order_stay_within_the_limit`, which is expected to fail.
+`tests/plan/cases_bounds.py`: `huge_chunks_in_fortran_order_stay_within_the_limit` and `huge_chunks_are_read_within_a_limit_that_has_room_for_their_copies`.

@@ -472,7 +472,20 @@ def qr_of_a_wide_block_stays_within_a_tiny_limit():
     assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
 
 
-@known_bug
+@case("promise", seconds=280, measured=True)
+def huge_chunks_are_read_within_a_limit_that_has_room_for_their_copies():
+    """Each is refused under the first limit, which it used to pass by more than the margin."""
+    data, how = np.random.default_rng(0).random((2, 10 * MiB)), {"chunks": (1, 10 * MiB)}
+    for order, step, enough in ("F", 1, 390 * MiB), ("C", 2, 250 * MiB):
+        zarr.create_array(order, data=data, zarr_format=2, order=order, **how)
+        with sk.Mesh(1, memory_limit=150 * MiB), pytest.raises(sk.PlanError):
+            sk.open_zarr(order)[:, ::step].persist()
+        with sk.Mesh(1, memory_limit=enough) as mesh:
+            base = idle(mesh)
+            assert sk.open_zarr(order)[:, ::step].persist().max() == data[:, ::step].max()
+            assert (peak := grown(mesh, base)) <= enough + MARGIN, f"it grew by {peak // MiB} MiB"
+
+
 @case("promise", seconds=90, measured=True)
 def huge_chunks_in_fortran_order_stay_within_the_limit():
     """Cause: plans count two copies of a chunk that is read to spill, and this takes four."""

@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.sites import (
     SKERRY,
     last_line,
@@ -109,7 +109,6 @@ def explain_exits_with_0_though_the_peak_is_over_the_limit():
     assert status or not (peak and float(peak[1]) > 1), f"it says {peak[0]}, and exits with 0"
 
 
-@known_bug
 @case("promise", seconds=90)
 def dry_run_gives_figures_as_exact_that_the_real_run_does_not_have():
     """P42: `bytes_moved` equals a real run's unless it is marked as an upper bound, and

@@ -206,10 +206,15 @@ def end_write(program: "Program | None" = None) -> None:
     )
 
 
+def part_of_a_write() -> contextlib.AbstractContextManager[None]:
+    """For a block whose caller will call `end_write`."""
+    return hooks.setting(_is_part_of_a_write, True)
+
+
 @contextlib.contextmanager
 def one_write() -> Iterator[None]:
     """For a write of several parts, all of which are to be counted before it raises."""
-    with hooks.setting(_is_part_of_a_write, True):
+    with part_of_a_write():
         yield
     end_write()
 

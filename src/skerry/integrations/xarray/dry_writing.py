@@ -20,6 +20,7 @@ from skerry.driver import dry_run
 from skerry.errors import PlanError
 from skerry.integrations.wrapping import Function, array_in, sk
 from skerry.integrations.writing import postponed
+from skerry.integrations.xarray import dry_netcdf
 from skerry.io.formats.zarr import stores
 
 _TOO_LATE = "this comes from a dry run that has ended, so nothing would be written, or read"
@@ -134,7 +135,6 @@ def _to_zarr(scope: dry_run.Scope, original: Function, call: Any, arrays: list[A
 
 
 def _to_netcdf(scope: dry_run.Scope, original: Function, call: Any, arrays: list[Any]) -> Any:
-    """How NetCDF is written depends on the file, so only one pass over the arrays is counted."""
     path = call["filepath" if "filepath" in call else "path_or_file"]
     is_named = isinstance(path, (str, os.PathLike))  # or else the job has opened it itself
     if path is None or not (arrays or (is_named and not _may_write_file(scope, path))):
@@ -142,7 +142,9 @@ def _to_netcdf(scope: dry_run.Scope, original: Function, call: Any, arrays: list
 
     def fill() -> None:
         _check_is_open(scope)
-        (plan_reading if scope.explains else _count_pass)(arrays)
+        _count_pass(dry_netcdf.plan_workers_part(call) if is_named and arrays else arrays)
+        if scope.explains and arrays:  # The job could not go on to open the file.
+            sk.zeros(()).to_numpy()
 
     if call["compute"]:
         fill()

@@ -50,6 +50,7 @@ class Wrapped(Sliced):
     """
 
     may_crash = False  # its reader, if the file is damaged or is cut short meanwhile
+    more_copies = 3
     _number = 0  # of its copy in the sandbox
 
     def __init__(
@@ -84,7 +85,9 @@ class Wrapped(Sliced):
             with self.reading() as array:
                 return self._read_in_sandbox(key) if self.may_crash else numbers_of(array, key)
         finally:
-            self.verify([np.arange(side.start, side.stop, side.step) for side in key])
+            has_parts = self._source and isinstance(self._source.file, ZarrFile)
+            sides = (range(x.start, x.stop, x.step)[: None if has_parts else 1] for x in key)
+            self.verify([np.arange(x.start, x.stop, x.step) for x in sides])
 
     def _read_in_sandbox(self, key: Key) -> np.ndarray:
         """An answer must fit in one message."""

@@ -35,6 +35,7 @@ class File(ABC):
     dtype: np.dtype  # once decoded
     grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
+    more_copies = 0  # of a chunk that its reader holds, beside the stored and the decoded one
     locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
     paths: tuple[str, ...] = ()  # of the local files that it reads, unless each part has its own
     is_relative = False  # it may name a file by a path that depends on the working folder

@@ -37,6 +37,7 @@ class Archive(ABC):
     locations: tuple[str, ...]  # see `File`
     hidden = 1  # how many times that much is decoded, if a chunked dimension has been dropped
     depth = 0  # of joins within it
+    more_copies: int  # see `File`
 
     @abstractmethod
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
@@ -75,6 +76,7 @@ class Watched(Archive):
             raise NoVersion(f"{file.name} can be read only by this process")
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
+        self.more_copies = file.more_copies
         self._paths = list(map(os.path.abspath, file.paths))
         self._is_checked = file.is_checked = file.is_local or not unchanging
         self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
@@ -166,6 +168,7 @@ class Cut(Archive):
     def __init__(self, whole: Archive, window: Sequence[range], kept: Sequence[int | None]) -> None:
         self._whole, self._window, self._kept = whole.narrowed(tuple(window)), window, kept
         self.dtype, self.locations, self.depth = whole.dtype, whole.locations, whole.depth
+        self.more_copies = whole.more_copies
         # A chunk that the window cuts short must still be decoded whole.
         sides = [chunks.side_of(chunks.edges(*side), side[1]) for side in zip(window, whole.grain)]
         self.shape = tuple(1 if d is None else len(window[d]) for d in kept)
@@ -209,6 +212,7 @@ class Joined(Archive):
         self.grain = tuple(map(self._side, range(len(self.shape))))
         self.locations = tuple(location for file in files for location in file.locations)
         self.hidden = max(file.hidden for file in files)
+        self.more_copies = max(file.more_copies for file in files)
         self.depth = 1 + max(file.depth for file in files)
         self._open = first  # only one, as there may be more than a process can open
 

@@ -20,6 +20,7 @@ _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
 class ZarrFile(File):
     """It keeps the metadata that it was opened with, so only the chunks can change under it."""
 
+    more_copies = 3
     _is_in_sight = False
 
     def __init__(self, array: Any) -> None:

@@ -24,6 +24,8 @@ _Chunks = dict[Part, tuple[Box, Box]]  # by their places in one file; see `chunk
 
 
 class PlainZarr(ZarrFile):
+    more_copies = 0
+
     def __init__(self, array: Any, encoding: Encoding) -> None:
         super().__init__(array)
         self._encoding = encoding

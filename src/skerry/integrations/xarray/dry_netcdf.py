@@ -1,0 +1,76 @@
+"""What the workers would do for `to_netcdf`, for a dry run. They each write whole chunks."""
+
+import contextlib
+import io
+from collections.abc import Iterator
+from typing import Any
+
+import xarray
+from xarray.backends import H5NetCDFStore, NetCDF4DataStore
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
+from xarray.backends.writers import get_default_netcdf_write_engine
+from xarray.conventions import encode_cf_variable
+
+from skerry.api.array import Array
+from skerry.api.files import write_by_workers
+from skerry.driver import dry_run
+from skerry.integrations.wrapping import array_in
+from skerry.io.formats.netcdf.extents import Extent
+from skerry.io.formats.writing.targets import NetcdfTarget
+from skerry.units import MiB
+
+
+def plan_workers_part(call: dict[str, Any]) -> list[Any]:
+    """It returns the arrays that are left, which would go through the driver."""
+    path, left = call.get("filepath") or call["path_or_file"], []
+    engine = call["engine"] or get_default_netcdf_write_engine(path, call["format"])
+    for name, variable, unlimited in _variables_in(call):
+        if engine == "scipy" or type(x := variable.data) is not Array or x.nbytes < MiB:
+            left.append(array_in([variable]))
+            continue
+        x = (variable := encode_cf_variable(variable, name=name)).data
+        target = NetcdfTarget(path, 0, Extent(0, 0, x.dtype), x.shape)
+        if "NETCDF3" not in str(call["format"]).upper():
+            target.grain = _chunks_of(variable, unlimited, engine) or target.grain
+        with dry_run.part_of_a_write():
+            write_by_workers(x, target, tuple(map(range, x.shape)))
+    return left
+
+
+def _variables_in(call: dict[str, Any]) -> Iterator[tuple[Any, Any, set[Any]]]:
+    """Each of ours, with the encoding and the unlimited dimensions that it is to have."""
+    data, encodings, dims = next(iter(call.values())), call["encoding"], call["unlimited_dims"]
+    nodes = [(data, encodings, dims)]
+    if isinstance(data, xarray.DataTree):
+        nodes = [(x, (encodings or {}).get(x.path), (dims or {}).get(x.path)) for x in data.subtree]
+    for node, encoding, given in nodes:
+        given = node.encoding.get("unlimited_dims") if given is None else given
+        for name, variable in node.variables.items():
+            if array_in([variable]) is not None:
+                own = variable.copy(deep=False)
+                own.encoding = (encoding or {}).get(name, variable.encoding)
+                yield name, own, {given} if isinstance(given, str) else set(given or ())
+
+
+def _chunks_of(variable: Any, unlimited: set[Any], engine: str) -> tuple[int, ...]:
+    """The library may choose them, so the variable is defined in a file in memory."""
+    variable = variable.copy(deep=False)
+    variable.attrs = {}
+    with _in_memory(engine) as store:
+        store.set_dimensions({"v": variable}, unlimited := unlimited & set(variable.dims))
+        stored = store.prepare_variable("v", variable, unlimited_dims=unlimited)[0].get_array()
+        chunks = stored.chunks if engine == "h5netcdf" else stored.chunking()
+    return () if chunks in (None, "contiguous") else tuple(chunks)
+
+
+@contextlib.contextmanager
+def _in_memory(engine: str) -> Iterator[Any]:
+    if engine == "h5netcdf":
+        with H5NetCDFStore.open(io.BytesIO(), "w", invalid_netcdf=True) as store:
+            yield store
+        return
+    import netCDF4
+
+    name: Any = None  # or our wrapper would take it for a file that is being written
+    with NETCDF4_PYTHON_LOCK, netCDF4.Dataset(name, "w", memory=1, auto_complex=True) as file:
+        yield NetCDF4DataStore(file, mode="w", lock=False)
