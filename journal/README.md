@@ -329,6 +329,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A job whose account could not be looked up was told that nothing is saved](bugs/nameless-account-finds-nothing-saved.md)
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
 - [A slow addition undid a colleague's coordinate](bugs/slow-addition-undoes-a-coordinate.md)
+- [`mode="w"` deleted a store that lay further below its target](bugs/replacing-a-folder-above-saves.md)
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [`persist()` left a variable that had no chunks in its file](bugs/persist-leaves-a-plain-variable.md)
@@ -449,6 +450,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
+- [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
+- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)

@@ -19,4 +19,4 @@ None.
 
 ## Tests
 
-`test_unsigned_integers_with_no_fill_value_are_written_back` in `tests/io/formats/test_meanings.py`, and the last four in `tests/io/formats/test_answers.py`.
+`test_unsigned_integers_with_no_fill_value_are_written_back` in `tests/io/formats/test_meanings.py`, and those of compressing servers, zipped neighbours and pickling in `tests/io/formats/test_answers.py`.

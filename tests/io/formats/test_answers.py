@@ -287,3 +287,16 @@ def test_a_store_that_cannot_be_pickled_is_not_said_to_have_changed(mesh):
         xr.open_dataset(Store.open("a.nc"), **SKERRY)
     with xr.open_dataset(Store.open("a.nc"), unchanging=True, **SKERRY) as ds:
         assert ds.sst.mean() == 1
+
+
+def test_a_store_in_memory_that_is_replaced_does_not_give_new_values_the_old_dates(mesh):
+    def write(year):
+        field(year, 4).assign_coords(x=xr.date_range(str(year), periods=4)).to_zarr(store, mode="w")
+
+    store = zarr.storage.MemoryStore()
+    write(2000)
+    opened = xr.open_zarr(store, chunks=None)
+    assert opened.chunk(**SKERRY).sst.mean() == 2000
+    write(2001)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        opened.chunk(**SKERRY)

@@ -8,11 +8,13 @@ import sys
 import cloudpickle
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
 from zarr.storage import LocalStore
 
 import skerry as sk
+from skerry.cli import main
 from skerry.io.formats.writing import folders
 from skerry.io.formats.zarr.publish import replacing, transaction, trees
 from skerry.system import linux
@@ -229,3 +231,15 @@ def test_a_store_is_written_where_locks_fail_with_the_kernels_own_code(mesh, tmp
     monkeypatch.setattr("fcntl.flock", refuse)
     sk.to_zarr(sk.ones(3), tmp_path)
     assert zarr.open_array(tmp_path)[...].tolist() == [1, 1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:this store is one folder")
+@pytest.mark.parametrize("below", ["saves", "2020/my/saves"])
+def test_a_folder_is_not_replaced_if_saves_lie_below_it(tmp_path, monkeypatch, below):
+    monkeypatch.chdir(tmp_path)
+    assert not main(["store", "init", f"run/{below}"])
+    with sk.Mesh(1, store=f"run/{below}"):
+        sk.save(sk.ones(4), "thesis")
+        with pytest.raises(ValueError, match="delete them all"):
+            xr.Dataset({"t": ("x", sk.ones(4))}).to_zarr("run", mode="w")
+        assert sk.load("thesis").sum() == 4

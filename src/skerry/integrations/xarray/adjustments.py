@@ -96,7 +96,9 @@ def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
         kwargs["from_array_kwargs"] = given | kwargs["from_array_kwargs"]
     if isinstance(self, xarray.Dataset) and opening.is_for_a_mesh(kwargs):
         with records.checking(opening.is_unchanging(kwargs), holders=[self]):
-            return on_driver.with_scalars_kept(original(self, *args, **kwargs))
+            chunked = on_driver.with_scalars_kept(original(self, *args, **kwargs))
+        opening.keep_asked_chunks(chunked, next(iter(args), kwargs.get("chunks")) or kwargs)
+        return chunked
     if isinstance(self, xarray.Variable) and is_dasks(self._data):
         args, kwargs = _with_own_chunks(self, *args, **kwargs)
     chunked = original(self, *args, **kwargs)

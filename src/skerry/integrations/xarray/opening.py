@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
+from numbers import Integral
 from typing import Any
 
 from xarray import Dataset, DataTree
@@ -19,6 +20,7 @@ from xarray.backends.common import BACKEND_ENTRYPOINTS, _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
+from skerry.api.chunks import labels_of, set_labels
 from skerry.driver import current, foreign, hooks
 from skerry.driver.program import sites
 from skerry.errors import MeshError
@@ -48,6 +50,19 @@ def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
 
 def is_unchanging(options: Mapping[str, Any]) -> bool:
     return bool((options.get("from_array_kwargs") or {}).get("unchanging"))
+
+
+def keep_asked_chunks(group: Any, chunks: Any) -> None:
+    """A file's variable gets no labels if it is one chunk, as xarray asks for that by default. But
+    a length that the user has given must outlast a join with other files."""
+    asked = chunks if isinstance(chunks, Mapping) else dict.fromkeys(group.dims, chunks)
+    for variable in group.variables.values():
+        if isinstance(x := variable._data, Array) and not any(labels_of(x)):
+            given = (asked.get(dim) for dim in variable.dims)
+            keeps = [isinstance(n, Integral) and int(n) > 0 for n in given]
+            if any(keeps):
+                labels = [(size,) if is_kept else None for size, is_kept in zip(x.shape, keeps)]
+                variable._data = set_labels(x.rechunk(None), labels)
 
 
 def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any = None) -> Any:
@@ -143,6 +158,7 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
                 for group in _groups_of(opened := call()):
                     on_error.callback(group.close)
                     keep_scalars(group)
+                    keep_asked_chunks(group, kwargs["chunks"])
             on_error.pop_all()
         return opened
 

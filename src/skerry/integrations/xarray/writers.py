@@ -7,6 +7,7 @@ not tell the manager which arrays are new. So the writers are wrapped, for our a
 import collections
 import contextlib
 import inspect
+import json
 import os
 import threading
 import weakref
@@ -185,14 +186,33 @@ def _refuse_to_clear_saves(target: Any) -> None:
     """A mesh's `store` is easily taken for the argument of `to_zarr` that has the same name."""
     from skerry.io.formats.zarr.publish import trees
 
-    names = trees.tree_of(target.store).names(target.path)
-    disks = [target / x for x in names if x == kinds.INSIDE or kinds.STAND_IN.fullmatch(x)]
-    disks += [target] * ({"records", "versions"} <= set(names))  # as in S3, or a server's folder
-    if any(stores.sync((x / "records/roster").exists()) for x in disks):
+    if _holds_saves(trees.tree_of(target.store), target.path):
         raise ValueError(
             f'{target} holds arrays that sk.save wrote, and mode="w" would delete them all; write '
             f"to another place"
         )
+
+
+def _holds_saves(tree: Any, folder: str) -> bool:
+    """At any depth, but not among an array's chunks, nor beyond a link, which alone would go."""
+    from skerry.io.formats.zarr.publish.tree import is_ours, join
+
+    names, root = tree.names(folder), stores.local_root(tree.store)
+    if "records" in names and stores.sync(tree.store.exists(join(folder, "records/roster"))):
+        return True
+    with contextlib.suppress(ValueError, TypeError, OSError):  # Damaged metadata may be replaced.
+        own = tree.read(join(folder, "zarr.json")) if "zarr.json" in names else None
+        if ".zarray" in names or "shape" in json.loads(own or "{}"):
+            return False
+    for name in set(names) - set(stores.METADATA):
+        is_disk = name == kinds.INSIDE or kinds.STAND_IN.fullmatch(name)
+        is_link = root and os.path.islink(os.path.join(root, folder, name))
+        with contextlib.suppress(PermissionError):
+            if (is_disk or not (is_link or is_ours(name))) and _holds_saves(
+                tree, join(folder, name)
+            ):
+                return True
+    return False
 
 
 def _folder_of(store: Any) -> str | None:

@@ -249,7 +249,7 @@ class Stored:
         With `exactly`, every attribute of the array or group must be the same too."""
         if _is_of_a_replaced_zip_file(self._store):
             return False
-        if _kind(self._store) and not is_shared(self._store):
+        if (kind := _kind(self._store)) and kind != "MemoryStore" and not is_shared(self._store):
             return True  # Workers get a copy of it.
         meaning, shape = _meaning(node, exactly), _shape_of(node)
         return any(

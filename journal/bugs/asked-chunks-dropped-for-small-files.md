@@ -1,0 +1,22 @@
+# Daily files that were opened in chunks of a day became one chunk
+
+Kind: wrong. State: fixed.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+After `open_mfdataset(..., chunks={"time": 1})`, a function was given all days at once. A variable of one chunk got no labels, as xarray asks for that whenever a file has no chunks, and the join then had none.
+
+## Fix
+
+The wrappers of the openers and of `chunk` know what the user asked for. They label each dimension that was given a positive length.
+To label every such variable would have `to_zarr` write a whole file as one chunk. So with no `chunks=`, or with -1, such files still join into one chunk, where Dask has one for each.
+
+## Cost
+
+`to_zarr` writes those chunks, as it does with Dask.
+
+## Tests
+
+`tests/io/formats/test_asked_chunks.py`.
