@@ -342,6 +342,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A job whose account could not be looked up was told that nothing is saved](bugs/nameless-account-finds-nothing-saved.md)
 - [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
 - [A slow addition undid a colleague's coordinate](bugs/slow-addition-undoes-a-coordinate.md)
+- [`mode="w"` deleted a store that lay further below its target](bugs/replacing-a-folder-above-saves.md)
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [A persisted view went back to its file](bugs/persisted-view-lost-to-a-relative.md).
@@ -469,6 +470,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
+- [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
+- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
@@ -796,7 +799,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
-- [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md). **Open.**
+- [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
 - [Dates cannot be stacked or meet an index of pandas](bugs/dates-cannot-be-stacked-or-meet-an-index-of-pandas.md).
 - [Dates can be moved in place by a timedelta index](bugs/dates-can-be-moved-in-place-by-a-timedelta-index.md).
@@ -816,7 +819,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A store is not salvaged if its last roster was being changed](bugs/cut-short-change-stops-a-salvage.md)
 - [A pair of disks is refused if one is from between two salvages](bugs/disk-from-between-two-salvages.md)
 - [One of a pair cannot load, if the other crashes as they take in a disk that cannot write](bugs/full-newcomer-and-a-crash-stop-loads.md)
-- [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md). **Open.**
+- [Reading a huge chunk can pass the limit by one or two chunks](bugs/huge-chunk-copied-more-often.md)
 - [xarray's `interp` takes about 200 MiB a worker that no plan counts](bugs/interp-imports-are-not-counted.md).
 - [A large chunk is refused under a tiny limit](bugs/large-chunk-under-a-tiny-limit.md). **Open.**
 - [Work on spill passes the limit if the pager is late](bugs/late-pager-passes-the-limit.md).
