@@ -12,9 +12,8 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.program.graph import Value
-from skerry.layout import Spec, chunks, overlap
-from skerry.ops import creation, views
-from skerry.plan.steps import Generate
+from skerry.layout import chunks, overlap
+from skerry.ops import views
 
 Chain = Sequence[Any]  # of `handle.View`
 
@@ -34,12 +33,14 @@ def after_write(whole: Value, chain: Chain, old: Value, writer: Chain, new: Valu
         place = tuple(map(chunks.within, common, ours[0]))
         (box,) = operations.apply(views.assignment, operands, place)
         return operations.apply(views.arrangement, [box], tuple(map(range, box.shape)), ours[1])[0]
-    blank = full_like(whole, 0)
+    blank = operations.full_like(whole, 0)
     if all(view.put for view in chain):
         return taken(_put(_put(blank, chain, old), writer, new), chain)
     if not whole.dtype == old.dtype == new.dtype:
         raise ValueError("a persisted read-only view cannot follow this write; persist a copy")
-    marks, news = (taken(_put(blank, writer, x), chain) for x in (full_like(new, 1), new))
+    marks, news = (
+        taken(_put(blank, writer, x), chain) for x in (operations.full_like(new, 1), new)
+    )
     return operations.elementwise(np.where, [marks, news, old])
 
 
@@ -78,9 +79,3 @@ def _common(a: range, b: range) -> range:
     near = overlap.within(a, min(b[0], b[-1]), max(b[0], b[-1]) + 1)
     period = math.lcm(a.step, b.step) // abs(a.step)
     return next((a[k : near.stop : period] for k in near[:period] if a[k] in b), range(0))
-
-
-def full_like(x: Value, fill: int) -> Value:
-    """It takes no memory."""
-    step = Generate(creation.constant, (Spec(x.layout.with_partial(()), x.dtype),), uniform=True)
-    return x.program.emit(step, (), (np.full((), fill, x.dtype),))[0]
