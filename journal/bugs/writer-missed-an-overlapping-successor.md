@@ -14,7 +14,7 @@ Writers compared `mesh.recoveries`, which counts successions that overlap once, 
 
 ## Fix
 
-A whole Zarr draft compares `Mesh._turnover`, which changes as each successor takes over. Writes to a region and to NetCDF have yet to use it.
+Each writer compares `Mesh._turnover`, which changes as each successor takes over. Only that of a whole Zarr store has a test of this.
 
 ## Cost
 

@@ -393,12 +393,12 @@ def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
         extent = extents.allocated(draft.own_path, name, x.shape)
     if not extent or extent.dtype.name != x.dtype.name or extent.dtype.metadata:
         return False  # The library checks that an enumeration has a name for each value.
-    recoveries = x.mesh.recoveries
+    turnover = x.mesh._turnover
     try:
         filled = NetcdfTarget(draft.shared_path, os.stat(draft.own_path).st_ino, extent, x.shape)
         return bool(write_by_workers(x, filled, tuple(map(range, x.shape))))
     finally:
-        draft.has_strays |= x.mesh.recoveries != recoveries
+        draft.has_strays |= x.mesh._turnover != turnover
 
 
 def _by_spools(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
