@@ -687,6 +687,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second read is refused because a cache has grown](bugs/cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
+- [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)

@@ -48,3 +48,5 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `repair_copies_what_a_restarting_machine_has` | [A second cause](bugs/spare-copies-of-a-slow-disks-files.md) | That cause has its own case |
 | `test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin` | On a busy machine the mesh checkpointed again before its error, and the name was seen to be held twice | It watches only the checkpoint that it asks for |
 | `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |
+| `write_to_an_unstacked_array_spares_its_source` | xarray 2026.12 unstacks NumPy's arrays as views, so the reference's source changed. Ours are copies, like Dask's | It compares with the source's own mean |
+| `interp_and_templates_need_no_dask` | xarray 2026.12 takes `sys.modules["dask"] = None` for an import | The import system is made not to find Dask |

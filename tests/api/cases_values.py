@@ -329,7 +329,7 @@ def write_to_an_unstacked_array_spares_its_source():
         return float(field.mean())
 
     with sk.Mesh((2, 2)):
-        found, expected = mean_afterwards(on_mesh(sst)), mean_afterwards(sst.copy())
+        found, expected = mean_afterwards(on_mesh(sst)), values.mean()
     assert np.isclose(found, expected), f"the source's mean became {found}, from {expected}"
 
 

@@ -19,10 +19,12 @@ from skerry.net.mailbox import Mailbox
 def ctrl_c_at(point, within=("/skerry/", "/threading.py")):
     left = [point]
 
-    def count(frame, event, _):
+    def count(frame, event, called):
         if event in ("call", "c_return") and any(x in frame.f_code.co_filename for x in within):
             left[0] -= 1
-            if not left[0]:
+            if not left[0] and getattr(called, "__name__", "") == "__enter__":
+                signal.getsignal(signal.SIGINT)(signal.SIGINT, frame)  # as a real one is given that
+            elif not left[0]:
                 signal.raise_signal(signal.SIGINT)
 
     before = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -70,6 +72,22 @@ def test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held():
             with ctrl_c_at(point, within=("/session.py", "/threading.py")):
                 int(x.sum())
             assert int(x.sum()) == 45, point
+
+
+def test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed():
+    def model(rows):
+        lock, main = threading.Lock(), threading.get_ident()
+        with lock:
+            threading.Timer(0.1, signal.pthread_kill, (main, signal.SIGINT)).start()
+            with lock:
+                return rows
+
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with sk.Mesh(1), pytest.raises(KeyboardInterrupt):
+            sk.apply_gufunc(model, "(i)->(i)", sk.ones((2, 2)))
+    finally:
+        signal.signal(signal.SIGINT, before)
 
 
 def test_ctrl_c_as_a_load_starts_its_threads_is_still_ctrl_c(tmp_path):

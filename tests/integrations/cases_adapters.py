@@ -413,8 +413,9 @@ def unique_gives_numpys_index_of_a_complex_nan():
 
 
 WITHOUT_DASK = """
-import sys
-sys.modules["dask"] = None
+from importlib.machinery import PathFinder
+find, hidden = PathFinder.find_spec, ("dask", "distributed")
+PathFinder.find_spec = lambda name, *rest: None if name in hidden else find(name, *rest)
 import skerry as sk, xarray as xr
 with sk.Mesh(2):
     sst = xr.DataArray(sk.arange(4.0), {"x": [0, 2, 4, 6]}, name="sst")

@@ -37,6 +37,8 @@ SAMPLE = """
     tests/io/formats/cases_other_writers.py tests/io/formats/test_wrapper.py
     tests/io/formats/test_hdf5_layouts.py
     tests/io/formats/test_stale.py::test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked
+    tests/chaos/test_ctrl_c.py::test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held
+    tests/chaos/test_ctrl_c.py::test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed
 """
 WITH_NO_EXTRAS = """
 import skerry as sk

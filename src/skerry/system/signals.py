@@ -3,6 +3,7 @@
 import _signal  # `signal` makes each call ten times as slow.
 import contextlib
 import ctypes
+import dis
 import itertools
 import operator
 import os
@@ -24,6 +25,11 @@ _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
 _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 _LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
 _LOCKING |= {"Condition._acquire_restore"}
+# Python 3.14 runs handlers as these steps end: after a lock's `__enter__`, but before its block.
+_ENTERING = b""
+if "LOAD_SPECIAL" in dis.opmap:
+    _ENTERING = bytes([dis.opmap["LOAD_SPECIAL"], 0, dis.opmap["CALL"], 0])
+_times_found, _MOST_TIMES = 0, 30  # see `_has_just_entered`
 _PAUSE = 0.01  # seconds before a signal is sent again
 _Action = ctypes.c_char * 256  # It has room for a `struct sigaction`.
 _handled = set[int]()  # those seen to have a handler of the script's, since arrivals were counted
@@ -128,6 +134,8 @@ class _Carrier(NamedTuple):
     lock: Any
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
+        if _has_just_entered(frame):
+            return send_again(number)
         try:
             self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
         except BaseException as error:
@@ -162,7 +170,7 @@ def carry_errors(lock: object) -> dict[int, _Carrier]:
     carriers = {}
     for number in _SIGNALS:
         handler = _signal.getsignal(number)
-        if callable(handler) and handler is not signal.default_int_handler:
+        if callable(handler) and (_ENTERING or handler is not signal.default_int_handler):
             if _is_scripts(handler):
                 _handled.add(number)
             if not _may_interrupt(handler):
@@ -188,7 +196,20 @@ def stop_carrying(carriers: dict[int, _Carrier]) -> None:
 
 
 def is_at_a_lock(frame: FrameType | None) -> bool:
-    return any(map(_is_locking, (x for x, _ in traceback.walk_stack(frame))))
+    frames = (x for x, _ in traceback.walk_stack(frame))
+    return _has_just_entered(frame) or any(map(_is_locking, frames))
+
+
+def _has_just_entered(frame: FrameType | None) -> bool:
+    """An exception here would leave a `with` statement, but not call its `__exit__`.
+
+    A thread that is found there again and again is still waiting for the lock, and may be stopped.
+    """
+    global _times_found
+    done = frame.f_code.co_code[: frame.f_lasti + 2] if frame else b""
+    is_there = _ENTERING and done.endswith(_ENTERING)
+    _times_found = (_times_found + 1) % _MOST_TIMES if is_there else 0
+    return _times_found > 0
 
 
 def _is_locking(frame: FrameType) -> bool:
