@@ -1,6 +1,6 @@
 # A guest can have a disk server call any address
 
-Kind: security. State: open.
+Kind: security. State: fixed.
 
 Found by a model tester, who read the code.
 
@@ -10,11 +10,15 @@ A person with a certificate asked a server to `fetch` a chunk of her own from a 
 
 ## Cause
 
-`DiskServer._fetch` takes addresses from the request. Guests' saves use that request too (io/store/copies.py), so it cannot just be refused.
+`DiskServer._fetch` took addresses from the request. Guests' saves use that request too (io/store/copies.py), so it cannot just be refused.
 
-## What a fix needs
+## Fix
 
-None was tried. Servers would look sources up by name in a list of their own, or guests would copy through their own process.
+A server looks a guest's sources up by name in its own list of machines.
+
+## Cost
+
+Until it is restarted with a new list, a server makes no copy for a guest from a machine that has been added.
 
 ## Tests
 

@@ -10,13 +10,12 @@ import pytest
 from skerry.io.store import standalone
 from skerry.io.store.disks.keys import key_of
 from tests.io.store.test_standalone import Servers
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-@known_bug
 @case("security")
 def disk_server_copies_only_from_the_stores_own_servers():
-    """Cause: `DiskServer._fetch` takes its sources' addresses from whoever asks."""
+    """An address that a guest gives for a source is never called."""
     servers, was_called = Servers(Path.cwd(), pytest.MonkeyPatch()), threading.Event()
     other = socket.create_server(("127.0.0.1", 0))
 

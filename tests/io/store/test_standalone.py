@@ -331,6 +331,8 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("get_manifest", f"{own}-{stamp}/../{version.folder}", 0, ""),
             ("hash_manifest", version.folder, 1),
             ("resign", roster),
+            ("note_place", "0" * 16),
+            ("note_company", {disk: "0" * 16}),
             ("contents",),
             ("note_scrub",),
             ("since_scrub",),

@@ -207,7 +207,12 @@ def serve(
     if len(places) <= _SHORT_LIST:
         labels["knows"] = [place.name for place in places]
     learn = partial(returning.latest_readers, store.addresses(), own.name)
-    DiskServer(own.name, str(folder), key, listener, services, labels=labels, learn_readers=learn)
+    DiskServer(
+        *(own.name, str(folder), key, listener, services),
+        labels=labels,
+        learn_readers=learn,
+        peers=store.addresses(),
+    )
     repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))
     threading.Event().wait()

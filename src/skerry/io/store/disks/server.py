@@ -5,7 +5,7 @@ import errno
 import math
 import os
 import socket
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from skerry.cluster import helpers
@@ -52,6 +52,7 @@ class DiskServer:
     `services` are further methods, which take no arguments and which anybody may call.
     `labels`, such as its rack, are given with its seat.
     `learn_readers` is given a list's key and this disk's seat, and returns the voters' latest list.
+    `peers` are the only servers from which a guest may have it copy.
     """
 
     def __init__(
@@ -64,11 +65,12 @@ class DiskServer:
         is_private: bool = True,
         labels: Mapping[str, object] | None = None,
         learn_readers: Callable[[str, Document], Document] | None = None,
+        peers: Iterable[DiskAddress] = (),
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._labels["kernel"] = boot_id()
         self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
-        self._links = Links()
+        self._links, self._peers = Links(), {peer.name: peer.server for peer in peers}
         self._learn_readers, self._learnt = learn_readers, set[str]()
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
@@ -83,8 +85,8 @@ class DiskServer:
             *_, checksum, data = arguments
             if shards.crc(data) != checksum:
                 raise OSError(errno.EBADMSG, "the chunk was damaged on its way")
-        if caller == TRUSTED and method == "fetch":  # A guest could name any number of sources.
-            return self._fetch(self._links, *arguments)
+        if caller == TRUSTED and method == "fetch":
+            return self._fetch(*arguments)
         if caller == TRUSTED:
             return self._call(method, *arguments)
         return Guard(self._call_for_guest, self._secret, person_in(caller)).call(method, *arguments)
@@ -98,24 +100,26 @@ class DiskServer:
         return self._call(method, *arguments)
 
     def _call(self, method: str, *arguments: Any) -> Any:
-        if method == "fetch":
-            with contextlib.closing(Links()) as links:
-                return self._fetch(links, *arguments)
+        if method == "fetch":  # A guest's own addresses could be anybody's.
+            key, size, mark, count, sources = arguments
+            if not (known := {name: self._peers[name] for name in sources if name in self._peers}):
+                raise OSError(errno.ENOENT, "none of those sources is in this server's list")
+            return self._fetch(key, size, mark, count, known)
         with self._stalls.watching(writes=method in _WRITES):
             answer = self._disk.call(method, *arguments)
         return answer | self._labels if method == "seat" else answer
 
     def _fetch(
-        self, links: Links, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]
+        self, key: str, size: int, mark: str, count: int, sources: Mapping[str, Any]
     ) -> None:
         """Copy a file here from the disks with these names and servers, so that no data passes
         through whoever asked."""
         addresses = (DiskAddress(k, "", (x[0], x[1]), self._secret) for k, x in sources.items())
-        calls = [links.to(address, 0.0).call for address in addresses]
+        calls = [self._links.to(address, 0.0).call for address in addresses]
         try:
             copy_file(shards.File(key, size, mark, count), calls, self._call)
         finally:
-            links.trim()
+            self._links.trim()
 
 
 def _limits(caller: str) -> Limits:
