@@ -25,12 +25,11 @@ GROUPS = "alexandergovern bartlett f_oneway fligner friedmanchisquare kruskal le
 ARGUMENTS = {
     **dict.fromkeys(PAIRS.split(), (A, B)),
     **dict.fromkeys(GROUPS.split(), (A, B, C)),
-    **dict.fromkeys(["pmean", "quantile", "trim_mean", "ttest_1samp"], (A, 0.3)),
+    **dict.fromkeys(["estimated_cdf", "pmean", "quantile", "trim_mean", "ttest_1samp"], (A, 0.3)),
     **dict.fromkeys(["boxcox_llf", "yeojohnson_llf"], (0.3, A)),
     **dict.fromkeys(["cramervonmises", "ks_1samp"], (A, np.tanh)),
     "moment": (A, [2, 3]),
 }
-WITH_NO_AXIS = "median_test", "percentileofscore"
 
 
 def numbers(result):
@@ -55,9 +54,9 @@ def compare(function, *args, **kwargs):
 def main():
     for name in stats.__all__:
         function, args = getattr(stats, name), ARGUMENTS.get(name, (A,))
-        if not inspect.isfunction(function) or name in WITH_NO_AXIS:
+        if not inspect.isfunction(function):
             continue
-        if "nan_policy" in inspect.signature(function).parameters:
+        if {"nan_policy", "axis"} <= inspect.signature(function).parameters.keys():
             compare(function, *args, axis=0)
             compare(function, *args, axis=0, nan_policy="omit")
             with pytest.raises(ValueError, match="contains nan"):

@@ -4,8 +4,9 @@ import subprocess
 import sys
 
 SCRIPT = """
-import sys
-sys.modules["dask"] = None
+from importlib.machinery import PathFinder
+find, hidden = PathFinder.find_spec, ("dask", "distributed")
+PathFinder.find_spec = lambda name, *rest: None if name in hidden else find(name, *rest)
 import numpy as np, pytest, skerry as sk, xarray as xr
 data = xr.Dataset({"sst": (("y", "x"), np.arange(12.0).reshape(3, 4))}, {"x": [0, 2, 4, 6]})
 with sk.Mesh(2):

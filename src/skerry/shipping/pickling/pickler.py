@@ -429,6 +429,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return TypeVar, (obj.__name__,)
         elif kind is functools.cached_property:  # before Python 3.12, it has a lock
             return kind, (obj.func,), {"attrname": obj.attrname}
+        elif kind is functools.partialmethod:  # Python 3.14's own pickle of it does not load.
+            return kind, (obj.func,), vars(obj)
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)
