@@ -427,10 +427,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reductions.logger, (obj.name, obj.getEffectiveLevel())
         elif kind is TypeVar and self._sends(obj.__module__):
             return TypeVar, (obj.__name__,)
-        elif kind is functools.cached_property:  # before Python 3.12, it has a lock
-            return kind, (obj.func,), {"attrname": obj.attrname}
-        elif kind is functools.partialmethod:  # Python 3.14's own pickle of it does not load.
-            return kind, (obj.func,), vars(obj)
+        elif kind in (functools.cached_property, functools.partialmethod):
+            # Before Python 3.12 the first has a lock. From 3.14 the second's pickle does not load.
+            return kind, (obj.func,), {name: x for name, x in vars(obj).items() if name != "lock"}
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)
