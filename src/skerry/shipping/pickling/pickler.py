@@ -428,8 +428,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif kind is TypeVar and self._sends(obj.__module__):
             return TypeVar, (obj.__name__,)
         elif kind in (functools.cached_property, functools.partialmethod):
-            # Before Python 3.12 the first has a lock. From 3.14 the second's pickle does not load.
-            return kind, (obj.func,), {name: x for name, x in vars(obj).items() if name != "lock"}
+            return reductions.of_descriptor(obj)
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)

@@ -26,6 +26,12 @@ def new_module(basics: dict[str, Any]) -> ModuleType:
     return module
 
 
+def of_descriptor(x: Any) -> tuple[Any, ...]:
+    """Before Python 3.12 a `cached_property` has a lock. From 3.14 the usual pickle of a
+    `partialmethod` does not load."""
+    return type(x), (x.func,), {name: value for name, value in vars(x).items() if name != "lock"}
+
+
 def annotations_of(x: Any) -> dict[str, Any]:
     """From Python 3.14 they are lazy, and may name what only a type checker imports. Then they go
     as text."""
