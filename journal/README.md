@@ -346,6 +346,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [A persisted view went back to its file](bugs/persisted-view-lost-to-a-relative.md).
+- [A scalar that was assigned above a persisted view failed the mesh](bugs/scalar-assigned-above-a-persisted-view.md)
+- [A finalizer read zeros for the parent of a persisted slice](bugs/finalizer-reads-a-blank-parent.md)
+- [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
+- [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
+- [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
+- [A save that a rerun skipped left its array in its file](bugs/skipped-save-leaves-its-array-unread.md)
 - [`persist()` left a variable that had no chunks in its file](bugs/persist-leaves-a-plain-variable.md)
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bugs/stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bugs/unmounted-store-taken-for-new.md)

@@ -21,7 +21,7 @@ The family holds them, for as long as any member is viewed through them. `api/pe
 nothing if the windows are apart, an assignment to what they share, or else the same write on a blank parent. `persist()` also takes a view's own views again.
 A family whose members are all persisted lets go of its root, and a persisted repetition of its table. Persisted windows are reduced from their own elements.
 
-The parent itself still needs its file, and so does whatever is computed from it and assigned over the view, as by `parent += 1`.
+The parent itself still needs its file; see [a write to it](persisted-slice-lost-to-its-parent.md).
 
 ## Cost
 

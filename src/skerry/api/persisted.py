@@ -21,7 +21,7 @@ Chain = Sequence[Any]  # of `handle.View`
 def after_write(whole: Value, chain: Chain, old: Value, writer: Chain, new: Value) -> Value:
     """`old` is at the end of `chain`, and `new` is put at that of `writer`, both from `whole`."""
     if not writer:
-        return taken(new, chain)
+        return taken(stretched(new, whole), chain)
     (ours, is_ours_all), (theirs, is_theirs_all) = _window(whole, chain), _window(whole, writer)
     if not (ours and theirs and all(common := tuple(map(_common, ours[0], theirs[0])))):
         return old
@@ -42,6 +42,11 @@ def after_write(whole: Value, chain: Chain, old: Value, writer: Chain, new: Valu
         taken(_put(blank, writer, x), chain) for x in (operations.full_like(new, 1), new)
     )
     return operations.elementwise(np.where, [marks, news, old])
+
+
+def stretched(new: Value, old: Value) -> Value:
+    """What is assigned need only broadcast to what it replaces."""
+    return new if new.shape == old.shape else operations.apply(views.broadcast, [new], old.shape)[0]
 
 
 def taken(whole: Value, chain: Chain) -> Value:

@@ -1,10 +1,13 @@
 """Persisted views, whose files have gone."""
 
+import contextlib
+import gc
 import os
 import shutil
 
 import numpy as np
 import psutil
+import pytest
 import zarr
 
 import skerry as sk
@@ -197,6 +200,151 @@ def persisted_slice_keeps_its_values_when_a_source_with_no_version_is_replaced()
         if TRIGGER:
             north -= 273.15
         assert np.array_equal(south.to_numpy(), data[600:]), "it has the new file's values"
+
+
+@case("lost")
+def persisted_slice_outlives_a_write_to_its_parent_once_the_file_has_gone():
+    """P57. The parent cannot be read, so the write is refused, and the slice stays as it was."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        south = x[600:].persist()
+        shutil.rmtree("source")
+        writes = "x += 1", "x[500:700] *= 2", "x[x > 0] = 0", "x[...] = x[::-1]", "x.T[3] -= 1"
+        for write in writes if TRIGGER else ():
+            with pytest.raises(sk.StoreError):
+                exec(write, {"x": x})
+            assert np.array_equal(south.to_numpy(), data[600:]), write
+        south += 1
+        assert np.array_equal(south.to_numpy(), data[600:] + 1)
+
+
+@case("lost")
+def slice_is_still_persisted_after_a_write_to_its_parent():
+    """P57, P14. The same write, while the file is there, gave the slice a value with no copy."""
+    data = _file()
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.open_zarr("source")
+        south = x[600:].persist()
+        (x if TRIGGER else south)[...] += 1
+        del x
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        assert np.array_equal(south.to_numpy(), data[600:] + 1)
+
+
+@case("lost")
+def persisted_slice_may_be_written_through_the_same_slice_taken_again():
+    """P57. The second one was read from the file, and then assigned over the first."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        south = x[600:].persist()
+        shutil.rmtree("source")
+        (x[600:] if TRIGGER else south)[...] += 1
+        assert np.array_equal(south.to_numpy(), data[600:] + 1)
+
+
+@case("promise")
+def result_that_replaced_its_source_is_recovered_though_it_was_read_first():
+    """P14, P55. `to_zarr` persists a result that replaces its own source. But `sinks.is_read_from`
+    stops at any stored value, so it keeps no copy of one that has been computed already."""
+    data = _file()
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.open_zarr("source") * 2
+        if TRIGGER:
+            mesh.wait()
+        sk.to_zarr(x, "source", overwrite=True)
+        _lose_a_worker(mesh)
+        assert np.array_equal(x.to_numpy(), 2 * data)
+
+
+@case("promise")
+def result_that_replaced_its_source_is_recovered_though_its_operand_was_read_first():
+    """P14, P55."""
+    data = _file()
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.open_zarr("source") * 2
+        if TRIGGER:
+            mesh.wait()
+        sk.to_zarr(x := x + 1, "source", overwrite=True)
+        _lose_a_worker(mesh)
+        assert np.array_equal(x.to_numpy(), 2 * data + 1)
+
+
+@case("promise")
+def array_whose_save_a_rerun_skipped_outlives_its_file():
+    """P30. A real save leaves the array on the workers, so the script may go on to use it."""
+    data = _file()
+    for is_last in (False, True) if TRIGGER else (True,):
+        with (
+            contextlib.suppress(SystemExit),
+            sk.Mesh(2, machines=2, store="saves", resume="job") as mesh,
+        ):
+            sk.save(x := sk.open_zarr("source") * 2, "doubled")
+            if is_last:
+                shutil.rmtree("source")
+            total = x[::-1] + 1
+            del x
+            if not is_last:
+                del total
+                assert mesh.release()
+                raise SystemExit
+            assert np.array_equal(total.to_numpy(), 2 * data[::-1] + 1)
+
+
+@case("wrong")
+def parent_that_a_finalizer_has_revived_is_not_zeros():
+    """P37."""
+
+    class Model:
+        def __del__(self):
+            revived.append(self.state)
+
+    data, revived = _file(), []
+    with sk.Mesh(2):
+        model = Model()
+        model.state, model.itself = sk.open_zarr("source"), model if TRIGGER else None
+        north = model.state[:600].persist()
+        north += 1
+        del model
+        gc.collect()
+        with contextlib.suppress(ValueError):
+            assert np.array_equal(revived[0].to_numpy()[600:], data[600:])
+
+
+@case("lost")
+def slice_that_took_in_a_file_is_persisted_with_its_parent():
+    """P57."""
+    data = _file()
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.open_zarr("source")
+        north = x[:600]
+        coast = north[200:].persist(copy=TRIGGER)
+        coast += x[800:]
+        north.persist()
+        del x
+        mesh.wait()
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        assert np.array_equal(coast.to_numpy(), data[200:600] + data[800:])
+
+
+@case("hang", seconds=60)
+def saved_arrays_that_do_not_fit_together_are_summed_in_a_rerun():
+    """Each was fetched from its save, and gave way to the next, for ever."""
+    data = _file(2400)
+    options = {"machines": 2, "store": "saves", "memory_limit": "30 MiB", "spill": False}
+    for is_last in (False, True) if TRIGGER else (True,):
+        with contextlib.suppress(SystemExit), sk.Mesh(2, resume="job", **options) as mesh:
+            arrays = []
+            for k in range(4):
+                arrays.append(sk.open_zarr("source") * k)
+                sk.save(arrays[k], f"times-{k}")
+            if not is_last:
+                mesh.release()
+                raise SystemExit
+            assert np.isclose(float(sum(arrays).sum()), 6 * data.sum())
 
 
 if __name__ == "__main__":

@@ -132,10 +132,14 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
             required + optional, lambda x: x.name is not None or bool(x.sources and x not in gone)
         )
 
+    tried = set[Node]()
     while wanted := [x for x in needed() if x.name is None and x.sources and x not in gone]:
         for node in wanted:
-            if reason := program.retrying(partial(_fetch, program, node)):
+            if node in tried and not node.is_cut:  # It gave way to another, so it can be computed.
+                gone[node] = "had no room beside the others"
+            elif reason := program.retrying(partial(_fetch, program, node)):
                 gone[node] = reason
+        tried.update(wanted)
 
     lost: dict[Node, Node] = {}  # each with the node that cannot be had
     for node in needed():

@@ -17,12 +17,12 @@ from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
 from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.program.sending import may_read_anything
 from skerry.driver.recovery import cancelling, checkpoints
-from skerry.driver.recovery.lineage import Source
+from skerry.driver.recovery.lineage import Source, reads_files
 from skerry.driver.recovery.resuming import keys
 from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
 from skerry.driver.verdicts import Application
-from skerry.errors import MeshError, StoreError
+from skerry.errors import MeshError, PlanError, StoreError
 from skerry.io.store.disks.keys import split_version
 from skerry.io.store.pins import Pin
 from skerry.io.store.protocol.terms import NoQuorum
@@ -131,14 +131,36 @@ class Job:
             save()
             return
         folder = self._earlier.reads.get(key := keys.joined(*own, form.bits, b"save"))
-        if not (folder and self._stands(name, folder.decode())):
+        if folder and (version := self._standing(name, folder.decode())):
+            for label, value in values.items():
+                self._read_back(value, saving.stored(version, label, value.layout, None, name))
+        else:
             folder = version.folder.encode() if (version := save()) else b""
         self._reads[key], self._reads[_key_of_name(name)] = folder, b""
 
     def may_skip_save(self, name: str) -> bool:
         return _key_of_name(name) in self._earlier.reads
 
-    def _stands(self, name: str, folder: str) -> bool:
+    def _read_back(self, value: Value, source: Source) -> None:
+        """A real save leaves its array on the workers if there is room, and its files may go."""
+        program, node, graph = self._program, value.node, self._program.graph
+        if node.name is not None or node.is_loaded or value.layout.partial or not reads_files(node):
+            return
+        graph.collect()
+        if graph.nbytes + node.nbytes > (program.ledger.limit or math.inf):
+            return
+        earlier, was_asked = node.sources, node.is_asked
+        try:
+            self._lineage.offer(node, source)
+            cancelling.note_gaps(program)
+            with contextlib.suppress(PlanError):
+                program.compute([value], alone=True)
+        finally:
+            node.is_asked = was_asked
+            if node.name is None:  # Or each use would fetch it whole, where it could be streamed.
+                node.sources = earlier
+
+    def _standing(self, name: str, folder: str) -> Version | None:
         """A real save would also outrank any other that has begun since, and may yet commit."""
         with (
             contextlib.suppress(StoreError, NoQuorum),
@@ -154,8 +176,8 @@ class Job:
                 and not is_in_doubt
                 and last_reserved(catalog, key) <= stamp
             ):
-                return not inspect(catalog, version, deep=True).short
-        return False
+                return None if inspect(catalog, version, deep=True).short else version
+        return None
 
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
         """The answer to a `kind` of question about some values, from the last run if it has it."""
