@@ -349,6 +349,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A scalar that was assigned above a persisted view failed the mesh](bugs/scalar-assigned-above-a-persisted-view.md)
 - [A finalizer read zeros for the parent of a persisted slice](bugs/finalizer-reads-a-blank-parent.md)
 - [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
+- [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
+- [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
+- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
 - [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
 - [A save that a rerun skipped left its array in its file](bugs/skipped-save-leaves-its-array-unread.md)

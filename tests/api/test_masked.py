@@ -51,6 +51,14 @@ def run(program, xp, area):
             "z = 1 / y; z[1, :1].base; z.sum()",
             "np.iscomplexobj(z)",
         ),
+        *("np.nansum(np.ones_like(z))", "xr.DataArray(np.nan_to_num(z))", "np.atleast_3d(z)"),
+        *("np.asarray(np.nan_to_num(y / 2))", "np.ma.filled(k // ma([0, 1, 2, 3]), 7)"),
+        *(
+            "np.nansum(k // ma([0, 1, 2, 3]) + 1)",
+            "np.diff((x * ma(2.0)).var(0))",
+            "np.log(abs(np.fft.rfft(y[:, :2] * 0)))",
+        ),
+        *("xr.DataArray(k * ma([1, 1, 2, 3], mask=False)) + 0.5", "np.average(x, 0, area[:3])"),
         *("xr.DataArray(x) % area", "xr.DataArray(k) // ma([0, 1, 2, 3])"),
     ],
 )
@@ -64,6 +72,7 @@ def test_later_steps_mask_what_numpys_do(mesh, program, area):
     "program",
     [
         *("np.cumsum(z)", "np.sort(z)", "z.argmax()", "z @ x.T", "np.stack([z, z])", "z[0, 1]"),
+        "v = x * ma(1.0); v[...] = y; v.mean(0).max()",
         *("x[...] = z", "z[0] = 1", "x += z", "np.add(z, 1, out=x)", "np.log(x, out=y)"),
         *("v = y[0]; v /= 0", "(k // ma([0, 1, 2, 3])).to_numpy()", "z.ravel('K')"),
         *("np.log(np.cumsum(y, 0))", "y.mean(0).mean()", "xp.log(y, y)", "np.add.reduce(z)"),

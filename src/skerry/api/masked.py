@@ -10,7 +10,7 @@ import operator
 from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
 from functools import partial, reduce
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -29,6 +29,8 @@ _DROPPING = {"array", "asarray", "ascontiguousarray", "to_numpy", "where", "_sav
 _DROPPING |= {"compute_together", "to_zarr", "write_by_workers", "write_into"}
 _BLIND = {"_refreshed_placements", "_is_read_from", "is_unread", "persist"}
 _KEEPING = {"copy", "imag", "in_order", "real", "rechunk", "redistribute", "round"}
+_KEEPING |= {"full_like", "nan_to_num"}  # These alone leave numbers beneath it.
+_AT_LEAST = {"atleast_1d", "atleast_2d", "atleast_3d"}
 _BY_ELEMENT = {"astype", "clip"}
 _MOVING = {"get_item", "expand_dims", "flip", "matrix_transpose", "moveaxis", "permute_dims"}
 _MOVING |= {"ravel", "reshape", "roll", "squeeze", "swapaxes", "take", "transpose"}
@@ -36,12 +38,15 @@ _MOMENTS = {"mean", "std", "var"}
 _EXTREMES: dict[str, Any] = {"min": np.ma.minimum_fill_value, "max": np.ma.maximum_fill_value}
 _SKIPPING = {"nanmax", "nanmean", "nanmin", "nanprod", "nanstd", "nansum", "nanvar"}
 _REDUCING = {"all", "any", "prod", "sum", *_MOMENTS, *_EXTREMES, *_SKIPPING}
+# These cannot keep a mask either, but NumPy's results are known to be plain.
+_PLAIN = {"bincount", "count_nonzero", "digitize", "histogram", "histogram2d", "histogramdd"}
+_PLAIN |= {f"{way}fft{n}" for way in ("", "i", "r", "ir") for n in ("", "2", "n")}
 
 _is_taken = ContextVar("is_taken", default=False)  # Operations then see only the elements.
 
 
 class Masked(Array):
-    """NumPy's array would be a masked one. `_hidden` is its mask, or None if nothing is masked."""
+    """NumPy's array would be a masked one. `_hidden` is its mask, or None for `nomask`."""
 
     __slots__ = ()
 
@@ -49,6 +54,18 @@ class Masked(Array):
     def _mask(self) -> Any:
         """`np.ma` looks for this beside the elements that it gathers."""
         return np.ma.nomask if self._hidden is None else np.array(self._hidden)
+
+    def filled(self, fill_value: Any = None) -> Array:
+        """A plain array, as from `np.ma.filled`. NumPy's own `fill_value` has not been kept."""
+        if self._hidden is None or fill_value is None or type(self) is _Unsure:
+            _refuse([self])
+            return _plain(self)
+        return cast(Array, np.where(self._hidden, np.asarray(fill_value, self.dtype), _plain(self)))
+
+    def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
+        result = super().__array_function__(func, types, args, kwargs)
+        is_plain = func is np.copy and not (kwargs.get("subok") or any(args[2:]))
+        return self.__array_namespace__().asarray(result) if is_plain else result
 
 
 class _Unsure(Masked):
@@ -82,9 +99,19 @@ def hide_infinite(a: Any, b: Any, result: Array) -> Array:
 
 def with_gaps(x: Masked) -> Array:
     """A plain array with NaN for whatever is masked, as xarray makes it."""
-    if type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu":
-        return x.__array_namespace__().asarray(x.astype(np.result_type(x.dtype, "f4")))
-    return x.__array_namespace__().asarray(x)
+    is_widened = type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu"
+    dtype = np.result_type(x.dtype, "f4") if is_widened else x.dtype
+    return x.__array_namespace__().asarray(x.astype(dtype))
+
+
+def without_mask(x: Any) -> Any:
+    """An argument of a function that cannot keep a mask, and whose results are plain."""
+    _refuse([x] if isinstance(x, Masked) else [])
+    return _plain(x) if isinstance(x, Masked) else x
+
+
+def _plain(x: Masked) -> Array:
+    return cast(Array, _on_elements(lazy.alias, x))
 
 
 def _taker(function: Function, others: list[Any]) -> Function | None:
@@ -104,6 +131,12 @@ def _kind(operands: Sequence[Any]) -> type[Array] | None:
 
 def _masks(operands: Iterable[Any]) -> list[Any]:
     return [x._hidden for x in operands if isinstance(x, Masked) and x._hidden is not None]
+
+
+def _blank_masks(operands: Iterable[Any]) -> list[Any]:
+    """For NumPy's arrays that hold an array of False, since a mean of those masks its NaN."""
+    theirs = (x for x in operands if isinstance(x, np.ma.MaskedArray))
+    return [np.False_ for x in theirs if np.ma.getmask(x) is not np.ma.nomask]
 
 
 def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, Any]) -> Any:
@@ -132,7 +165,32 @@ def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, An
     is_only = isinstance(first, Array) and not _masks(given[1:])
     if is_only and (result := _of_one(function, args, kwargs)) is not None:
         return result
-    return _unlisted(call, given)
+    if name in _PLAIN:
+        _refuse(given)
+        return call()
+    result = _unlisted(call, given)
+    if name == "set_item":
+        _take_blank_mask(first, args[2:])
+    elif name in ("average", "trapezoid"):
+        _hide_quotients(result, inspect.signature(function).bind(*args, **kwargs).arguments)
+    return result
+
+
+def _take_blank_mask(target: Any, operands: Sequence[Any]) -> None:
+    has_masks = _masks(operands) or _blank_masks(operands)
+    if type(target) is Masked and target._hidden is None and has_masks:
+        target._hidden = np.zeros_like(target, bool)
+
+
+def _hide_quotients(result: Any, options: dict[str, Any]) -> None:
+    """`average` and `trapezoid` divide, which masks. The second then sums the terms that are left."""
+    result = result[0] if isinstance(result, tuple) else result
+    gaps = ~np.isfinite(result)
+    if "y" in options:
+        _refuse_any(gaps & np.isfinite(options["y"]).any(options.get("axis", -1)))
+    if not result._is_scalar:
+        _refuse_any(np.isinf(result))
+        _marked(result, _Unsure, gaps)
 
 
 def _unlisted(call: Function, given: Sequence[Any]) -> Any:
@@ -149,7 +207,8 @@ def _of_one(function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
     (x, *rest), name = args, function.__name__
     kind, mask = _kind([x]) or Array, next(iter(_masks([x])), None)
     words = {word.upper() for word in (*rest, *kwargs.values()) if isinstance(word, str)}
-    if name in _MOVING and not words & {"A", "K"}:  # The mask may lie in another order.
+    is_moving = name in _MOVING or (name in _AT_LEAST and not rest)
+    if is_moving and not words & {"A", "K"}:  # The mask may lie in another order.
         mask = None if mask is None else function(mask, *rest, **kwargs)
     elif name not in _KEEPING | _BY_ELEMENT | _REDUCING:
         return None
@@ -160,7 +219,10 @@ def _of_one(function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
         return _reduced(lambda x, **more: function(x, *rest, **kwargs, **more), name, x, options)
     if (result := function(*args, **kwargs)) is x:
         return x
+    if name == "full_like" and (result.shape != x.shape or result.mesh is not x.mesh):
+        return None
     if name in _BY_ELEMENT:
+        mask = next(iter(_masks([x]) or _blank_masks([*rest, *kwargs.values()])), None)
         return _filled(result, _kind([*args, *kwargs.values()]) or Array, mask)
     return _marked(result, kind, mask)
 
@@ -170,8 +232,10 @@ def _reduced(function: Function, name: str, x: Masked, options: dict[str, Any]) 
     along = {key: options[key] for key in ("axis", "keepdims") if key in options}
     if mask is not None:
         empty = mask.all(**along)
-    if mask is None or name in _SKIPPING:
+    if mask is None:
         result = function(x)
+    elif name in _SKIPPING and x.dtype.kind in "fc":
+        result = function(np.where(mask, np.nan, x))
     elif kind is _Unsure:
         _refuse_any(mask.any(**along) & ~mask.all(**along))
         result = function(x)
@@ -179,7 +243,9 @@ def _reduced(function: Function, name: str, x: Masked, options: dict[str, Any]) 
         result = function(np.where(mask, x.dtype.type(_EXTREMES[name](x.dtype)), x))
     else:
         result = function(x, where=~mask)
-    if name in _MOMENTS and not result._is_scalar:
+    if name in ("mean", "var") and kind is Masked and mask is None and not result._is_scalar:
+        _refuse_any(np.isinf(result if name == "mean" else x))  # NumPy's division masks only these.
+    elif name in _MOMENTS and not result._is_scalar:
         # NumPy masks those that are not finite, unless it happens to hold no array for the mask.
         return _filled(result, _Unsure, ~np.isfinite(result))
     return _filled(result, kind, empty)
@@ -190,11 +256,15 @@ def _ufunc(call: Function, ufunc: np.ufunc, inputs: Any, outs: Any, given: Seque
     if not kind or ufunc.signature or any(x is not None for x in outs):
         if _kind([*outs, *arrays_among(outs)]):
             _refuse_any(_undefined(ufunc, inputs))
-        return _unlisted(call, given)
+        result = _unlisted(call, given)
+        for out in arrays_among(outs):
+            _take_blank_mask(out, inputs)
+        return result
     _refuse(x for x in given if not any(x is operand for operand in inputs))
     results = call() if ufunc.nout > 1 else [call()]
     if isinstance(results[0], Array):
         masks = [x for x in (*_masks(inputs), _undefined(ufunc, inputs)) if x is not None]
+        masks = masks or _blank_masks(inputs)
         mask = reduce(operator.or_, masks) if masks else None
         results = [_filled(x, kind, mask) for x in results]
     return tuple(results) if ufunc.nout > 1 else results[0]
