@@ -472,6 +472,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
+- [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
+- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
+- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)

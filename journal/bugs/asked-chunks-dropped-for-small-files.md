@@ -10,8 +10,9 @@ After `open_mfdataset(..., chunks={"time": 1})`, a function was given all days a
 
 ## Fix
 
-The wrappers of the openers and of `chunk` know what the user asked for. They label each dimension that was given a positive length.
-To label every such variable would have `to_zarr` write a whole file as one chunk. So with no `chunks=`, or with -1, such files still join into one chunk, where Dask has one for each.
+The wrappers of the openers and of `chunk` know what the user asked for. They label each dimension that was given a length, or -1. At first -1 was left out, and a file of over 64 MiB that was opened so was cut along that dimension for `apply_ufunc`.
+To label every such variable would have `to_zarr` write a whole file as one chunk. So with no `chunks=` it is xarray's join that labels its own dimension, with one chunk for each part. That also gives xrft its segments.
+Only arrays that xarray has opened or chunked are joined so. Those that a user has wrapped stand for NumPy's.
 
 ## Cost
 

@@ -183,6 +183,36 @@ def test_xarrays_operations_keep_the_chunks(mesh, field, text):
     assert found.chunksizes == expected.chunksizes
 
 
+@pytest.mark.parametrize("months", [1, 5, 12])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "x.resample(time='QS').mean()",
+        "x.resample(time='YS').max()",
+        "x.resample(time='QS').sum(method='map-reduce')",
+        "x.resample(time='15D').mean()",
+        "x.groupby('time.month').mean()",
+        "x.groupby('time.season').std()",
+        "x.groupby_bins('lat', 2).mean()",
+        "x.coarsen(time=3).mean()",
+        "x.coarsen(time=5, lat=2, boundary='trim').mean()",
+    ],
+)
+def test_a_function_gets_dasks_blocks_of_periods_and_groups(mesh, field, text, months):
+    found, expected = (eval(text, globals(), {"x": x}) for x in both(field, time=months, lat=2))
+    assert found.chunksizes == expected.chunksizes
+    applied = (
+        xr.apply_ufunc(lambda b: b - b.mean(), x, dask="parallelized") for x in (found, expected)
+    )
+    xr.testing.assert_allclose(*(x.compute() for x in applied))
+
+
+def test_chunks_of_one_outlast_several_groupers_and_a_table_of_indices(mesh, field):
+    x, table = both(field, time=1)[0], xr.DataArray(np.arange(6).reshape(2, 3))
+    assert x.groupby(["time.year", "time.season"]).mean().chunks[:2] == ((1,) * 2, (1,) * 4)
+    assert x.isel(time=table).chunks[:2] == ((1,) * 2, (1,) * 3)
+
+
 def test_windows_keep_even_chunks_and_arrays_without_any_fit_in(mesh, field):
     x = both(field, time=12, lat=2)[0]
     assert x.rolling(time=3).mean().chunksizes == x.chunksizes

@@ -231,7 +231,8 @@ def indexed(shape: Shape, x: Any, key: Any) -> Found:
     if new := len(shape) - len(found):
         # As in NumPy, index arrays that are apart put their dimensions first.
         at = places[0] if places[-1] - places[1] == len(places) - 2 else 0
-        own = [_merged(chosen, shape[at])] if new == len(chosen) == 1 else [None] * new
+        keeps = len(chosen) == 1 and (new == 1 or set(chosen[0][0] or ()) == {1})
+        own = [_merged(chosen, size) if keeps else None for size in shape[at : at + new]]
         indices = [_sides(k) for k in key if isinstance(k, Handle) and k._spec.dtype.kind != "b"]
         found[at:at] = [a or b for a, b in zip(_broadcast(indices, shape[at : at + new]), own)]
     return found
@@ -271,7 +272,7 @@ def joined(shape: Shape, arrays: Any, /, axis: int | None = 0, **_: Any) -> Foun
 
 
 def reshaped(shape: Shape, x: Any, _: Any = None, /, order: Any = "C", **__: Any) -> Found:
-    """Chunks survive wherever each is still one run of the same elements."""
+    """Chunks survive wherever each is still one run of the same elements, or can be cut to rows."""
     if order not in ("C", "c", None):
         return None
     sides, found = [side for side in _sides(x) if side[1] != 1], list[Lengths | None]()
@@ -284,9 +285,19 @@ def reshaped(shape: Shape, x: Any, _: Any = None, /, order: Any = "C", **__: Any
         whole = own and all(n * size % was == 0 for n in own)
         if own and whole and size != was:
             own = tuple(n * size // was for n in own)
-        found.append(own if whole else None)
+        elif own and not whole:
+            own = _in_rows(own, was // size) if was % size == 0 else None
+        found.append(own)
         outer *= size
     return found
+
+
+def _in_rows(lengths: Lengths, row: int) -> Lengths:
+    """A row goes with the chunk in which it ends. One that would outgrow the longest is halved."""
+    found, longest = list[int](), max(lengths)
+    for rows in np.diff(np.array(bounds(lengths)) // row).tolist():
+        found += [rows - rows // 2, rows // 2] if rows * row > longest else [rows]
+    return tuple(filter(None, found))
 
 
 def windowed(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:

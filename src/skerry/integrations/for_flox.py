@@ -5,6 +5,7 @@ runs flox itself on lines that have the grouped dimensions whole. `method`, `eng
 choose between flox's own algorithms, and are ignored where those agree.
 """
 
+import contextlib
 import functools
 import math
 import warnings
@@ -17,7 +18,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import times
 from skerry.api.array import Array
-from skerry.api.chunks import labels_of, set_labels
+from skerry.api.chunks import labels_of, regular, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.api.time_array import in_native_order
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
@@ -69,8 +70,39 @@ def _reduce(
     if func in ("any", "all") and not options["min_count"] and _may_lack(codes, axes, shape):
         options["fill_value"] = _truth_of_nothing(func, engine, options.get("fill_value"))
     reduced = way(x, codes, len(axes), math.prod(shape), func, options)
+    chunks = _chunks_of_groups(x, codes, len(axes), math.prod(shape), method)
     labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
-    return (reduced.reshape(*reduced.shape[:-1], *shape), *labels)
+    return (_by_groupers(reduced, shape, chunks), *labels)
+
+
+def _by_groupers(x: Array, shape: tuple[int, ...], chunks: tuple[int, ...] | None) -> Array:
+    x = (x.rechunk({-1: chunks}) if chunks else x).reshape(*x.shape[:-1], *shape)
+    if chunks and max(chunks) == 1:  # A reshape labels only the first of several groupers.
+        return x.rechunk(dict.fromkeys(range(-len(shape), 0), 1))
+    return x
+
+
+def _chunks_of_groups(
+    x: Any, codes: Any, reduced: int, count: int, method: Any
+) -> tuple[int, ...] | None:
+    """With Dask, each of flox's cohorts becomes a chunk. To put the groups in order, or to add the
+    absent ones, then makes the chunks even."""
+    chunks = x.chunks[-codes.ndim :]
+    if isinstance(codes, Array) or reduced != codes.ndim or math.prod(map(len, chunks)) < 2:
+        return None
+    with contextlib.suppress(AssertionError, IndexError, ValueError):  # Dask then has no result.
+        if codes.ndim == 1 and (method == "blockwise" or not (method or any(np.diff(codes) < 0))):
+            method, x = flox.rechunk_for_blockwise(x, x.ndim - 1, codes, force=bool(method))
+            chunks = x.chunks[-1:]
+        best, cohorts = flox.core.find_group_cohorts(
+            codes, chunks, pd.RangeIndex(count), method == "cohorts"
+        )
+        if (method or best) != "map-reduce" and len(cohorts) > 1:
+            order = np.concatenate(list(cohorts.values()))
+            if np.array_equal(order, np.arange(count)):
+                return tuple(map(len, cohorts.values()))
+            return regular(count, len(order) // len(cohorts))
+    return None
 
 
 @functools.cache

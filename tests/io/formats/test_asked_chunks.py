@@ -3,12 +3,16 @@
 import numpy as np
 import pytest
 import xarray as xr
+import xrft
+
+import skerry as sk
 
 SKERRY = {"chunked_array_type": "skerry"}
 
 
 @pytest.mark.parametrize(("files", "days"), [(3, 1), (3, 2), (20, 1)])
-def test_a_function_gets_one_file_at_a_time(mesh, tmp_path, files, days):
+@pytest.mark.parametrize("chunks", [{"time": 2}, {"time": -1}, -1, {}, "auto"], ids=str)
+def test_a_function_gets_one_file_at_a_time(mesh, tmp_path, files, days, chunks):
     values = np.random.default_rng(0).random((files, days, 5))
     paths = [tmp_path / f"{k:02}.nc" for k in range(files)]
     for k, path in enumerate(paths):
@@ -16,9 +20,39 @@ def test_a_function_gets_one_file_at_a_time(mesh, tmp_path, files, days):
         xr.Dataset({"v": (("time", "x"), values[k])}, {"time": time}).to_netcdf(path)
     expected = (values - values.mean((1, 2), keepdims=True)).reshape(-1, 5)
     each = [xr.open_dataset(path) for path in paths]
-    with xr.open_mfdataset(paths, chunks={"time": days}, **SKERRY) as together:
-        for data in together, xr.concat([x.chunk(time=days, **SKERRY) for x in each], "time"):
+    with xr.open_mfdataset(paths, chunks=chunks or None, **SKERRY) as together:
+        for data in together, xr.concat([x.chunk(chunks, **SKERRY) for x in each], "time"):
             assert data.v.chunks == ((days,) * files, (5,))
             np.testing.assert_allclose(data.v.map_blocks(lambda x: x - x.mean()), expected)
     for data in each:
         data.close()
+
+
+def test_files_are_members_and_segments(mesh, compat, tmp_path):
+    values = np.random.default_rng(0).random((3, 10))
+    for k, own in enumerate(values):
+        data = xr.Dataset({"v": ("time", own)}, {"time": 10.0 * k + np.arange(10)})
+        data.to_netcdf(tmp_path / f"{k}.nc")
+    paths, spectra = str(tmp_path / "*.nc"), []
+    for how in {}, SKERRY:
+        with xr.open_mfdataset(paths, **how) as data:
+            spectra.append(
+                xrft.power_spectrum(data.v, dim=["time"], chunks_to_segments=True).load()
+            )
+    xr.testing.assert_allclose(*spectra)
+    stacked = {"combine": "nested", "concat_dim": "member", "join": "override"}
+    with xr.open_mfdataset(paths, **stacked, **SKERRY) as data:
+        assert data.v.chunks == ((1, 1, 1), (10,))
+
+
+def test_arrays_that_xarray_never_chunked_join_as_numpys_do(mesh):
+    assert xr.concat([xr.DataArray(sk.ones(3), dims="x")] * 2, "x").chunks == ((6,),)
+
+
+def test_a_large_file_that_was_opened_with_time_whole_reaches_a_function_so(tmp_path):
+    values = np.arange(9e6).reshape(3000, -1)
+    xr.Dataset({"v": (("time", "x"), values)}).to_netcdf(path := tmp_path / "v.nc")
+    cores = {"input_core_dims": [["x"]], "output_core_dims": [["x"]]}
+    with sk.Mesh(2), xr.open_dataset(path, chunks={"time": -1}, **SKERRY) as data:
+        found = xr.apply_ufunc(lambda x: x - x.mean(0), data.v, dask="parallelized", **cores)
+        np.testing.assert_allclose(found[:, 0].values, values[:, 0] - values[:, 0].mean())

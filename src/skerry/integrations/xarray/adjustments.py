@@ -125,6 +125,18 @@ def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> An
     return moved
 
 
+@wraps("xarray.structure.concat:concat_vars", always=True)  # It is given a generator.
+def _join(original: Function, variables: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
+    """A file that xarray has opened as one chunk has no labels, but is a chunk of the whole."""
+    whole = original(variables := list(variables), dim, *args, **kwargs)
+    if isinstance(x := whole._data, Array) and x._is_lazy and len(variables) > 1:
+        axis = whole.get_axis_num(dim)
+        if not labels_of(x)[axis]:
+            lengths = [n for part in variables if (n := part.sizes.get(dim, 1))]
+            whole._data = x.rechunk({axis: lengths or None})
+    return whole
+
+
 @wraps("xarray:Dataset._unstack_full_reindex")
 def _unstack(original: Function, self: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
     """It only reshapes if no label is missing, which gives a view. NumPy's arrays are copied."""

@@ -11,7 +11,6 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
-from numbers import Integral
 from typing import Any
 
 from xarray import Dataset, DataTree
@@ -54,12 +53,12 @@ def is_unchanging(options: Mapping[str, Any]) -> bool:
 
 def keep_asked_chunks(group: Any, chunks: Any) -> None:
     """A file's variable gets no labels if it is one chunk, as xarray asks for that by default. But
-    a length that the user has given must outlast a join with other files."""
+    a dimension for which the user has given a length, or -1, must reach a function whole."""
     asked = chunks if isinstance(chunks, Mapping) else dict.fromkeys(group.dims, chunks)
     for variable in group.variables.values():
         if isinstance(x := variable._data, Array) and not any(labels_of(x)):
             given = (asked.get(dim) for dim in variable.dims)
-            keeps = [isinstance(n, Integral) and int(n) > 0 for n in given]
+            keeps = [n is not None and not isinstance(n, str) for n in given]
             if any(keeps):
                 labels = [(size,) if is_kept else None for size, is_kept in zip(x.shape, keeps)]
                 variable._data = set_labels(x.rechunk(None), labels)

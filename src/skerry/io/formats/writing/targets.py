@@ -103,7 +103,7 @@ class IcechunkTarget(Target):
             array = zarr.open_array(own.store, path=self._path, mode="r+")
             for index in indices:
                 array[index]
-        except icechunk.IcechunkError:
+        except (icechunk.IcechunkError, FileNotFoundError):
             return False
         return True
 

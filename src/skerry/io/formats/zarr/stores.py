@@ -422,6 +422,13 @@ def portable(array: Any) -> Any:
     from zarr.storage import StorePath
 
     store = _harmless(portable_store(_without_zarrs_caches(array.store)))
+    if references.is_icechunks(inner := _unwrapped(store)):
+        from skerry.io.formats.zarr.icechunk_copy import IcechunkCopy
+
+        with contextlib.suppress(sys.modules["icechunk"].IcechunkError):
+            # This reads only the snapshot, which a copy lacks if the repository is in memory.
+            sync((twin := IcechunkCopy.of(inner)).exists("no such node/zarr.json"))
+            store = wrapped_in(wrappers_of(store), twin)
     return placed_at(array, StorePath(store, array.path))
 
 
@@ -466,6 +473,10 @@ def _is_unfinished_zip(store: Any) -> bool:
 def can_be_sent(store: Any) -> bool:
     """False if we know that another process's copy of it would not have its contents."""
     inner, kind = _unwrapped(store), _kind(store)
+    if references.is_icechunks(inner):
+        from skerry.io.formats.zarr.icechunk_copy import IcechunkCopy
+
+        return isinstance(inner, IcechunkCopy)
     if kind == "FsspecStore":
         fs = getattr(inner.fs, "sync_fs", inner.fs)
         protocols = np.ravel(fs.protocol)
