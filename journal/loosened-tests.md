@@ -50,3 +50,4 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |
 | `write_to_an_unstacked_array_spares_its_source` | xarray 2026.12 unstacks NumPy's arrays as views, so the reference's source changed. Ours are copies, like Dask's | It compares with the source's own mean |
 | `interp_and_templates_need_no_dask` | xarray 2026.12 takes `sys.modules["dask"] = None` for an import | The import system is made not to find Dask |
+| `test_the_panels_of_a_group_by_are_sent_straight_from_the_file` | [A partly wanted chunk now counts once more](bugs/huge-chunk-copied-more-often.md), so its job was refused | Its limit has grown by that one chunk |

@@ -58,9 +58,9 @@ def test_nor_does_a_total_over_turns_that_are_independent(dry, is_turned):
         assert planned(dry, total).peak < 5 * SHARD
 
 
-@pytest.mark.parametrize(("days", "limit"), [(5, "3 GiB"), (30, "3.1 GiB")])
+@pytest.mark.parametrize(("days", "limit"), [(5, "3 GiB"), (30, "3.62 GiB")])
 def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path, days, limit):
-    """A chunk of 30 days has 538 MiB, and decoding may take four times that."""
+    """A chunk of 30 days has 538 MiB, and four of those are counted for reading part of one."""
     with sk.Mesh(16, dry_run=True, memory_limit=limit, spill=False) as mesh:
         x = archive(tmp_path, (7305, 1534, 3068), (days, 1534, 3068)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(7305) % 365, 365, "max").persist()

@@ -115,7 +115,7 @@ def test_a_folder_is_published_only_if_no_writer_was_given_up(
     monkeypatch.setattr(
         disk_tree, "_move", lambda name, *rest: (moved.append(name), move(name, *rest))
     )
-    monkeypatch.setattr(sk.Mesh, "recoveries", property(lambda _: next(counts) * recovers))
+    monkeypatch.setattr(sk.Mesh, "_turnover", property(lambda _: next(counts) * recovers))
     options = {"encoding": {"v": {"chunks": (4, 14)}}}
     xr.Dataset({"v": (("t", "x"), sk.asarray(DATA))}).to_zarr(tmp_path / "a", **options)
     assert moved.count("0") == 3 * recovers
