@@ -352,6 +352,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
 - [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
 - [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
+- [A cast to big-endian was ignored](bugs/cast-to-big-endian-is-ignored.md)
+- [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
+- [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
+- [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
+- [`RegularGridInterpolator` raised for latitudes that fall](bugs/grid-interpolator-keeps-our-array.md)
+- [A successor crashed on a checkpoint of long doubles](bugs/successor-and-long-doubles.md)
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
 - [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
 - [A save that a rerun skipped left its array in its file](bugs/skipped-save-leaves-its-array-unread.md)

@@ -8,6 +8,6 @@ Each was run once beside NumPy, on two workers. Earlier ones are in [the suspect
 | `diff(x, np.int8(2))`, and a rolling sum of `uint8` | They do not reproduce |
 | `integers * TimedeltaIndex`, and `np.maximum(x, Series)` | They raise `TypeError`, and give no value. Not fixed, and no case yet |
 | `histogram` with one edge and weights | It raises `IndexError`, where NumPy's is empty. Not fixed, and no case yet |
-| `select([b], [300], bytes)` | It wraps to 44, where NumPy raises. Not fixed, and no case yet |
-| `Timestamp + integers` | It adds ticks, where pandas raises. Not fixed, and no case yet |
+| `select([b], [300], bytes)` | [Fixed](../bugs/select-wraps-a-choice.md) |
+| `Timestamp + integers` | [Fixed](../bugs/integers-added-to-a-timestamp.md) |
 | `hypot` of a signalling `float32` NaN and infinity | Ours is infinite, as for a quiet NaN, and NumPy's is NaN. Not fixed, and no case yet |

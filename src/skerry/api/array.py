@@ -27,6 +27,7 @@ from skerry.driver import operations, powers
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.program.graph import Value
+from skerry.driver.program.program import running
 from skerry.errors import PlanError
 from skerry.layout import Placement
 from skerry.plan.operation import Rule
@@ -65,7 +66,10 @@ class Array(Handle, Methods):
 
     @property
     def dtype(self) -> np.dtype:
-        return getattr(self, "_annotated", self._spec.dtype)
+        own: np.dtype | None = getattr(self, "_annotated", None)
+        if own is None:
+            return self._spec.dtype
+        return own if own.isnative or running.program is None else own.newbyteorder("=")
 
     @property
     def ndim(self) -> int:
@@ -131,7 +135,9 @@ class Array(Handle, Methods):
     def to_numpy(self) -> np.ndarray:
         """Wait for the elements and read them. Refuses what the driver cannot hold."""
         elements = transfers.download(self._get())
-        return elements.view(self.dtype) if self.dtype.metadata else elements
+        if (own := getattr(self, "_annotated", None)) is None:
+            return elements
+        return elements.astype(own, copy=False).view(own)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
         try:

@@ -1,7 +1,7 @@
-"""A dtype's metadata, where writers look for an enumeration.
+"""A dtype's byte order, and its metadata, where writers look for an enumeration.
 
-Dtypes that differ only in that are equal to every cache. So plans and values have none. An array
-keeps its own, and passes it on through the operations that only select or move its elements.
+Plans and values have neither. An array keeps its own, and passes them on through the operations
+that only select or move its elements. Bytes are swapped only as they are read into the script.
 """
 
 from typing import TYPE_CHECKING, Any
@@ -54,14 +54,25 @@ PASSED_ON_BY = frozenset(
 
 
 def given(new: "Array", dtype: np.dtype) -> "Array":
-    """Give the metadata of `dtype` to a new array, which nobody else holds yet."""
+    """Give the order and metadata of `dtype` to a new array, which nobody else holds yet."""
     global in_use
-    if dtype.metadata and new.dtype.kind in "biufc":
-        in_use, new._annotated = True, np.dtype(new.dtype.str, metadata=dict(dtype.metadata))
+    is_swapped = not (dtype.isnative or new._is_scalar)
+    if (dtype.metadata or is_swapped) and new.dtype.kind in "biufc":
+        own = new._spec.dtype.newbyteorder() if is_swapped else new._spec.dtype
+        if dtype.metadata:
+            own = np.dtype(own.str, metadata=dict(dtype.metadata))
+        in_use, new._annotated = True, own
     return new
 
 
-def inherit(arguments: tuple[Any, ...], result: Any) -> None:
+def declared(x: Any) -> np.dtype:
+    """The dtype that the user sees. Inside an operation, `x.dtype` has the workers' byte order."""
+    return getattr(x, "_annotated", x.dtype)
+
+
+def inherit(arguments: tuple[Any, ...], result: Any, is_outermost: bool) -> None:
+    """An operation that is built from these need not keep the byte order, as a join does not."""
     if arguments and (dtype := getattr(arguments[0], "_annotated", None)) is not None:
         for x in arrays_among([result]):
-            given(x, dtype)
+            if x is not arguments[0]:
+                given(x, dtype if is_outermost else arguments[0].dtype)

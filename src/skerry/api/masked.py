@@ -183,7 +183,7 @@ def _take_blank_mask(target: Any, operands: Sequence[Any]) -> None:
 
 
 def _hide_quotients(result: Any, options: dict[str, Any]) -> None:
-    """`average` and `trapezoid` divide, which masks. The second then sums the terms that are left."""
+    """`average` and `trapezoid` divide, which masks. The second sums the terms that are left."""
     result = result[0] if isinstance(result, tuple) else result
     gaps = ~np.isfinite(result)
     if "y" in options:

@@ -184,6 +184,8 @@ def _each(
     function: Function, *args: Any, out: Any = None, where: Any = True, **options: Any
 ) -> Any:
     """Apply one of NumPy's elementwise functions. NumPy itself gives the dtypes, or the error."""
+    if function in (np.add, np.subtract):
+        _refuse_counts(args)
     is_pandas = any(isinstance(x, datetime.timedelta) and hasattr(x, "to_numpy") for x in args)
     args = tuple(_array(x) if isinstance(x, (list, tuple)) else as_numpys(x) for x in args)
     arrays = {k: x for k, x in enumerate(args) if isinstance(x, Array) or np.ndim(x)}
@@ -211,6 +213,13 @@ def _each(
     # One call reads and writes `out`, as another thread may be writing its other elements.
     np.copyto(ticks_of(out), ticks, where=where)
     return out
+
+
+def _refuse_counts(terms: Sequence[Any]) -> None:
+    """Only NumPy's times have a unit that the user chose, in which a bare number could count."""
+    has_numbers = any(isinstance(x, Array) and x.dtype.kind in "biu" for x in terms)
+    if has_numbers and any(isinstance(x, (datetime.date, datetime.timedelta)) for x in terms):
+        raise TypeError("integers have no unit of time; multiply them by a timedelta first")
 
 
 def _with_gaps(quotient: Array, operands: Sequence[Any]) -> Any:

@@ -38,12 +38,14 @@ from skerry.scipy._tables import (
     handled,
     has_ours,
     publish,
+    read,
 )
 
 # Not Akima's, whose slopes for one line depend on the largest of all the lines.
 _CLASSES = "CubicHermiteSpline CubicSpline PchipInterpolator interp1d"
 _FACTORIES = "make_interp_spline make_lsq_spline make_smoothing_spline"
 _TABLES = "BSpline PPoly interp1d"  # whose objects may be evaluated at points on a mesh
+_GRID = "RegularGridInterpolator"
 _OF_ANY_LINE = "axis", "bounds_error", "extrapolate", "fill_value", "k", "t", "x"  # attributes
 
 
@@ -188,6 +190,19 @@ def _class(kind: type) -> type:
     return ours
 
 
+def _reading(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> None:
+    """For a grid that descends, SciPy would keep our array, and give it to compiled code."""
+    original(self, *read(args), **read(kwargs))
+
+
+def _reading_class(kind: Any) -> type:
+    def __init__(self: Any, *args: Any, **kwargs: Any) -> None:
+        _reading(kind.__init__, self, *args, **kwargs)
+
+    members = {"__init__": __init__, "__doc__": kind.__doc__, "__module__": __name__}
+    return type(kind.__name__, (kind,), members)
+
+
 def _interpn(call: Call) -> Any:
     """The points go to the data. SciPy is tried on a grid's two ends, for its errors and dtype."""
     given = bound(call)
@@ -214,7 +229,8 @@ TABLE: dict[str, Handler] = {
     **each(_FACTORIES, _made),
     **each("pchip_interpolate", Lines("yi")),
 }
-publish(__name__, TABLE, dict.fromkeys(_CLASSES.split(), _class))
+publish(__name__, TABLE, dict.fromkeys(_CLASSES.split(), _class) | {_GRID: _reading_class})
+declare(__name__, "scipy.interpolate:grid", _reading, f"scipy.interpolate:{_GRID}.__init__")
 declare(
     __name__,
     "scipy.interpolate:classes",

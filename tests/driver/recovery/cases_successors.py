@@ -9,10 +9,14 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import skerry as sk
+from skerry.system.watchdog import comes_true
 from tests.support.cases import TRIGGER, case, main
+from tests.support.processes import assert_all_end
 from tests.support.scenes.jobs import busy_for, by_the_table, store
+from tests.support.scenes.mishaps import noise
 
 
 @case("promise")
@@ -189,6 +193,24 @@ def successor_spares_the_files_of_a_function_whose_result_was_persisted():
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert float(x.max()) == 2
     assert [int(np.load(f"{k}.npy").max()) for k in range(2)] == [2, 2]
+
+
+@case("promise")
+def successor_reads_a_checkpoint_of_long_doubles():
+    """recovery.md: a lost machine costs only its own share. The checkpoint holds 64-bit words, but
+    `chunks.read_alone` takes them for the elements. So the successor crashes, and all restart."""
+    data = noise(700, 500).astype(np.longdouble if TRIGGER else complex)
+    with sk.Mesh(2, machines=2, store="saves", resume="job", on_failure="recover") as mesh:
+        x = (sk.asarray(data) / 4).persist()
+        assert mesh.release()
+        x.to_numpy()
+        sk.save(sk.ones(3), "unrelated")
+        mesh.wait()
+        assert comes_true(lambda: x.sum().item() and mesh.recovery_counts["baselines"], 60)
+        (worker := psutil.Process(mesh.workers[0].pid)).kill()
+        assert_all_end([worker])
+        assert np.array_equal((x + 0).to_numpy(), data / 4)
+        assert not mesh.recovery_counts["failed successors"], mesh.recovery_counts
 
 
 if __name__ == "__main__":

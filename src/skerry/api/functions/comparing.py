@@ -66,6 +66,8 @@ def select(condlist: Sequence[Any], choicelist: Sequence[Any], /, default: Any =
         raise ValueError("select needs one or more conditions, and as many choices")
     choices = [x if np.isscalar(x) else as_array(x) for x in (*choicelist, default)]
     dtype = np.result_type(*choices)
+    if dtype.kind == "u":  # NumPy wraps a number only into a signed dtype.
+        np.array([x for x in choices if type(x) is int], dtype)
     chosen = as_array(np.asarray(default, dtype) if np.isscalar(default) else default)
     for condition, choice in zip(map(as_array, condlist[::-1]), choices[-2::-1], strict=True):
         if condition.dtype.kind != "b":

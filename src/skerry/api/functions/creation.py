@@ -73,7 +73,7 @@ def asarray(
         return dtype_metadata.given(uploaded, data.dtype)
     if obj._is_scalar:
         obj = Array(obj._get())._as_scalar(False)
-    array = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
+    array = astype(obj, dtype_metadata.declared(obj) if dtype is None else dtype, copy=bool(copy))
     if placements is not None and array.placements != tuple(placements):
         array = array.redistribute(placements)
     if copy is False and array is not obj:
@@ -86,9 +86,8 @@ def in_order(x: Array, order: str | None) -> Array:
     """`x` itself if NumPy's array would already lie in that order, and otherwise a copy."""
     if (order := checked_order(order or "K")) in "AK" or x._is_contiguous(order):
         return x
-    if x._order_is_unknown:
-        return perhaps_copied(x)
-    return copy(x, order)
+    new = perhaps_copied(x) if x._order_is_unknown else copy(x, order)
+    return dtype_metadata.given(new, dtype_metadata.declared(x))
 
 
 @operation
@@ -112,7 +111,8 @@ def astype(
     value, asked = value_of(x), np.dtype(dtype)
     dtype = operations.checked_dtype(_without_objects(value.dtype, asked))
     has_metadata = asked.metadata in (None, getattr(x, "dtype", dtype).metadata)
-    if dtype == value.dtype and has_metadata and not copy:
+    has_order = asked.isnative == getattr(x, "_annotated", dtype).isnative
+    if dtype == value.dtype and has_metadata and has_order and not copy:
         return x if isinstance(x, Array) else Array(value)
     np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
     if casting == "same_value":  # a value that would change is an error when the result is read
@@ -174,7 +174,7 @@ def full_like(
 ) -> Array:
     """By default the result lies where `x` does, so that the two combine without moving."""
     like = x if isinstance(x, Array) else np.asarray(x)
-    dtype = like.dtype if dtype is None else dtype
+    dtype = dtype_metadata.declared(like) if dtype is None else dtype
     shape = like.shape if shape is None else checked_shape(shape)
     free = placements is not None or shape != like.shape
     if free or not isinstance(x, Array) or not np.isscalar(fill_value):
@@ -262,10 +262,10 @@ def generated(
     *arguments: Any,
 ) -> Array:
     _check_device(device)
-    dtype = operations.checked_dtype(dtype)
+    asked, dtype = dtype, operations.checked_dtype(dtype)
     params = function, layout_for(shape, dtype, placements), dtype
     made = operations.apply(creation.creation, (), *params, arguments=arguments, program=running())
-    return Array(made[0])._as_scalar(False)
+    return dtype_metadata.given(Array(made[0])._as_scalar(False), asked)
 
 
 def generated_like(x: Array, dtype: np.dtype, function: Generator, *arguments: Any) -> Array:

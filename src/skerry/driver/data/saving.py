@@ -226,7 +226,13 @@ class Reread(NamedTuple):
     def task(self, spec: Spec, program: Program) -> Task:
         version, label, saved_as, _ = self
         source = store_of(program).source(version, label, _machines(program), _check(program))
-        read = partial(chunks.read_alone, source=source, saved_as=saved_as, layout=spec.layout)
+        read = partial(
+            chunks.read_alone,
+            source=source,
+            saved_as=saved_as,
+            layout=spec.layout,
+            dtype=spec.dtype,
+        )
         return Task(read, (spec,))
 
 

@@ -178,10 +178,11 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
 
 
 def read_alone(
-    worker: Worker, _: list[Any], source: Source, saved_as: Layout, layout: Layout
+    worker: Worker, _: list[Any], source: Source, saved_as: Layout, layout: Layout, dtype: np.dtype
 ) -> list[np.ndarray]:
     """This rank's shard in `layout`, which is its box of `saved_as` in another shape."""
-    out = memory.empty(layout.local_shape(worker.rank), np.dtype(source.saved.dtype))
+    out = memory.empty(layout.local_shape(worker.rank), dtype)
+    words = out.reshape(-1).view(source.saved.dtype)  # as which long doubles are checkpointed
     box, reader = saved_as.box(worker.rank), _reader(worker, source, saved_as)
     sums = list[int]()  # of the bits that are written to `out`, if it is on disk
 
@@ -189,7 +190,7 @@ def read_alone(
         if pages_of(out) and not failure_of(out):
             sums.append(spill.sum_of_bits(part))
 
-    _scatter(worker, reader, box, [(box, out.reshape(extent(box)))], note)
+    _scatter(worker, reader, box, [(box, words.reshape(extent(box)))], note)
     rooms.release()
     _seal(worker, out, sums)
     return [out]

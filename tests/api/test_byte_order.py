@@ -1,0 +1,52 @@
+"""Arrays that were asked to be big-endian, against NumPy's."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import skerry as sk
+
+DATA = np.arange(24).reshape(4, 6).astype(">f4")
+LINES = [
+    *("x", "x + 1", "x.T[1:]", "x.ravel()", "x.flatten('F')", "x.copy()", "x[[2, 0]]", "x[1, 1]"),
+    *("(x * 2).astype(x.dtype)", "x.astype('f4', copy=False)", "x.astype('>i2')", "x.sum(0)"),
+    *("xp.zeros(3, '>f8')", "xp.ones_like(x)", "xp.array(x)", "xp.asarray(x + 1, '>f4')"),
+    *("xp.ascontiguousarray(x.T)", "xp.concatenate([x])", "xp.stack([x, x])", "x.__iadd__(1)"),
+    *("xp.arange(3, dtype='>i4')", "xp.linspace(0, 1, 3, dtype='>f4')", "xp.eye(2, dtype='>f4')"),
+    *("x.__setitem__(0, x[1] * 2) or x", "xp.asarray(x).fill(3) or x", "x.view()", "x @ x.T"),
+    *("xp.where(x > 3, x, 0)", "xp.compress([True, False, True], x, 0)", "x.view('>f4')"),
+    *(
+        "d.mean('t')",
+        "d.where(d > 3)",
+        "d.rolling(t=2).sum() + 0",
+        "d.isel(t=[1]).T",
+        "d.cumsum('t')",
+    ),
+]
+
+
+@pytest.mark.parametrize("line", LINES)
+def test_the_bytes_are_numpys(mesh, line):
+    def run(xp):
+        x = xp.asarray(DATA.copy())
+        result = eval(line, {"xp": xp, "x": x, "d": xr.DataArray(x, dims=("t", "j"))})
+        return result.dtype.str, np.asarray(result).tobytes()
+
+    assert run(sk) == run(np)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "u4"])
+def test_they_cannot_be_viewed_as_another_dtype(mesh, dtype):
+    with pytest.raises(TypeError, match="native"):
+        sk.asarray(DATA).view(dtype)
+
+
+@pytest.mark.parametrize("form", ["NETCDF3_64BIT", "NETCDF4", 2, 3])
+def test_they_are_written_rightly(mesh, tmp_path, form):
+    data = np.arange(2**19).reshape(512, -1).astype(">f4")
+    dataset = xr.Dataset({"v": (("t", "j"), sk.asarray(data))})
+    if form in (2, 3):
+        dataset.to_zarr(path := tmp_path / "x.zarr", zarr_format=form)
+    else:
+        dataset.to_netcdf(path := tmp_path / "x.nc", format=form)
+    assert np.array_equal(xr.load_dataset(path).v, data)
