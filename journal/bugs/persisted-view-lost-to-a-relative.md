@@ -31,3 +31,4 @@ A write that overlaps a persisted read-only view raises if either has another dt
 ## Tests
 
 `tests/io/formats/cases_persisted_views.py`, and `test_persisted_views_follow_a_write_to_any_relative_without_the_file` in `test_persist.py` beside it.
+A tester of the fix added `slices_that_are_persisted_after_their_parent_has_gone_are_recovered_without_its_file`: `persist()` too must let go of the root.

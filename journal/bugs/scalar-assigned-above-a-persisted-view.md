@@ -1,12 +1,12 @@
 # A scalar that was assigned above a persisted view failed the mesh
 
-Kind: crash. State: fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester of [the fix that caused it](persisted-view-lost-to-a-relative.md).
 
 ## How it showed
 
-After `x[0][:500].persist()`, `x[0] = 0` failed a worker, or raised `IndexError`.
+After `x[0][:500].persist()`, `x[0] = 0` failed a worker, or raised `IndexError`. Persisted sliding windows held stray memory, with no error.
 
 ## Cause
 
@@ -23,3 +23,4 @@ None.
 ## Tests
 
 `persisted_view_of_a_row_follows_a_scalar_that_is_assigned_to_that_row`, in `tests/io/formats/cases_persisted_views.py`.
+So is `persisted_windows_of_a_slice_follow_a_scalar_that_is_assigned_to_that_slice`.

@@ -118,6 +118,10 @@ def results_that_are_always_plain_in_numpy_can_be_divided_and_logged():
     with sk.Mesh(1):
         found, expected = (np.histogram(xp.ones((4, 3)) * AREA, 5)[0] for xp in (sk, np))
         np.testing.assert_allclose(np.log(found), np.log(expected))
+        from skerry.scipy import ndimage
+
+        assert np.isinf(1 / ndimage.minimum_filter(sk.zeros((4, 3)) * AREA, 2)).all()
+        assert np.isinf(1 / np.ma.filled(sk.zeros((4, 3)) * AREA)).all()
 
 
 @case("promise")
@@ -149,6 +153,33 @@ def a_data_array_on_another_mesh_than_the_default_can_be_reindexed_and_integrate
             lambda x: x.stack(z=("t", "j"))[1:].unstack(),
         ):
             np.testing.assert_allclose(use(ours).values, use(local).values)
+
+
+@case("wrong")
+def an_anomaly_keeps_the_gaps_that_numpy_does_not_mask():
+    """P1. NumPy masks nothing here, and counts 4 gaps. Ours counts 0. Right at 444eece.
+
+    Cause: `_ufunc` makes the guessed mask of an `_Unsure` mean certain, beside a `Masked` operand.
+    """
+
+    def work(xp):
+        content = xp.asarray(HEAT) * AREA
+        anomaly = content - content.mean(0)
+        return int(np.isnan(anomaly).sum()), bool(np.isfinite(anomaly).all()), float(anomaly.max())
+
+    with sk.Mesh(1), or_refused():
+        np.testing.assert_equal(work(sk), work(np))
+
+
+@case("wrong")
+def a_mask_goes_with_its_array_to_another_mesh():
+    """P154. The sum skips the gap on one mesh, and is NaN on the other, with no refusal.
+
+    Cause: `to_device` copies only the elements.
+    """
+    with sk.Mesh(1) as first, sk.Mesh(1), or_refused():
+        flux = sk.asarray(HEAT) / AREA
+        np.testing.assert_allclose(float(flux.to_device(first).sum()), (HEAT / AREA).sum())
 
 
 if __name__ == "__main__":

@@ -72,6 +72,7 @@ def test_later_steps_mask_what_numpys_do(mesh, program, area):
     "program",
     [
         *("np.cumsum(z)", "np.sort(z)", "z.argmax()", "z @ x.T", "np.stack([z, z])", "z[0, 1]"),
+        "(y - np.cumsum(y, 0).mean(0)).max()",
         "v = x * ma(1.0); v[...] = y; v.mean(0).max()",
         *("x[...] = z", "z[0] = 1", "x += z", "np.add(z, 1, out=x)", "np.log(x, out=y)"),
         *("v = y[0]; v /= 0", "(k // ma([0, 1, 2, 3])).to_numpy()", "z.ravel('K')"),

@@ -62,6 +62,12 @@ class Masked(Array):
             return _plain(self)
         return cast(Array, np.where(self._hidden, np.asarray(fill_value, self.dtype), _plain(self)))
 
+    def to_device(self, device: Any, /, *, stream: None = None) -> Array:
+        if device is self.mesh:
+            return self
+        mask = None if self._hidden is None else self._hidden.to_device(device)
+        return cast(Array, _marked(_plain(self).to_device(device, stream=stream), type(self), mask))
+
     def __array_function__(self, func: Any, types: Any, args: Any, kwargs: Any) -> Any:
         result = super().__array_function__(func, types, args, kwargs)
         is_plain = func is np.copy and not (kwargs.get("subok") or any(args[2:]))
@@ -111,7 +117,7 @@ def without_mask(x: Any) -> Any:
 
 
 def _plain(x: Masked) -> Array:
-    return cast(Array, _on_elements(lazy.alias, x))
+    return cast(Array, _marked(_on_elements(lazy.alias, x), Array))
 
 
 def _taker(function: Function, others: list[Any]) -> Function | None:
@@ -266,8 +272,18 @@ def _ufunc(call: Function, ufunc: np.ufunc, inputs: Any, outs: Any, given: Seque
         masks = [x for x in (*_masks(inputs), _undefined(ufunc, inputs)) if x is not None]
         masks = masks or _blank_masks(inputs)
         mask = reduce(operator.or_, masks) if masks else None
+        if kind is Masked and _adds_a_guess(inputs):
+            kind = _Unsure
         results = [_filled(x, kind, mask) for x in results]
     return tuple(results) if ufunc.nout > 1 else results[0]
+
+
+def _adds_a_guess(inputs: Sequence[Any]) -> bool:
+    """Whether some element is masked only by an operand that may not be masked in NumPy."""
+    if not (guesses := _masks(x for x in inputs if type(x) is _Unsure)):
+        return False
+    known = reduce(operator.or_, _masks(x for x in inputs if type(x) is Masked), np.False_)
+    return _has_any(reduce(operator.or_, guesses) & ~known)
 
 
 def _undefined(ufunc: np.ufunc, inputs: Sequence[Any]) -> Any:

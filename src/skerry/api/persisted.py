@@ -33,15 +33,24 @@ def after_write(whole: Value, chain: Chain, old: Value, writer: Chain, new: Valu
         place = tuple(map(chunks.within, common, ours[0]))
         (box,) = operations.apply(views.assignment, operands, place)
         return operations.apply(views.arrangement, [box], tuple(map(range, box.shape)), ours[1])[0]
-    blank = operations.full_like(whole, 0)
-    if all(view.put for view in chain):
-        return taken(_put(_put(blank, chain, old), writer, new), chain)
-    if not whole.dtype == old.dtype == new.dtype:
+    if whole.dtype == old.dtype == new.dtype:
+        marks, news = (_seen(whole, chain, writer, x) for x in (operations.full_like(new, 1), new))
+        return operations.elementwise(np.where, [marks, news, old])
+    if not all(view.put for view in chain):
         raise ValueError("a persisted read-only view cannot follow this write; persist a copy")
-    marks, news = (
-        taken(_put(blank, writer, x), chain) for x in (operations.full_like(new, 1), new)
-    )
-    return operations.elementwise(np.where, [marks, news, old])
+    return taken(_put(_put(operations.full_like(whole, 0), chain, old), writer, new), chain)
+
+
+def _seen(whole: Value, chain: Chain, writer: Chain, new: Value) -> Value:
+    """The same, if all else were zeros. Only the two windows are made, as `whole` may be huge."""
+    ours, theirs = _leading(chain), _leading(writer)
+    blank, other = (operations.full_like(taken(whole, x), 0) for x in (ours, theirs))
+    window = after_write(whole, ours, blank, theirs, _put(other, writer[len(theirs) :], new))
+    return taken(window, chain[len(ours) :])
+
+
+def _leading(chain: Chain) -> Chain:
+    return list(itertools.takewhile(lambda view: view.arranges, chain))
 
 
 def stretched(new: Value, old: Value) -> Value:
@@ -71,7 +80,7 @@ def _put(whole: Value, chain: Chain, part: Value) -> Value:
 def _window(whole: Value, chain: Chain) -> tuple[views.Arrangement | None, bool]:
     """A window that holds the chain's end, or None if that is empty, and whether they are one."""
     window: views.Arrangement = tuple(map(range, whole.shape)), tuple(range(len(whole.shape)))
-    leading = list(itertools.takewhile(bool, (view.arranges for view in chain)))
+    leading = [view.arranges for view in _leading(chain)]
     for arrangement in leading:
         if not all(arrangement[0]):
             return None, False

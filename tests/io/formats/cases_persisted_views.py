@@ -347,5 +347,84 @@ def saved_arrays_that_do_not_fit_together_are_summed_in_a_rerun():
             assert np.isclose(float(sum(arrays).sum()), 6 * data.sum())
 
 
+@case("promise")
+def slices_of_a_formula_that_have_been_read_leave_room_for_the_next():
+    """P192. Each slice can be read alone, and both could at 444eece. The second raises `PlanError`.
+
+    Cause: `_store_for_tiles` in driver/data/transfers.py stores a slice for as long as it has a
+    name, and not only while it is read.
+    """
+    path = "source"
+    zarr.create_array(path, shape=(120, 200, 500), chunks=(1, 200, 500), dtype="f8")[:] = 2
+    with sk.Mesh(2, memory_limit="64 MiB", spill=False):
+        anomaly = sk.open_zarr(path) - 1
+        seasons = (anomaly[start : start + 50] for start in (0, 10))
+        for season in list(seasons) if TRIGGER else seasons:
+            assert (season.to_numpy() == 1).all()
+
+
+def _archive():
+    """Of 8 TB, none of which is on the disk."""
+    zarr.create_array("archive", shape=(10**6, 10**6), dtype=float, chunks=(100, 1000))
+    return sk.open_zarr("archive")
+
+
+@case("lost")
+def slices_that_are_persisted_after_their_parent_has_gone_are_recovered_without_its_file():
+    """P57, P28. Only `Family.leave` lets go of the root, and no member leaves after `persist()`.
+    So the whole formula stays stored, with no handle on it, and `recover()` refuses."""
+    data = _file()
+    with sk.Mesh(2) as mesh:
+        x = sk.open_zarr("source") * 2
+        north, south = x[:600], x[600:]
+        if TRIGGER:
+            x = None
+        north.persist()
+        south.persist()
+        del x
+        mesh.wait()
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        mesh.recover()
+        assert np.array_equal(south.to_numpy(), 2 * data[600:])
+
+
+@case("promise")
+def persisted_slice_of_a_huge_file_may_be_written_to_once_its_parent_is_dropped():
+    """P37, P57. `Handle._write` still puts the slice back into the root. Once that is zeros, and
+    no file, this is refused as too large, though `replace_root` would throw the result away."""
+    with sk.Mesh(2):
+        x = _archive()
+        first, _second = x[:100, :1000].persist(), x[100:200, :1000].persist()
+        if TRIGGER:
+            del x
+        first += 1
+        assert float(first.sum()) == 10**5
+
+
+@case("promise")
+def huge_file_may_be_written_to_where_a_reshaped_slice_of_it_is_persisted():
+    """P37. Unless both chains are plain windows, `after_write` puts them into zeros of the whole
+    file's size, which is refused."""
+    with sk.Mesh(2):
+        x = _archive()
+        years = x[:120, :1000].reshape(10, 12, 1000).persist(copy=TRIGGER)
+        x[0, 0] = 1
+        assert float(years.sum()) == 1
+
+
+@case("wrong")
+def persisted_windows_of_a_slice_follow_a_scalar_that_is_assigned_to_that_slice():
+    """P37. `after_write` takes the windows from `new`, which has not been broadcast."""
+    data, windows = noise(42, 1800).reshape(42, 30, 60), np.lib.stride_tricks.sliding_window_view
+    zarr.create_array("source", data=data, chunks=(8, 30, 60))
+    with sk.Mesh((2, 2)):
+        x = sk.open_zarr("source")
+        pairs = windows(x[:4], 2, axis=0).persist(copy=TRIGGER)
+        x[:4] = data[:4] = 5
+        got = pairs.to_numpy()
+        assert np.array_equal(got, windows(data[:4], 2, axis=0)), (got.shape, np.unique(got)[:5])
+
+
 if __name__ == "__main__":
     main()

@@ -283,7 +283,7 @@ def _from_workers(value: Value) -> np.ndarray:
 
     missing -= read_next()  # which first waits for the value to be computed
     if missing:
-        _store_for_tiles(value)
+        value = _stored_for_tiles(value)
         with progress.job("reading", missing * out.itemsize) as job:
             while missing:
                 missing -= (count := read_next())
@@ -292,15 +292,18 @@ def _from_workers(value: Value) -> np.ndarray:
     return whole
 
 
-def _store_for_tiles(value: Value) -> None:
+def _stored_for_tiles(value: Value) -> Value:
     """Otherwise it would be made again for every tile, unless it only shows what is stored."""
     if value.node.name is None and not value.node.step.view:
         value.program.compute([value])
-        return
+        return value
     shown = ancestors([value.node], lambda x: x.name is not None or not x.step.view)
     if any(x.name is None and not x.step.view for x in shown):
-        with contextlib.suppress(PlanError):  # With no room for it, it is only slow.
-            value.program.compute([value])
+        # A copy is freed when the read ends. With no room for one, the read is only slow.
+        with contextlib.suppress(PlanError), value.program.aside():
+            value.program.compute([own := operations.align(operations.copy(value), value.layout)])
+            return own
+    return value
 
 
 def pieces_of(value: Value) -> Iterator[tuple[int, np.ndarray]]:
