@@ -489,6 +489,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
+- [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
+- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
+- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
@@ -704,6 +707,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second read is refused because a cache has grown](bugs/cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
+- [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)

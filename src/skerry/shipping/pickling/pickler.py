@@ -427,8 +427,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reductions.logger, (obj.name, obj.getEffectiveLevel())
         elif kind is TypeVar and self._sends(obj.__module__):
             return TypeVar, (obj.__name__,)
-        elif kind is functools.cached_property:  # before Python 3.12, it has a lock
-            return kind, (obj.func,), {"attrname": obj.attrname}
+        elif kind in (functools.cached_property, functools.partialmethod):
+            return reductions.of_descriptor(obj)
         elif function := python_function_of(obj):
             return self._compiled(obj, function)
         return self._object(obj)
