@@ -472,6 +472,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
+- [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
+- [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
+- [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md)
+- [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
+- [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
 - [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
 - [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)

@@ -1,6 +1,7 @@
 """The ways in which a function may read a file that changes between two reads of its result."""
 
 import contextlib
+import ctypes
 import os
 import socket
 import socketserver
@@ -245,7 +246,16 @@ def test_a_log_does_not_make_an_input_the_functions_own(tmp_path, blocks, read):
 
 
 def test_a_worker_may_use_its_scratch_file_for_several_blocks(tmp_path):
-    opener = Opener()
-    for is_replaced in True, False, True:
-        block_during_which(opener, tmp_path / "scratch", is_replaced)
+    opener, path, libc = Opener(), tmp_path / "scratch", ctypes.CDLL(None)
+
+    def function(text):
+        if text:
+            file = libc.creat(bytes(tmp_path / "new"), 0o600)
+            libc.write(file, text, len(text)), libc.close(file)
+            libc.rename(bytes(tmp_path / "new"), bytes(path))
+        return [np.array(len(path.read_text()))]
+
+    for text in b"first", b"", b"the last":
+        time.sleep(0.03)  # The files' clock is coarse.
+        opener.call(function, [text], may_trace=False)
     assert in_two_versions([opener.inputs()]) is None

@@ -203,12 +203,11 @@ def run_abandons_its_work_when_the_script_exits_with_success():
     ends_on_sigterm_with(0)
 
 
-@known_bug
-@case("wrong")
-def file_that_is_rewritten_during_every_block_of_one_worker_has_one_version():
-    """P145. Cause: to `Opener._take`, that is just what the function's own scratch looks like."""
+def read_while_rewritten(aside):
+    """The script rewrites a table whenever a block asks it to."""
 
     def add(block):
+        aside()
         os.write(asking := os.open("asks", os.O_WRONLY), b".")
         os.read(answer := os.open("answers", os.O_RDONLY), 1)
         os.close(asking), os.close(answer)
@@ -226,6 +225,42 @@ def file_that_is_rewritten_during_every_block_of_one_worker_has_one_version():
     with sk.Mesh(1, audit=0), contextlib.suppress(*[RuntimeError] * TRIGGER):
         found = np.unique(sk.map_blocks(add, blocks(), dtype=float).persist().to_numpy())
         assert len(found) == 1, f"one array has several versions: {found}"
+
+
+@known_bug
+@case("wrong")
+def file_that_is_rewritten_beside_a_long_log_has_one_version():
+    """P145. Cause: the bytes of the log might have been the table's."""
+    read_while_rewritten(lambda: Path("log").write_text("One more block. " * 1000))
+
+
+@known_bug
+@case("wrong")
+def file_that_is_rewritten_beside_a_program_has_one_version():
+    """P145. Cause: nothing tells a worker which files its function's program has written."""
+    read_while_rewritten(lambda: subprocess.run(["true"], check=True))
+
+
+@case("promise")
+def function_may_rewrite_its_scratch_file_in_c():
+    def through_scratch(block, renames, block_id=None):
+        libc, name = ctypes.CDLL(None), f"scratch-{renames}".encode()
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        file = libc.open(name + b".new" * renames, flags, 0o600)
+        libc.write(file, str(block_id[0]).encode(), 1), libc.close(file)
+        libc.rename(name + b".new", name)
+        return block + int(Path(name.decode()).read_text())
+
+    with sk.Mesh(1, audit=0):
+        for renames in False, True:
+            x = sk.map_blocks(through_scratch, blocks(), renames, dtype=float).persist()
+            assert np.unique(x.to_numpy()).tolist() == list(range(8))
+
+
+@case("wrong")
+def file_that_is_rewritten_during_every_block_of_one_worker_has_one_version():
+    """P145. To `Opener._take`, that was just what the function's own scratch looks like."""
+    read_while_rewritten(lambda: None)
 
 
 if __name__ == "__main__":

@@ -214,22 +214,23 @@ def _duplicate(function: Function) -> Function:
     return twin
 
 
+class _Twin(type):
+    """A user's subclass has this type too, even on a worker, but behaves as any class does."""
+
+    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
+        return vars(cls).get("_skerry_call", super().__call__)(*args, **kwargs)
+
+    def __subclasscheck__(cls, other: type) -> bool:
+        return type.__subclasscheck__(cls.__mro__["_skerry_call" in vars(cls)], other)
+
+    def __instancecheck__(cls, x: Any) -> bool:
+        return issubclass(type(x), cls)
+
+
 def _made_by(wrapped: Function, compiled: type) -> type:
     """What stands for a class that cannot be changed. A call of it goes to `wrapped`."""
-
-    class Twin(type):
-        def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-            return (wrapped if cls is twin else super().__call__)(*args, **kwargs)
-
-        def __subclasscheck__(cls, other: type) -> bool:
-            return type.__subclasscheck__(compiled if cls is twin else cls, other)
-
-        def __instancecheck__(cls, x: Any) -> bool:
-            return issubclass(type(x), cls)
-
-    names = {"__module__": wrapped.__module__, "__doc__": compiled.__doc__}
-    twin: type = Twin(compiled.__name__, (compiled,), names)
-    return twin
+    names = {"__module__": wrapped.__module__, "__doc__": compiled.__doc__, "_skerry_call": wrapped}
+    return _Twin(compiled.__name__, (compiled,), names)
 
 
 def _overlay(module: ModuleType) -> ModuleType:

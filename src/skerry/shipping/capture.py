@@ -83,16 +83,19 @@ class Captured:
         original = self._original
         assert original
         blob = vars(self).get("_tried", self.blob)  # It has what earlier trials have imported.
-        trial = Trial(self.name, blob, lambda x: _pickled(original[0], self.name, x)[0])
+        stops = vars(self).setdefault("_stops", set())
+        trial = Trial(self.name, blob, lambda x: _pickled(original[0], self.name, x)[0], stops)
         try:
             with _FailingAlone(self.name):
-                return trial(*operands, **keywords)
+                result = trial(*operands, **keywords)
+            if len(trial.blobs) == 1:
+                return result
         except Exception as error:
             if len(trial.blobs) == 1 or isinstance(error, PlanError) or trial.has_changed():
                 raise
         finally:
             vars(self)["_tried"] = trial.blobs[0]
-        # The copy's older half may have lacked what an import has added, as to a registry.
+        # The copy's older half lacks what an import has added, and has other twins of all the rest.
         return self.on_trial(*operands, **keywords)
 
     def __reduce__(self) -> Any:

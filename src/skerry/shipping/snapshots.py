@@ -220,25 +220,41 @@ class _Copy(Snapshot):
 class Trial(_Copy):
     """A copy that is called on made-up data, which must reach none of the script's modules."""
 
-    def __init__(self, name: str, blob: bytes, capture: Callable[[Declared], bytes]) -> None:
+    def __init__(
+        self, name: str, blob: bytes, capture: Callable[[Declared], bytes], stops: set[str]
+    ) -> None:
         """`capture` takes the snapshot again. That is done whenever the copy is the first to import
-        a module of the user's, so that it goes on with a stand-in for that one too."""
+        a module of the user's, so that it goes on with a stand-in for that one too. `stops` has the
+        modules at which earlier trials of this function have stopped."""
         self._name, self._capture, self.blobs, self._is_tried = name, capture, [blob], False
         super().__init__(blob)
         self._stand_ins = ChainMap(self._modules)  # of each of the blobs. The latest comes first.
+        self._stops, self._was_stopped, self._functions = stops, False, [self.function]
 
     def __call__(self, /, *operands: Any, **keywords: Any) -> Any:
         with _lock:
             self._is_tried = True
             self._watch()
-            with self.entered():
-                result = self.function(*operands, **keywords)
+            try:
+                with self.entered():
+                    result = self.function(*operands, **keywords)
+            finally:
+                if self._was_stopped:
+                    self.blobs.insert(0, self._capture(self._declared))
             if self.has_changed():
                 raise RuntimeError(
                     f"one of your modules changed while {self._name} was tried, so it may hold "
                     f"made-up data. Reload it"
                 )
         return result
+
+    def _stop_at_new(self, modules: list[str]) -> None:
+        """What another thread has loaded since the snapshot has no stand-in until the next."""
+        for name in set(modules).difference(self._stops, self._stand_ins):
+            if name in sys.modules and is_users(name) and not self._declared.covers(name):
+                self._was_stopped = True
+                self._stops.add(name)
+                raise RuntimeError(f"{self._name} will be tried again, now that {name} is imported")
 
     def _watch(self) -> None:
         self.has_changed = trial_imports.watch(dict(self._stand_ins) if self._imports_own else {})
@@ -247,7 +263,7 @@ class Trial(_Copy):
         super()._enter(undo)
         if self._is_tried:
             trial_imports.surround_loads(self._loading, undo)
-            trial_imports.redirect(self._stand_ins, undo)
+            trial_imports.redirect(self._stand_ins, undo, self._stop_at_new)
             if self._imports_own:
                 trial_imports.forward(self._stand_ins, undo)
 
@@ -272,15 +288,17 @@ class Trial(_Copy):
             self._refuse(module, "without naming it in an `import` statement")
 
     def _adopt(self, loads: trial_imports.Loads) -> None:
-        digest, twins = trial_imports.digest_of, zip(self._stand_ins.maps, self.blobs, strict=True)
+        now = map(trial_imports.digest_of, self._stand_ins.maps, self._functions)
+        then = (trial_imports.digest_of(x._modules, x.function) for x in map(_Copy, self.blobs))
         try:
-            if loads.met and any(digest(x) != digest(_Copy(blob)._modules) for x, blob in twins):
+            if loads.met and list(now) != list(then):
                 self._refuse(loads.new[0], "after it has changed something which that may read")
             copy = _Copy(blob := self._capture(self._declared))
         except BaseException:  # The function may catch it, and ask for them again.
             loads.drop()
             raise
         self.blobs.insert(0, blob)
+        self._functions.insert(0, copy.function)
         self._stand_ins.maps.insert(0, copy._modules)
         self._imports_own |= copy._imports_own
 

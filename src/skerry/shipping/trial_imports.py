@@ -23,8 +23,12 @@ from skerry.shipping.pickling.namespaces import Unsent
 from skerry.shipping.pickling.owners import attributes_of, is_ordinary, is_users, package_of
 
 
-def redirect(stand_ins: ChainMap[str, ModuleType], undo: contextlib.ExitStack) -> None:
-    """The code of any of them gets the latest."""
+def redirect(
+    stand_ins: ChainMap[str, ModuleType],
+    undo: contextlib.ExitStack,
+    hear: Callable[[list[str]], None],
+) -> None:
+    """The code of any of them gets the latest. `hear` is told what its statements import."""
     thread = threading.get_ident()
 
     def on_import(
@@ -40,6 +44,7 @@ def redirect(stand_ins: ChainMap[str, ModuleType], undo: contextlib.ExitStack) -
         if not (is_by_call or any(globals is vars(x) for y in stand_ins.maps for x in y.values())):
             return module
         name = resolve_name("." * level + name, globals and globals.get("__package__"))
+        hear([name, *(f"{name}.{x}" for x in fromlist or ())])
         return stand_ins.get(name if fromlist else package_of(name), module)
 
     def on_import_module(
@@ -141,14 +146,22 @@ def surround_loads(
 class _WithCaches(Digester):
     def _code(self, x: Any) -> Any:
         if type(x) is memos.CACHED:
-            return self._each(x.__wrapped__, *memos.all_entries_of(x))
+            entries = (own for own in memos.all_entries_of(x) if not _is_constant(own[-1]))
+            return self._each(x.__wrapped__, *entries)
         return super()._code(x)
 
 
-def digest_of(stand_ins: Mapping[str, ModuleType]) -> bytes:
+def _is_constant(x: Any) -> bool:
+    """It cannot have been changed since it was cached, so a new call would give it too."""
+    if type(x) is tuple:
+        return all(map(_is_constant, x))
+    return x is None or type(x) in (bool, int, float, complex, str, bytes)
+
+
+def digest_of(stand_ins: Mapping[str, ModuleType], function: Any) -> bytes:
     held = (x for name in sorted(stand_ins) for x in vars(stand_ins[name]).items())
     sent = [(name, x) for name, x in held if is_ordinary(name) and type(x) is not Unsent]
-    return _WithCaches(stand_ins).digest(sent)
+    return _WithCaches(stand_ins).digest([sent, function])
 
 
 def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
@@ -161,7 +174,7 @@ def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
     ]
 
     def digest() -> bytes:
-        return Digester(stand_ins).digest([attributes_of(x).get(name) for x, name in sent])
+        return _WithCaches(stand_ins).digest([attributes_of(x).get(name) for x, name in sent])
 
     before = digest()
     return lambda: digest() != before

@@ -15,7 +15,7 @@ _WORDS = (
     b"function or to find its dtype. If a library must first be set up, call your setup= in the "
     b"script too. Or else state the dtype, and use sk.Mesh(..., audit=0)"
 )
-_caller = ContextVar("caller", default=0)  # the process that is making a guarded call
+caller = ContextVar("caller", default=0)  # the process that is making a guarded call
 _calls: list[None] = []
 _lock, _undo = threading.RLock(), contextlib.ExitStack()
 
@@ -28,7 +28,7 @@ class _StreamFunctions(ctypes.Structure):
 def guarded() -> Iterator[None]:
     """Meanwhile `os._exit(0)` raises `SystemExit`. C's `exit`, which Fortran's STOP calls, cannot
     be survived, but it says why the script has ended and gives status 1."""
-    token = _caller.set(os.getpid())
+    token = caller.set(os.getpid())
     try:
         with _lock:
             _calls.append(None)
@@ -40,7 +40,7 @@ def guarded() -> Iterator[None]:
             _calls.pop()
             if not _calls:
                 _undo.close()
-        _caller.reset(token)
+        caller.reset(token)
 
 
 def _arm() -> None:
@@ -53,7 +53,7 @@ def _arm() -> None:
 
 
 def _exit(original: Callable[[int], None], status: int) -> None:
-    if _caller.get() == os.getpid():
+    if caller.get() == os.getpid():
         if not status:
             raise SystemExit(status)
         with contextlib.suppress(OSError):
@@ -64,10 +64,11 @@ def _exit(original: Callable[[int], None], status: int) -> None:
 @functools.cache
 def _last_words() -> tuple[ctypes.CDLL, list[c_void_p]]:
     """A handler of `exit` cannot be taken back. Nor can it be in Python, whose lock another thread
-    may hold for good. So each reads from a stream, which makes its call only if it is empty."""
+    may hold for good. So each reads from a stream, which makes its call only if it is empty.
+    A second `exit` changes the status, and goes on with the older handlers, such as HDF5's."""
     libc, streams = ctypes.CDLL(None), []
     libc.fopencookie.restype = libc.strdup.restype = c_void_p
-    for call, argument in (libc["_exit"], 1), (libc.warnx, libc.strdup(_WORDS)), (libc.fflush, 0):
+    for call, argument in (libc.exit, 1), (libc.warnx, libc.strdup(_WORDS)), (libc.fflush, 0):
         functions = _StreamFunctions(read=ctypes.cast(call, c_void_p))
         streams.append(stream := c_void_p(libc.fopencookie(c_void_p(argument), b"r", functions)))
         libc.ungetc(0, stream)

@@ -47,8 +47,8 @@ _AT_FDCWD, _LONGEST_PATH = -100, 4096
 
 
 class Counts(NamedTuple):
+    written: int  # bytes
     reads: int
-    writes: int
 
 
 def count_of_calls(whose: Literal["self", "thread-self"]) -> Counts:
@@ -56,7 +56,7 @@ def count_of_calls(whose: Literal["self", "thread-self"]) -> Counts:
     with contextlib.suppress(OSError, TypeError):
         descriptor = os.open(f"/proc/{whose}/io", os.O_RDONLY)
         try:
-            return Counts(*map(int, os.read(descriptor, 512).split()[5:8:2]))
+            return Counts(*map(int, os.read(descriptor, 512).split()[3:6:2]))
         finally:
             os.close(descriptor)
     return Counts(0, 0)

@@ -16,6 +16,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from skerry.errors import Unwinding
+from skerry.system import exits
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
@@ -128,6 +129,7 @@ class _Carrier(NamedTuple):
     lock: Any
 
     def __call__(self, number: int, frame: FrameType | None) -> None:
+        token = exits.caller.set(0)  # The script's own handler may end it, even in an audit.
         try:
             self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
         except BaseException as error:
@@ -136,6 +138,8 @@ class _Carrier(NamedTuple):
             if is_carried:
                 raise raised from None
             raise
+        finally:
+            exits.caller.reset(token)
 
     def is_spent(self) -> bool:
         return not self.lock._is_owned()

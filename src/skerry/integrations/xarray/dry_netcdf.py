@@ -19,18 +19,30 @@ from skerry.io.formats.netcdf.extents import Extent
 from skerry.io.formats.writing.targets import NetcdfTarget
 from skerry.units import MiB
 
+_ROUNDING = "least_significant_digit", "significant_digits"  # The library must do that itself.
+
 
 def plan_workers_part(call: dict[str, Any]) -> list[Any]:
     """It returns the arrays that are left, which would go through the driver."""
     path, left = call.get("filepath") or call["path_or_file"], []
     engine = call["engine"] or get_default_netcdf_write_engine(path, call["format"])
     for name, variable, unlimited in _variables_in(call):
-        if engine == "scipy" or type(x := variable.data) is not Array or x.nbytes < MiB:
+        if engine == "scipy" or not isinstance(x := variable.data, Array) or x.nbytes < MiB:
             left.append(array_in([variable]))
             continue
         x = (variable := encode_cf_variable(variable, name=name)).data
+        if engine == "netcdf4" and any(variable.encoding.get(key) is not None for key in _ROUNDING):
+            left.append(x)
+            continue
+        is_classic = "NETCDF3" in (format := str(call["format"]).upper())
+        is_narrowed = (is_classic or "CLASSIC" in format) and x.dtype.kind in "iu"
+        is_rare = variable.encoding.get("compression") not in (None, "zlib", "gzip")
+        # The real writer decides these by the file that the library has made.
+        if is_narrowed or is_rare or x.dtype.metadata or (is_classic and unlimited):
+            x._program.ledger.bounds += 1
+            left.append(x)
         target = NetcdfTarget(path, 0, Extent(0, 0, x.dtype), x.shape)
-        if "NETCDF3" not in str(call["format"]).upper():
+        if not is_classic:
             target.grain = _chunks_of(variable, unlimited, engine) or target.grain
         with dry_run.part_of_a_write():
             write_by_workers(x, target, tuple(map(range, x.shape)))

@@ -26,10 +26,11 @@ _REFORM = 1582  # the last year in which the standard calendar differs from the 
 
 def check_zarr(store: Any, variables: Mapping[Any, Variable]) -> None:
     """For encoded variables that xarray is about to write. An old array keeps all attributes."""
-    stored = {name: dict(array.attrs) for name, array in store.arrays()}
+    arrays = dict(store.arrays())
+    stored = {name: dict(array.attrs) for name, array in arrays.items()}
     _compare(_attributes_of(variables), stored)
     for name in filter(stored.__contains__, variables):
-        _check_sign(name, variables[name], stored[name])
+        _check_sign(name, variables[name], stored[name], arrays[name].dtype)
 
 
 @contextlib.contextmanager
@@ -47,7 +48,7 @@ def kept_in_netcdf(store: Any, variables: Mapping[Any, Variable]) -> Iterator[di
         _compare({name: meant[name] for name in old}, stored)
         for name in again:
             _check_gaps(name, given[name], stored[name])
-            _check_sign(name, given[name], stored[name])
+            _check_sign(name, given[name], stored[name], old[name].dtype)
             _check_kinds(name, given[name], stored[name], old[name].encoding.get("dtype"))
 
 
@@ -109,13 +110,17 @@ def _check_gaps(name: object, variable: Variable, stored: _Attributes) -> None:
             raise _misread(name, "_FillValue", fill, next(iter(known), None))
 
 
-def _check_sign(name: object, variable: Variable, stored: _Attributes) -> None:
+def _check_sign(name: object, variable: Variable, stored: _Attributes, old: np.dtype) -> None:
     """Likewise. Integers without their highest bit are the same, signed or not."""
     dtype, marks = variable.dtype, [x.get("_Unsigned") for x in (variable.attrs, stored)]
     kinds = {"true": "u", b"true": "u", "false": "i", b"false": "i"}
     differs = dtype.kind in "iu" and len({kinds.get(x or "", dtype.kind) for x in marks}) > 1
-    if differs and _any(variable.data.astype(f"i{dtype.itemsize}") < 0):
-        raise _misread(name, "_Unsigned", *marks)
+    is_marked = dtype.kind in "iu" and kinds.get(marks[0] or "", dtype.kind) != dtype.kind
+    is_resized = is_marked and (old.kind not in "iu" or old.itemsize != dtype.itemsize)
+    if (differs or is_resized) and _any(variable.data.astype(f"i{dtype.itemsize}") < 0):
+        raise (
+            _misread(name, "_Unsigned", *marks) if differs else _misread(name, "dtype", dtype, old)
+        )
 
 
 def _check_kinds(name: object, variable: Variable, stored: _Attributes, dtype: Any) -> None:

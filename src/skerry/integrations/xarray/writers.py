@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
+import numpy as np
 import xarray
 from xarray.backends.common import BackendArray, _normalize_path
 from xarray.backends.zarr import _choose_default_mode
@@ -108,6 +109,13 @@ def _spare_sources(datasets: Any, *locations: str) -> None:
             variable.load()
 
 
+def _coordinates_in(data: Any) -> set[str]:
+    """With their bounds, which xarray opens as data."""
+    coords = [pair for node in _nodes_of(data) for pair in node.coords.variables.items()]
+    bounds = (x.attrs.get(key) for _, x in coords for key in ("bounds", "climatology"))
+    return {name for name, _ in coords} | {name for name in bounds if isinstance(name, str)}
+
+
 def _shared_in(data: Any) -> set[str]:
     """The variables that other jobs may be writing too: coordinates, and such as their bounds."""
     return {
@@ -160,7 +168,7 @@ def _write_at(
     replacing.recover(target)
     store = transaction.MetadataLast(place.store, () if mode == "w-" else _shared_in(data))
     store.is_template, call["storage_options"] = not call["compute"], None
-    store.coordinates = {name for node in _nodes_of(data) for name in node.coords}
+    store.coordinates = _coordinates_in(data)
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)
         _refuse_to_clear_saves(target)
@@ -193,6 +201,10 @@ def _refuse_to_clear_saves(target: Any) -> None:
         )
 
 
+def _is_a_disk(name: str) -> bool:
+    return name == kinds.INSIDE or bool(kinds.STAND_IN.fullmatch(name))
+
+
 def _holds_saves(tree: Any, folder: str) -> bool:
     """At any depth, but not among an array's chunks, nor beyond a link, which alone would go."""
     from skerry.io.formats.zarr.publish.tree import is_ours, join
@@ -203,12 +215,11 @@ def _holds_saves(tree: Any, folder: str) -> bool:
     with contextlib.suppress(ValueError, TypeError, OSError):  # Damaged metadata may be replaced.
         own = tree.read(join(folder, "zarr.json")) if "zarr.json" in names else None
         if ".zarray" in names or "shape" in json.loads(own or "{}"):
-            return False
+            names = list(filter(_is_a_disk, names))
     for name in set(names) - set(stores.METADATA):
-        is_disk = name == kinds.INSIDE or kinds.STAND_IN.fullmatch(name)
         is_link = root and os.path.islink(os.path.join(root, folder, name))
         with contextlib.suppress(PermissionError):
-            if (is_disk or not (is_link or is_ours(name))) and _holds_saves(
+            if (_is_a_disk(name) or not (is_link or is_ours(name))) and _holds_saves(
                 tree, join(folder, name)
             ):
                 return True
@@ -315,6 +326,28 @@ def _encode(original: Function, self: Any, variable: Any, name: Any = None) -> A
     if is_writing.get() or array_in([variable]) is not None:
         return checked_for_encoding(packed, name, variable.encoding)
     return packed
+
+
+@wraps(*(f"xarray.coding.times:CF{x}Coder.encode" for x in ("Datetime", "Timedelta")), always=True)
+def _encode_times(original: Function, self: Any, variable: Any, name: Any = None) -> Any:
+    """It would cast each of Dask's blocks to the stored integers, before they could be checked."""
+    stored = variable.encoding.get("dtype")
+    is_lazy = is_writing.get() and is_dasks(variable._data) and variable.dtype.kind in "mMO"
+    if not (is_lazy and np.dtype(stored).kind in "iu"):
+        return original(self, variable, name)
+    (wide := variable.copy(deep=False)).encoding["dtype"] = np.dtype(np.int64)
+    (encoded := original(self, wide, name)).encoding["dtype"] = stored
+    return encoded
+
+
+@wraps("xarray.backends.netcdf3:encode_nc3_variable", always=True)
+def _for_netcdf_3(original: Function, var: Any, *args: Any, **kwargs: Any) -> Any:
+    """A negative number that stands for an unsigned one would mean another in fewer bits."""
+    is_unsigned = var.dtype == "i8" and str(var.attrs.get("_Unsigned")) == "true"
+    if is_unsigned and (is_writing.get() or array_in([var]) is not None):
+        data = checked(var.data.astype("u8"), np.dtype("i4"), f"a variable over {var.dims}")
+        var = var.to_base_variable().copy(deep=False, data=data)
+    return original(var, *args, **kwargs)
 
 
 @wraps("xarray.backends.common:AbstractWritableDataStore.set_variables", always=True)

@@ -7,7 +7,8 @@ is *unversioned*: only one read may depend on it.
 
 What the function itself writes is no input. Python reports its own writes. Nobody reports those of
 C or another program, so such a file counts as *scratch* only if a single worker has opened it, and
-every version that it met had come about during one of its own blocks.
+every version that it met had come about during one of its own blocks. Unless that started a
+program, it must have written as many bytes as the file has.
 """
 
 import contextlib
@@ -117,6 +118,13 @@ class _Block:
     updated: set[str] = field(default_factory=set)  # read, and then written
     has_connected: bool = False
     has_started: bool = False  # another process
+    written: int = 0  # bytes, by its own thread
+
+    def may_have_made(self, path: str) -> bool:
+        size = 0
+        with contextlib.suppress(OSError):  # It may have holes.
+            size = min((status := os.stat(path)).st_size, 512 * status.st_blocks)
+        return self.has_started or self.written >= max(1, size)
 
     def note(self, path: str, flags: int) -> None:
         was_read = not self.opened.get(path, _WRITES) & _WRITES
@@ -188,6 +196,7 @@ class Opener:
         by_us, by_all = after.reads - before.reads, count_of_calls("self").reads - by_all
         counts = len(block.opened), max(0, by_us - 1), by_all > by_us + 2
         self._has_unnamed |= block.has_connected
+        block.written = after.written - before.written
         if may_trace and any(counts[1:]) and not (counts in self._in_python or self._has_unnamed):
             again = functools.partial(_repeats_afresh, function, operands, results)
             trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
@@ -201,10 +210,10 @@ class Opener:
                 if not os.path.isdir(path):  # Imports list folders too.
                     block.note(path, flags)
             block.stamps = stamps
-        self._take(block, since, block.has_started or after.writes > before.writes)
+        self._take(block, since)
         return results
 
-    def _take(self, block: _Block, since: int, may_have_written: bool) -> None:
+    def _take(self, block: _Block, since: int) -> None:
         self._updated |= block.updated
         for path, flags in block.opened.copy().items():
             if not _is_data(path):
@@ -216,7 +225,7 @@ class Opener:
             is_edited = flags & os.O_RDWR and is_same_file and has_changed
             if is_written := flags & _WRITES or is_edited:
                 self._written.add(path)
-            elif may_have_written and met.is_since(since):
+            elif met.is_since(since) and block.may_have_made(path):
                 self._made[path] = left
             elif self._made.get(path) != met:
                 self._found.add(path)

@@ -1,5 +1,7 @@
 """zarr casts what it is given, and some of its filters narrow that again. Either may wrap it."""
 
+import base64
+import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -7,6 +9,8 @@ from typing import Any
 import numpy as np
 
 from skerry.io.formats.writing.narrowing import RangeCheck, check_fits, pieces_of
+
+_SLACK = 1e-3  # of the largest value, by which those beside a gap may be rounded
 
 
 @dataclass(frozen=True)
@@ -26,21 +30,81 @@ def has_filters(target: Any) -> bool:
 def assign(array: Any, key: Any, values: Any) -> None:
     """`array[key] = values`, for slices. It raises `ValueError` if any would be lost."""
     check_fits(values, array.dtype, repr(array.name))
-    may_not_add_up = False
+    may_not_add_up, narrowing = False, []
     for name, given in _filters_of(array):
-        stored, is_packed = given.get("astype") or given.get("encode_dtype"), "scale" in given
+        dtype = np.dtype(given.get("dtype") or array.dtype)
+        stored = np.dtype(given.get("astype") or given.get("encode_dtype") or dtype)
         if name == "delta":
-            dtype = np.dtype(given.get("dtype", array.dtype))
-            may_not_add_up |= dtype.kind == "f" or dtype != (stored or dtype)
-        elif stored and name in ("fixedscaleoffset", "astype", "quantize"):
-            check = RangeCheck(np.dtype(stored), f"through {name}, {array.name!r}", is_packed)
-            for piece in pieces_of(values):
-                with np.errstate(all="ignore"):
-                    check((piece - given["offset"]) * given["scale"] if is_packed else piece)
+            may_not_add_up |= dtype.kind == "f" or dtype != stored
+        elif name in ("fixedscaleoffset", "astype", "quantize"):
+            check = RangeCheck(stored, f"through {name}, {array.name!r}", "scale" in given)
+            narrowing.append((check, given))
+    if narrowing:
+        _check_all(values, narrowing)
+        try:
+            _check_all(np.array(array.fill_value or 0, array.dtype), narrowing)
+        except ValueError:  # The unwritten part of a chunk goes through the filters too.
+            if array.ndim and (around := _with_rest_of_chunks(array, key, values)):
+                _check_all(around[1], narrowing)
     if may_not_add_up and array.ndim:
         _assign_differences(array, key, values)
     else:
         array[key] = values
+
+
+def _with_rest_of_chunks(array: Any, key: Any, values: Any) -> tuple[Any, Any] | None:
+    """The box of the chunks that an assignment touches, and what it is to hold."""
+    sides = [slice(None)] * array.ndim if key is ... else key
+    window = [range(size)[side] for size, side in zip(array.shape, sides, strict=True)]
+    if not all(window):
+        return None
+    box = tuple(slice(x[0] // n * n, (x[-1] // n + 1) * n) for x, n in zip(window, array.chunks))
+    within = tuple(slice(x.start - s.start, x.stop - s.start, x.step) for x, s in zip(window, box))
+    (meant := array[box])[within] = values
+    return box, meant
+
+
+def _check_all(values: Any, narrowing: list[tuple[RangeCheck, Any]]) -> None:
+    for piece in pieces_of(values):
+        for check, given in narrowing:
+            piece = _filtered(piece, check, given)
+
+
+@np.errstate(all="ignore")
+def _filtered(piece: np.ndarray, check: RangeCheck, given: Any) -> np.ndarray:
+    """What one filter gives to the next. It scales in its own dtype, where integers may wrap."""
+    if "scale" not in given:
+        return check(piece).astype(check.stored)
+    piece = piece.astype(given.get("dtype") or piece.dtype, copy=False)
+    scaled = (piece - given["offset"]) * given["scale"]
+    if piece.dtype.kind == "f":
+        return np.rint(check(scaled)).astype(check.stored)
+    meant = check((piece.astype(np.longdouble) - given["offset"]) * given["scale"])
+    stored = np.around(scaled).astype(check.stored)
+    for lost in piece[~np.isclose(stored, meant, rtol=1e-3, atol=1)]:
+        raise ValueError(
+            f"{check.label} cannot hold {lost}, which wraps in {piece.dtype} as it is scaled. Give "
+            f"the filter floats for its offset and scale"
+        )
+    return stored
+
+
+def _fills_of(array: Any) -> list[float]:
+    """The numbers that stand for gaps. In Zarr 3, xarray keeps a float's bytes as text."""
+    given = [array.fill_value, array.attrs.get("missing_value"), array.attrs.get("_FillValue")]
+    with contextlib.suppress(TypeError, ValueError):
+        given[-1] = np.frombuffer(base64.b64decode(given[-1]), "<f8")
+    return [x for own in map(np.ravel, given) if own.dtype.kind in "iuf" for x in own if x]
+
+
+@np.errstate(all="ignore")
+def _spoilt(found: np.ndarray, meant: np.ndarray, fills: list[float]) -> np.ndarray:
+    """Differences of floats may round, but a gap must stay one, and not swamp what follows it."""
+    spoilt = np.isfinite(found) != (is_finite := np.isfinite(meant))
+    if (gaps := is_finite & np.isin(meant, np.array(fills).astype(meant.dtype))).any():
+        slack = _SLACK * np.abs(meant).max(where=is_finite & ~gaps, initial=0)
+        spoilt |= np.where(gaps, found != meant, np.abs(found - meant) > slack)
+    return spoilt
 
 
 def _filters_of(array: Any) -> Iterator[tuple[str, Any]]:
@@ -55,13 +119,9 @@ def _assign_differences(array: Any, key: Any, values: Any) -> None:
     whole chunks are read back, and compared with what the other filters alone would give."""
     import zarr
 
-    sides = [slice(None)] * array.ndim if key is ... else key
-    window = [range(size)[side] for size, side in zip(array.shape, sides, strict=True)]
-    if not all(window):
+    if not (around := _with_rest_of_chunks(array, key, values)):
         return
-    box = tuple(slice(x[0] // n * n, (x[-1] // n + 1) * n) for x, n in zip(window, array.chunks))
-    within = tuple(slice(x.start - s.start, x.stop - s.start, x.step) for x, s in zip(window, box))
-    (meant := array[box])[within] = values
+    box, meant = around
     named = list(_filters_of(array))
     if others := [x for x, (name, _) in zip(array.filters, named, strict=True) if name != "delta"]:
         how = {"filters": others, "compressors": None, "zarr_format": array.metadata.zarr_format}
@@ -70,7 +130,7 @@ def _assign_differences(array: Any, key: Any, values: Any) -> None:
     types = (x.get("astype") or x.get("dtype") for name, x in named if name == "delta")
     is_rounded = all(np.dtype(x or array.dtype).kind == "f" for x in types)
     found = array[box]
-    for lost in meant[np.isfinite(found) != np.isfinite(meant) if is_rounded else found != meant]:
+    for lost in meant[_spoilt(found, meant, _fills_of(array)) if is_rounded else found != meant]:
         raise ValueError(
             f"the Delta filter of {array.name!r} cannot hold {lost} beside its neighbours. Write "
             f"the array anew, with a wider astype or without that filter"

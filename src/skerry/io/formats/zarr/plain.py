@@ -24,11 +24,11 @@ _Chunks = dict[Part, tuple[Box, Box]]  # by their places in one file; see `chunk
 
 
 class PlainZarr(ZarrFile):
-    more_copies = 0
-
     def __init__(self, array: Any, encoding: Encoding) -> None:
         super().__init__(array)
         self._encoding = encoding
+        # These cannot inflate into a buffer that they are given.
+        self.more_copies = sum(codec.name in ("gzip", "zlib") for codec in encoding.pipeline)
         self._stamps: dict[Part, int] = {}  # of what has just been read, if they came with it
 
     @functools.cached_property

@@ -1,0 +1,22 @@
+# A dry run plans some NetCDF variables otherwise than they are written
+
+Kind: promise. State: partly fixed.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+`plan_workers_part` chose its own way to write dates, rounded and enumerated variables, and NetCDF 3's records and integers. Its figures were not the real run's, and were not marked as bounds.
+
+## Fix
+
+Dates are encoded and planned as numbers are, and rounded variables go through the driver. Where the real writer decides by the file, both ways are counted, as an upper bound.
+
+## Still failing
+
+A variable that `mode="a"` writes over keeps its old chunks, but is planned as a new one. The file may not exist yet in a dry run, and no bound holds for every shape of chunk. Nothing was tried.
+The tester also saw too low a figure for h5netcdf's chunks that are longer than an unlimited dimension, which has no case.
+
+## Tests
+
+`tests/io/formats/cases_filters_and_bounds.py`, in which `a_dry_run_has_the_figures_of_a_netcdf_variable_that_is_written_over` fails.
