@@ -346,6 +346,15 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
 - [A persisted array still needs its file](bugs/persist-is-a-cache.md)
 - [A persisted view went back to its file](bugs/persisted-view-lost-to-a-relative.md).
+- [A scalar that was assigned above a persisted view failed the mesh](bugs/scalar-assigned-above-a-persisted-view.md)
+- [A finalizer read zeros for the parent of a persisted slice](bugs/finalizer-reads-a-blank-parent.md)
+- [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
+- [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
+- [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
+- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
+- [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
+- [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
+- [A save that a rerun skipped left its array in its file](bugs/skipped-save-leaves-its-array-unread.md)
 - [`persist()` left a variable that had no chunks in its file](bugs/persist-leaves-a-plain-variable.md)
 - [Under a Dask `Client`, a delayed write that is computed again reports the earlier outcome](bugs/stale-outcome-under-a-client.md). **Partly fixed.**
 - [A store that was unmounted was taken for a new one](bugs/unmounted-store-taken-for-new.md)
@@ -695,6 +704,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A second read is refused because a cache has grown](bugs/cache-taken-for-a-change.md)
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
+- [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)
