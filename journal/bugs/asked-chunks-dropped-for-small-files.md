@@ -1,6 +1,6 @@
 # Daily files that were opened in chunks of a day became one chunk
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,6 +13,12 @@ After `open_mfdataset(..., chunks={"time": 1})`, a function was given all days a
 The wrappers of the openers and of `chunk` know what the user asked for. They label each dimension that was given a length, or -1. At first -1 was left out, and a file of over 64 MiB that was opened so was cut along that dimension for `apply_ufunc`.
 To label every such variable would have `to_zarr` write a whole file as one chunk. So with no `chunks=` it is xarray's join that labels its own dimension, with one chunk for each part. That also gives xrft its segments.
 Only arrays that xarray has opened or chunked are joined so. Those that a user has wrapped stand for NumPy's.
+
+## Still failing
+
+Parts of over 64 MiB, with no chunks of their own and none asked for, still join into one chunk: `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.
+Labelling those too was tried. With two files of 96 MB under a limit of 64 MiB, `to_zarr` then spilled everything where it had streamed, and `apply_ufunc` with a core dimension was refused.
+It needs a label that only functions of blocks see, and writers do not.
 
 ## Cost
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 OPENING = f"""
-import ctypes, os, signal, sys, threading, time
+import ctypes, itertools, operator, os, signal, sys, threading, time
 import numpy as np, skerry as sk
 TRIGGER, script = {TRIGGER}, os.getpid()
 """
@@ -117,7 +117,9 @@ def child_that_a_library_forks_in_c_ends_with_its_own_status():
     job = """
 def step(block):
     libc = ctypes.PyDLL(None)
-    child = (libc.fork if TRIGGER else os.fork)() or libc.exit(0)
+    # The child runs no Python, where it might wait for ever to hand the lock to another thread.
+    forks = filter(None, map(operator.call, [libc.fork if TRIGGER else os.fork]))
+    child = next(itertools.chain(forks, map(libc.exit, [0])))
     return block + os.waitpid(child, 0)[1]
 with sk.Mesh(1):
     print(float(sk.map_blocks(step, sk.ones(4), dtype=float).max()))

@@ -98,7 +98,7 @@ def _daily_files(has_time):
 
 @case("wrong", seconds=60)
 def a_function_gets_one_day_of_files_whose_time_is_a_scalar():
-    """xarray.md: files join into one chunk "unless you give a length in `chunks=`". Plain use.
+    """P79. Plain use.
 
     Daily maps with no dimension of time are opened with `concat_dim="time", chunks={"time": 1}`.
     They become one chunk, so `map_blocks` sees all days at once. Dask gives it one.
@@ -113,6 +113,18 @@ def a_function_gets_one_day_of_files_whose_time_is_a_scalar():
             data = xr.open_mfdataset("?.nc", **how, **manager)
             found = data.v.map_blocks(lambda x: x - x.mean()).values
             assert_allclose(found, values - values.mean(1, keepdims=True))
+
+
+@known_bug
+@case("wrong", seconds=90)
+def a_function_gets_one_of_several_large_files_that_were_given_no_chunks():
+    """P79. Cause: `_join` in integrations/xarray/adjustments.py labels only small parts."""
+    for k in range(2):
+        values = np.full((1, 2**23 + 1 if TRIGGER else 2), float(k))
+        xr.Dataset({"v": (("time", "x"), values)}, {"time": [k]}).to_netcdf(f"{k}.nc")
+    with sk.Mesh(1):
+        found = xr.open_mfdataset("?.nc", **SKERRY).v.map_blocks(lambda x: x - x.mean())
+        assert_array_equal(found[:, 0], [0, 0])
 
 
 def _colleague(line):

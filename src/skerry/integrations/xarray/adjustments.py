@@ -44,6 +44,7 @@ from skerry.integrations.xarray.writers import staging_writer
 
 _OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
 _FEW_SHIFTS = 32  # steps, up to which a gap is filled where it lies
+_LARGEST_PART = 2**26  # bytes. As one chunk, a larger file could no longer be streamed.
 
 # Set while a package gives `apply_ufunc` a `dask=` that does not suit our arrays.
 dask_mode: ContextVar[str | None] = ContextVar("dask_mode", default=None)
@@ -131,7 +132,7 @@ def _join(original: Function, variables: Any, dim: Any, *args: Any, **kwargs: An
     whole = original(variables := list(variables), dim, *args, **kwargs)
     if isinstance(x := whole._data, Array) and x._is_lazy and len(variables) > 1:
         axis = whole.get_axis_num(dim)
-        if not labels_of(x)[axis]:
+        if not labels_of(x)[axis] and all(part.nbytes <= _LARGEST_PART for part in variables):
             lengths = [n for part in variables if (n := part.sizes.get(dim, 1))]
             whole._data = x.rechunk({axis: lengths or None})
     return whole
