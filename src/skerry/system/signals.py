@@ -17,6 +17,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from skerry.errors import Unwinding
+from skerry.system import exits
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
@@ -136,6 +137,7 @@ class _Carrier(NamedTuple):
     def __call__(self, number: int, frame: FrameType | None) -> None:
         if _has_just_entered(frame):
             return send_again(number)
+        token = exits.caller.set(0)  # The script's own handler may end it, even in an audit.
         try:
             self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
         except BaseException as error:
@@ -144,6 +146,8 @@ class _Carrier(NamedTuple):
             if is_carried:
                 raise raised from None
             raise
+        finally:
+            exits.caller.reset(token)
 
     def is_spent(self) -> bool:
         return not self.lock._is_owned()
