@@ -18,7 +18,6 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.disks.hurry import Hurry
 from skerry.io.store.disks.stalls import HUNG_AFTER
 from skerry.io.store.format.grids import grid_for
 from skerry.io.store.homes import Homes
@@ -33,11 +32,10 @@ LARGE = (1200, 1500)  # 14 MB
 
 
 def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monkeypatch):
-    begin, finish, wait_for = Draft.begin, Draft.finish, Hurry.wait_for
+    begin, finish = Draft.begin, Draft.finish
 
     def begin_and_pause(*arguments):
         begin(*arguments)
-        monkeypatch.setattr(Hurry, "wait_for", wait_for)
         server.send_signal(signal.SIGSTOP)
 
     def lose_and_finish(draft):
@@ -51,8 +49,6 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
     with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
         mesh._store._scrubber.stop()  # the save itself must make two copies
         server = mesh._store._servers["machine-2"]
-        # A disk that was slow even before the pause would be given no files.
-        monkeypatch.setattr(Hurry, "wait_for", lambda hurry, disk, call: call())
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
         monkeypatch.setattr(Draft, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)), "x")
