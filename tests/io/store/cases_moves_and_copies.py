@@ -163,7 +163,7 @@ def disk_that_was_moved_to_another_folder_stands_in_for_an_absent_one():
             assert gives("x", x), loaded("x")
 
 
-@case("promise", seconds=300)
+@case("promise", seconds=300, measured=True)
 def emptied_disk_is_refilled_while_another_machine_restarts():
     """P136, P49: machines that only restart do not hold repair up.
 
