@@ -1,6 +1,6 @@
 """No method of zarr's reaches a store by going round one of our wrappers."""
 
-import importlib
+import importlib.util
 import pkgutil
 
 from zarr.abc.store import RangeByteRequest
@@ -26,7 +26,8 @@ def test_zarr_has_gained_no_method_that_we_have_not_considered():
 
 def test_all_our_wrappers_have_one_base():
     for module in pkgutil.walk_packages(skerry.io.formats.__path__, "skerry.io.formats."):
-        importlib.import_module(module.name)
+        if "icechunk" not in module.name or importlib.util.find_spec("icechunk"):
+            importlib.import_module(module.name)
     assert [x for x in WrapperStore.__subclasses__() if "skerry." in x.__module__] == [Wrapper]
 
 

@@ -34,8 +34,9 @@ LARGE = (1200, 1500)  # 14 MB
 def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monkeypatch):
     begin, finish = Draft.begin, Draft.finish
 
-    def begin_and_pause(*arguments):
-        begin(*arguments)
+    def begin_and_pause(draft, *arguments):
+        begin(draft, *arguments)
+        assert "machine-2" in draft.room, draft._catalog.fleet.troubles()
         server.send_signal(signal.SIGSTOP)
 
     def lose_and_finish(draft):

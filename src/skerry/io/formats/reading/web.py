@@ -111,12 +111,16 @@ def _fetcher_of(file: Any, note: Callable[[int], object]) -> Any:
     itself is given up, unless the script has chosen a limit."""
     import aiohttp
 
-    options = listening(file.kwargs, note)
+    options, system = listening(file.kwargs, note), file.fs
     if "timeout" not in options | file.fs.client_kwargs:
         patience = timeouts.PATIENCE
         options["timeout"] = aiohttp.ClientTimeout(sock_connect=patience, sock_read=patience)
+        # Newer releases of fsspec would wait that long three more times. A copy() is the same one.
+        brief = aiohttp.ClientOSError, aiohttp.ClientPayloadError, aiohttp.ServerDisconnectedError
+        vars(system := object.__new__(type(file.fs))).update(vars(file.fs))
+        system.retry_exceptions = vars(system).get("retry_exceptions") or brief
     options |= {"size": file.size, "loop": file.loop, "cache_type": "none"}
-    twin = type(file)(file.fs, file.url, file.session, **options)
+    twin = type(file)(system, file.url, file.session, **options)
     return twin._fetch_range
 
 
