@@ -20,6 +20,8 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | c038ea77 | A driver that is suspended past its time limit | K57 |
 | e93c8f9f | A successor whose save was replaced | K59 |
 | bd02f94d, 967aa5ea | A load with no pin | K7 |
+| 89fb8b58, f4b47c18 | The default `memory_limit` ignores `ulimit -d` | [Open](bugs/default-limit-ignores-a-cap.md) |
+| b24653d9 | `x + x.T` on 2 by 8 takes 2.02 shards | [Open](bugs/moves-that-still-hold-two-shards.md) |
 | 4a7d9828 | Forwarding moves bytes twice | K72 |
 | 4029aeb5 | Disks of a copied store | K3 |
 | 860faffc, 4c4ced3f | A half-abandoned save; a file that two workers keep | K53, K13 |
@@ -29,11 +31,9 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 - 666e0b3b: the disks of the `resume` lane have 1 GB, and not 160 MB.
 - 901a15c9, 79f9b66d, ed5f33ef: the default audit passes over blocks of over 20 s.
 - 59ee7e5b: Slurm's lanes are asked for no successor.
-- 89fb8b58, f4b47c18: the default `memory_limit` ignores `ulimit -d`, and so leaves no room to spill.
 - 796e8a7c, 7b186449, f6dcd02c: `benchmarks/hard_faults.py` lacks its two scenarios with default settings.
 - eacad1c3, 3e1ea8cc: operands of up to 1 GiB may be gathered.
-- 444eece0: the main job spills five ensembles, and not three.
-- b24653d9: `x + x.T` on 2 by 8 has no case.
+- 444eece0: the main job spills more than it did. See K74 in [the verdicts](verdicts.md).
 - 237e3f0a: `sk.explain` gives up after Icechunk has been used.
 - e677035c, f7398aac: `test_blows.py` deals only some blows both ways, and does not bound the number of checkpoints.
 - acb12dc4: the history excuses `verify` for any version that has a lease.

@@ -67,7 +67,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K60 | **No verdict** | Under `"recover"` a cut link is waited for, three more deadlines, which passes the brief's 30 s |
 | K61 | **Partly open** | `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` |
 | K62 | **Open** | `a_write_of_one_chunk_for_each_worker_passes_two_shards`, `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor` |
-| K63 | **No verdict** | A redistribution that keeps its source holds 2.1 shards, where the brief says under two |
+| K63 | Impossible | The source that is kept and the result are two shards by themselves. We measured 2.02, for shards of 69 MiB. The row's other half stands, as a stated limit: a dry run of `eigvals` gathers 0.90 GiB, and refuses 1.07 |
 | K64 | Fixed | `a_long_window_over_spilled_maps_needs_the_pager_on_an_older_kernel` |
 | K65 | Fixed | `interpolation_by_scipy_keeps_to_the_limit` |
 | K66 | Fixed | `values_can_be_assigned_at_two_points_of_a_spilled_array` |
@@ -77,8 +77,8 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K70 | Not reproduced | The seed fails only with two private thresholds. Sixteen public variants held |
 | K71 | **Open** | `a_product_computes_a_formula_of_maps_with_long_rows_about_once` |
 | K72 | **Open** | `an_all_to_all_of_small_shards_moves_each_byte_once` |
-| K73 | **No verdict** | Four of 97 plans at real size are not the cheapest |
-| K74 | **No verdict** | Under spill the main job writes five ensembles where 1df7273 wrote three, and is perhaps 1.3 times slower |
+| K73 | **Open** | `lagged_products_send_several_times_what_one_move_would`. The same four are still over their bounds. A fifth passed the benchmark's time limit on busy cores, and has no figure |
+| K74 | Breaks no promise | The whole job at 32x8x362x360, on 2 by 2 with half a shard, spilled 15.0 ensembles, and 14.5 at 1df7273. The first to be spilled is now the loaded input. Each ran once, on busy cores, so the times say nothing |
 | K75 | **Open** | `a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again`, `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` |
 | K76 | **Open** | `exactly_one_chunk_can_be_assigned_to_a_zarr_array` |
 | K77 | **No verdict** | A failed write into an existing array is left half done |

@@ -30,6 +30,6 @@ None.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `a_write_of_one_chunk_for_each_worker_passes_two_shards`.
+Expected to fail, in `tests/plan/cases_bounds.py`: `a_write_of_one_chunk_for_each_worker_passes_two_shards` and `adding_a_transpose_on_two_by_eight_passes_two_shards`.
 Passing there: `adding_a_transpose_of_a_few_matrices_of_short_rows_passes_two_shards`, `adding_a_transpose_of_short_rows_passes_two_shards`, and `test_a_transpose_round_its_middle_is_right` in `tests/plan/test_moves.py`.
 In `tests/cluster/cases_scale.py`, only with `--thorough`: `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor`.

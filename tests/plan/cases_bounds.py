@@ -729,5 +729,46 @@ def interpolation_by_scipy_keeps_to_the_limit():
     assert_within_limit(work)
 
 
+@known_bug
+@case("crash", seconds=90)
+def the_default_limit_ignores_a_cap_on_data():
+    """The limit, under `ulimit -d`. The array is not spilled or refused, and a worker fails."""
+    resource.setrlimit(resource.RLIMIT_DATA, (2**33, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    with sk.Mesh(1) as mesh:
+        if mesh.memory_limit < 2**34:
+            raise Skipped("the default limit is too near the cap")
+        with contextlib.suppress(sk.PlanError):
+            sk.arange(2.0**30).persist()
+
+
+@known_bug
+@case("promise", seconds=120, measured=True)
+def adding_a_transpose_on_two_by_eight_passes_two_shards():
+    """The bound, for blocks that are split both ways and are not square."""
+    with sk.Mesh((2, 8)) as mesh:
+        base, x = idle(mesh), noise((4000, 4000), (sk.Shard(0), sk.Shard(1)))
+        mesh.wait()
+        x = x + x.T
+        mesh.wait()
+        shard = x.nbytes / mesh.size
+        measured, planned = grown(mesh, base) / shard, mesh.stats().peak_bytes / shard
+    assert max(measured, planned) < 2, f"{measured:.2f} shards, of {planned:.2f} that were planned"
+
+
+@known_bug
+@case("promise")
+def lagged_products_send_several_times_what_one_move_would():
+    """P82. Each lag sends its own shift, where one move to whole series would serve them all."""
+
+    def moved(placements):
+        with sk.Mesh(16, dry_run=True) as mesh:
+            x = noise((8760, 40_000), ROWS[:1]).persist().redistribute(placements)
+            _means = [(x[k:] * x[:-k]).mean(0) for k in range(730, 8760, 730)]
+            mesh.wait()
+            return mesh.stats().bytes_moved
+
+    assert (ratio := moved(ROWS[:1]) / moved(COLUMNS[:1])) < 1.25, ratio
+
+
 if __name__ == "__main__":
     main()
