@@ -69,6 +69,7 @@ def test_each_step_changes_only_what_it_says():
         from scipy import interpolate as i, stats
         classes = stats.rv_continuous, stats.rv_discrete, i.BSpline, i.PPoly, i.interp1d
         classes += i.CubicHermiteSpline, i.PchipInterpolator, i.Akima1DInterpolator, i.CubicSpline
+        classes += (i.RegularGridInterpolator,)
         for (owner, name), old in changed().items():
             if owner in classes and (name in ("__init__", "__call__") or name[0] != "_"):
                 continue

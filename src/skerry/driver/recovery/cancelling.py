@@ -141,12 +141,7 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
                 gone[node] = reason
         tried.update(wanted)
 
-    lost: dict[Node, Node] = {}  # each with the node that cannot be had
-    for node in needed():
-        is_lost = node.is_cut or node.lacks_source
-        causes = [node] if is_lost else [lost[x] for x in node.operands if x in lost]
-        if causes and node.name is None:
-            lost[node] = causes[0]
+    lost = _lost_among(needed())
     for cause in (lost[node] for node in required if node in lost):
         raise PlanError(
             f"this array's computation was cancelled, and cannot be done again: it depends on the "
@@ -154,6 +149,17 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
             f"The mesh and its other arrays are unharmed"
         )
     return [node for node in optional if node not in lost]
+
+
+def _lost_among(nodes: Sequence[Node]) -> dict[Node, Node]:
+    """Each with the node that cannot be had."""
+    lost: dict[Node, Node] = {}
+    for node in nodes:
+        is_lost = node.is_cut or node.lacks_source
+        causes = [node] if is_lost else [lost[x] for x in node.operands if x in lost]
+        if causes and node.name is None:
+            lost[node] = causes[0]
+    return lost
 
 
 def _fetch(program: Program, node: Node) -> str | None:
