@@ -196,10 +196,19 @@ def test_so_is_a_huge_one_whose_store_had_already_gone(mesh, tmp_path):
     assert grid.drop_vars("area").persist().sst.sum() == 4
 
 
-def test_a_huge_one_that_the_workers_cannot_open_can_be_loaded_first(mesh, tmp_path):
+def test_a_huge_one_in_a_writable_icechunk_store_is_persisted(mesh, tmp_path):
     icechunk = pytest.importorskip("icechunk")
     repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
     grid = beside_the_mesh(repository.writable_session("main").store, 2**26)
+    assert grid.persist().area[0] == 3
+
+
+def test_a_huge_one_that_the_workers_cannot_open_can_be_loaded_first(mesh):
+    class Private(dict):
+        def __reduce__(self):
+            raise ValueError("this cannot be pickled")
+
+    grid = beside_the_mesh(pytest.importorskip("zarr").storage.MemoryStore(Private()), 2**26)
     with pytest.raises(ValueError, match=r"load\(\)"):
         grid.persist()
     grid.area.load()
