@@ -173,6 +173,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Verdicts on what was known at 444eece](verdicts.md)
 - [Leads on files](leads/files.md)
 - [Tests that had been loosened](loosened-tests.md)
+- [The tests with no pins, on conda-forge's Python](with-no-pins.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -715,6 +716,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
 - [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
+- [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
+- [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)

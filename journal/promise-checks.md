@@ -1126,3 +1126,22 @@ Not checked: Slurm, racks, buckets, bounds on memory, and security.
 Seed 95001 ran `models` for 3 minutes at 0d9ae883, on four busy cores: 427 calls, 77 faults and 7 successors. No promise was broken, but two paths were `unreached`.
 "Slow machines" could no longer be reached, as that episode used a function. It now uses a sort, and seed 95002, with the modeller alone, reached it and had no violation.
 "Woke beside its successor" is still rare there, since a local mesh kills a stopped agent as soon as it is given up.
+
+## At 0d9ae883, by a third model tester
+
+All runs shared five busy cores, and took two to five minutes. "Extended" is the outside checker with small probes of 17 more promises, and another of P57.
+
+| Seed | Checker | World | Alarms |
+|---|---|---|---|
+| 94101 | Outside | cluster | P14: a save raised because `store rm` of its name overlapped it, which is proper |
+| 94103 | Outside | churn | P47: sharing was withdrawn during a guest's load, which is proper |
+| 94207 | Outside | churn | P46 and P47, for those two reasons |
+| 94202, 94205, 94206 | Outside | stand-ins, folder, bucket | None |
+| 94204, 94208 | Extended | stand-ins, folder | P57, 32 times: [a persisted view was lost](bugs/persisted-view-lost-to-a-relative.md). P155 three times, by the probe's own mistake |
+| 94102 | `tests/history` | models | Two paths were unreached |
+| 94104 | `tests/history` | reruns | P49 six times: the checker gave a server a bare folder that had been a mount, and it refused to start |
+| 94106, 94107 | `tests/history` | folder, servers | None |
+| 94201, 94203 | `tests/chaos` | local, spill, files, resume | `leaves_nothing` three times, for old versions behind a damaged one and for checkpoints after a SIGTERM. Both are kept on purpose |
+| 94108 | `tests/chaos` | s3 | Three paths were unreached |
+
+Not checked: Slurm, MPI and racks.

@@ -39,7 +39,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K32 | Fixed | `reader_goes_on_fetching_a_version_that_is_no_longer_shared` |
 | K33 | **No verdict** | A colleague who can write on the way to a store can lead its path to another of your folders |
 | K34 | **No verdict** | With a Zarr store object of the user's own class, the path is checked only just before each write, so a colleague who swaps in a link can outrun the check |
-| K35 | **No verdict** | The live page's token travels in the clear |
+| K35 | A stated limit | docs/security.md and P63 say so. The token only lets one look, and TLS for a browser would be a feature |
 | K36 | Fixed | `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises` |
 | K37 | **Partly open** | `trial_in_one_long_call_to_c_hides_a_dead_worker` |
 | K38 | Fixed | `tracing_a_function_that_starts_a_program_leaves_a_stuck_process` |
@@ -60,11 +60,11 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K53 | Fixed | `a_silent_save_commits_though_a_disk_fails_as_it_is_being_given_up` |
 | K54 | **Open** | `full_voters_refuse_a_save_for_which_other_disks_have_room` |
 | K55 | **Open** | `one_names_doubt_stops_the_saves_of_all` |
-| K56 | **No verdict** | A folder or a bucket gets its daily reading only from a mesh that stays open for a day |
+| K56 | By design, with no case | A folder has no second copy to mend from. The reading now warns of what it finds; `verify` does it on demand |
 | K57 | Fixed | `driver_suspended_past_its_time_limit_loses_its_mesh` |
 | K58 | **Open** | `failure_of_the_controllers_prolog_passes_for_a_cancellation` |
 | K59 | Fixed | `successor_fails_once_its_save_has_been_replaced`, `successor_fails_when_its_save_was_replaced` |
-| K60 | **No verdict** | Under `"recover"` a cut link is waited for, three more deadlines, which passes the brief's 30 s |
+| K60 | **Open** | Under `"recover"` a cut link is still waited for, three more deadlines. It has no case |
 | K61 | **Partly open** | `ctrl_c_stops_a_function_that_waits_to_enter_a_with_block` |
 | K62 | **Open** | `a_write_of_one_chunk_for_each_worker_passes_two_shards`, `an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor` |
 | K63 | Impossible | The source that is kept and the result are two shards by themselves. We measured 2.02, for shards of 69 MiB. The row's other half stands, as a stated limit: a dry run of `eigvals` gathers 0.90 GiB, and refuses 1.07 |
@@ -81,7 +81,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K74 | Breaks no promise | The whole job at 32x8x362x360, on 2 by 2 with half a shard, spilled 15.0 ensembles, and 14.5 at 1df7273. The first to be spilled is now the loaded input. Each ran once, on busy cores, so the times say nothing |
 | K75 | **Open** | `a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again`, `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` |
 | K76 | **Open** | `exactly_one_chunk_can_be_assigned_to_a_zarr_array` |
-| K77 | **No verdict** | A failed write into an existing array is left half done |
+| K77 | Limit | By reading only: chunks are published one at a time, so a write that is cut off leaves each old or right, as P54 says. docs/data.md names the targets with no draft |
 | K78 | Fixed | `a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so` |
 | K79 | **Open** | `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` |
 | K80 | **Open** | `a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_again` |
@@ -89,7 +89,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K82 | **Open** | `magnitude_of_a_quantity_of_another_registry_can_be_used` |
 | K83 | **Open** | `a_data_array_on_another_mesh_than_the_default_can_be_filled` |
 | K84 | Fixed | `arithmetic_raises_with_over_32_dimensions`, `case_when_raises_for_a_scalar_of_another_dtype`, `power_raises_for_exponents_that_where_leaves_out` |
-| K85 | **No verdict** | `sk.explain` gives up after 20 s if the process has used Icechunk, or another thread is reading NetCDF |
+| K85 | A stated limit | It raises `PlanError`, and docs/explain.md says to use `skerry explain` |
 | K86 | **Open** | `a_warning_inside_the_map_of_pandas_names_the_script` |
 | S1 | Fixed | `three_faults_undo_a_removal` |
 | S2 | Fixed | `lists_in_different_orders_leave_nobody_to_repair`, `pins_of_a_live_reader_lapse_while_the_servers_are_down` |
