@@ -426,5 +426,73 @@ def persisted_windows_of_a_slice_follow_a_scalar_that_is_assigned_to_that_slice(
         assert np.array_equal(got, windows(data[:4], 2, axis=0)), (got.shape, np.unique(got)[:5])
 
 
+@case("crash")
+def persisted_view_of_a_row_follows_a_scalar_that_is_assigned_to_that_row():
+    """P37. The write's chain is a prefix of the persisted one, so `after_write` takes the rest of
+    that from `new`, which `fitted` has not broadcast. A worker fails, and the mesh with it."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        west = x[0][:500].persist(copy=TRIGGER)
+        x[0] = data[0] = 0
+        assert np.array_equal(west.to_numpy(), data[0][:500])
+
+
+@case("wrong")
+def finalizer_reads_the_parent_of_a_persisted_slice_and_not_zeros():
+    """P37. Python clears the weak references into a cycle before it runs its finalizers. So
+    `Family.leave` puts zeros in place of the root, which the parent then reads in `_through`."""
+
+    class Model:
+        def __init__(self):
+            self.state, self.itself = sk.open_zarr("source"), self if TRIGGER else None
+
+        def __del__(self):
+            np.save("final.npy", self.state.to_numpy())
+
+    data = _file()
+    with sk.Mesh(2):
+        model = Model()
+        north = model.state[:600].persist()
+        north += 1
+        data[:600] += 1
+        del model
+        gc.collect()
+        assert np.array_equal(np.load("final.npy"), data), np.load("final.npy").max()
+
+
+@case("lost")
+def slice_that_was_persisted_before_its_parent_is_recovered_without_the_file():
+    """P57, P28. The write has the inner slice's entry in `Family.persisted` come from the file.
+    `Family.persist` of the outer one leaves that entry, so `recover()` refuses."""
+    data = _file()
+    with sk.Mesh(2) as mesh:
+        x = sk.open_zarr("source")
+        north = x[:600]
+        coast = north[200:].persist(copy=TRIGGER)
+        north += 1
+        north.persist()
+        del x
+        mesh.wait()
+        shutil.rmtree("source")
+        _lose_a_worker(mesh)
+        mesh.recover()
+        assert np.array_equal(coast.to_numpy(), data[200:600] + 1)
+
+
+@case("lost")
+def persisted_slice_outlives_its_file_though_a_list_of_other_rows_is_written_to():
+    """P57. `set_by_arrays` writes a whole new parent, so `after_write` takes the persisted slice
+    from that, and so from the file, though none of its rows was written to."""
+    data = _file()
+    with sk.Mesh(2):
+        x = sk.open_zarr("source")
+        south = x[600:].persist()
+        x[[0, 1] if TRIGGER else slice(2)] = 0
+        del x
+        shutil.rmtree("source")
+        assert np.array_equal(south.to_numpy(), data[600:])
+
+
 if __name__ == "__main__":
     main()
