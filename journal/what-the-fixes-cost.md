@@ -108,3 +108,8 @@ The main job is `benchmarks/main_job.py --size medium --mesh 4x8 --machines 4`, 
 
 Only the start, `persist()` and `qr` differ by more than the scatter. The warm-up of 444eece passed its limit of 90 s among the 200 saves, for no known reason.
 Not timed: `resume=` runs users' functions again, and all workers restart where a successor would repeat a function whose result is no longer needed.
+
+## From 444eece to 2a34b0e8
+
+The same main job, unchecked, four times each in turn, took 8.50 s (8.44 to 8.83) at 444eece and 8.41 s (8.06 to 9.55) at 2a34b0e8. An idle worker holds 1.3 MB more.
+The costs that the entries since 25683930 name were not timed one by one.

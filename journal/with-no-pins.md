@@ -5,7 +5,7 @@ The machine had three tasks to a core. 10,544 passed and 33 failed, and five fil
 
 | Tests | Cause | Outcome |
 |---|---|---|
-| Ten, and the five files | pyarrow had come only through xclim, which no longer needs it | It is in the `dev` extra |
+| About ten, and the five files | pyarrow had come only through xclim, which no longer needs it | It is in the `dev` extra |
 | Three | They failed with pins too | Mended |
 | `test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held` | [Python left a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md) | Fixed |
 | `signals_during_opens_saves_writes_and_waits_lose_nothing` | It hung in one run of two, perhaps for the same reason | Not traced |
@@ -16,4 +16,6 @@ The machine had three tasks to a core. 10,544 passed and 33 failed, and five fil
 | `test_gaps_are_treated_as_they_are_in_numpys_arrays` | It did not know SciPy's new functions. Now its own bound on one p-value fails, though ours agrees with SciPy's | Open |
 | `test_a_hard_spectrum_is_as_accurate_as_lapacks` | Clustered singular values differ from LAPACK's by 65 roundings, where 40 are allowed | Open |
 | `test_a_small_array_costs_a_spare_shard_only_its_own_size` | A worker grew by 71.7 MiB, where 70 are allowed | Open |
-| `test_a_write_goes_on_after_ctrl_c_has_cut_dasks_import_short`, `test_a_member_cannot_run_code_as_another` | Not traced | Open |
+| `test_a_write_goes_on_after_ctrl_c_has_cut_dasks_import_short` | Not traced | Open |
+| `test_a_member_cannot_run_code_as_another` | Its forged bytes never arrive, probably as it calls `os.pidfd_open`, which this Python may lack | Open |
+| `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | Its script's pool does not start under the fork server, which is now the default | Open |
