@@ -17,5 +17,5 @@ The machine had three tasks to a core. 10,544 passed and 33 failed, and five fil
 | `test_a_hard_spectrum_is_as_accurate_as_lapacks` | Clustered singular values differ from LAPACK's by 65 roundings, where 40 are allowed | Open |
 | `test_a_small_array_costs_a_spare_shard_only_its_own_size` | A worker grew by 71.7 MiB, where 70 are allowed | Open |
 | `test_a_write_goes_on_after_ctrl_c_has_cut_dasks_import_short` | Not traced | Open |
-| `test_a_member_cannot_run_code_as_another` | Its forged bytes never arrive, probably as it calls `os.pidfd_open`, which this Python may lack | Open |
+| `test_a_member_cannot_run_code_as_another` | Its forged bytes never arrive, probably as it calls `os.pidfd_open`, which this Python lacks | Open |
 | `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | Its script's pool does not start under the fork server, which is now the default | Open |
