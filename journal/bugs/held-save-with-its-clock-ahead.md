@@ -14,9 +14,16 @@ A save whose stamp is the highest does not look at the disks' times.
 
 ## Fix
 
-No code was tried. In a folder or a bucket that two machines use, none seems possible: they share no steady clock, so the store looks just as if the other save had returned an hour earlier, and must be replaced.
+In a folder or a bucket that two machines use, no fix seems possible: they share no steady clock, so the store looks just as if the other save had returned an hour earlier, and must be replaced.
 
 Servers do know that they first heard of the other save after this one began. But so they would if that one had begun earlier and been held up too, as when many savers queue, and to raise then would refuse ordinary work. To tell the two apart, `reserve` would have to say how long its save has waited, which changes the protocol.
+
+Three attempts had the commit say so instead:
+
+1. The wait was kept in the record. Records refuse unknown fields, so no earlier release could have loaded a new save.
+2. Each disk kept only the save's earliest beginning. That is early by a synced write, so a save that began just after the held one was still replaced.
+3. Each disk kept the earliest and the latest. A save with a higher stamp raised if the committed one might have begun after it, and their clocks surely disagreed. The case then passed 10 times of 10, and so did the model checker.
+   But an entry grew to 624 bytes, and `test_a_record_is_small_however_many_arrays_it_has` allows under 500. There was no time to shrink it, so it was left out. It did nothing for two machines that share a folder.
 
 ## Tests
 
