@@ -289,6 +289,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
+- [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
+- [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
@@ -631,6 +634,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [Opening a `file://` or `disks://` store waited on a hung mount](bugs/opening-a-store-on-a-hung-mount.md)
+- [A mesh queued on an idle cluster after the head's clock went back](bugs/queue-stood-still-after-a-clock-went-back.md)
 - [A cancel left a context manager's lock held](bugs/cancel-left-a-lock-held.md).
 - [A trial's program outlasted a dead worker](bugs/trials-copy-outlasted-a-dead-worker.md)
 - [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
@@ -732,6 +737,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
+- [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
 - [A module that a function is the first to import can be refused needlessly](bugs/first-import-refused-needlessly.md)
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)

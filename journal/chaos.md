@@ -95,6 +95,11 @@ The last two have since been fixed in just those ways, each with a test in `test
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
+- Four alarms were raised on documented behaviour. No rule was changed for them:
+  - A name that lost files with two disks keeps its old versions. A lane now removes the `LOST` names, though no checkpoint, before it demands that nothing be left.
+  - A signal's handler keeps a named job's checkpoint. The driver now ends with a run that has no signal, which must remove it.
+  - The history changed a server's mount without `mkdir -p FOLDER/versions`.
+  - On one computer, the driver kills a stopped worker as it replaces it. So "woke beside its successor" is now demanded of `heads`, and not of `models`.
 
 ## The campaigns
 

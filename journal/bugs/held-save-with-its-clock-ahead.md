@@ -10,14 +10,26 @@ A save was held up before it first reached the store. Another of that name began
 
 ## Cause
 
-A save whose stamp is the highest does not look at the disks' times.
+A save whose stamp is the highest did not look at the disks' times.
 
 ## Fix
 
-No code was tried. In a folder or a bucket that two machines use, none seems possible: they share no steady clock, so the store looks just as if the other save had returned an hour earlier, and must be replaced.
+It is fixed on servers, and in a folder or a bucket that one machine uses. A save's commit says how long it had waited before and after it reserved its stamp. Each disk takes those from the time at which it heard of the save, which bounds its beginning on both sides.
+A save with a higher stamp raises if the committed one may have begun after it, and the bounds prove that their clocks disagree. So savers that queue, with clocks in step, are not refused.
 
-Servers do know that they first heard of the other save after this one began. But so they would if that one had begun earlier and been held up too, as when many savers queue, and to raise then would refuse ordinary work. To tell the two apart, `reserve` would have to say how long its save has waited, which changes the protocol.
+Two attempts failed first:
+
+- The wait was kept in the record. Records refuse unknown fields, so no earlier release could have loaded a new save. A disk now keeps it only among its times.
+- Only the earliest beginning was kept. That is early by a synced write, so a save that began just after the held one was still replaced.
+
+It costs two more times in each entry, and no round unless the clocks disagree.
+
+## Still failing
+
+Two machines that use one folder or bucket share no steady clock, so the store looks just as if the other save had returned an hour earlier, and must be replaced. The file server's own dates were not tried.
+By reading, the earlier save also wins anywhere if the later has not yet committed when it arrives.
 
 ## Tests
 
-`tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_a_later_one`. It stands in for the clock and for the hold-up.
+`tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_a_later_one` passes, and `held_save_whose_clock_is_ahead_replaces_another_machines_later_one_in_a_folder` fails. They stand in for the clocks and for the hold-up.
+`tests/io/store/test_order.py`: `test_a_late_save_whose_clock_is_ahead_spares_a_later_one`, and the one after it.

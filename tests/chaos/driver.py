@@ -313,6 +313,9 @@ class Driver:
             self.attempt(jobs.load, name=name, seed=0)
         if self.mesh:
             self.call(self.close)
+        if "resume" in self.settings:  # A signal keeps its checkpoint, until a run ends with none.
+            self.prepare()
+            self.call(self.close)
         self.write("finished", library=sk.__file__)
         exec(
             ""

@@ -90,11 +90,13 @@ class Lane:
             going = self.strike(harm)
         if going:
             self.write("verified", **verify(world.store_words))
-        if going and world.disks and not plan.only:
+        if loses_saves := going and world.disks and not plan.only:
             self.strike(harms.lose_two_disks, beyond=True)
         for driver in world.drivers.values():
             driver.terminate()
         until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
+        if loses_saves:
+            self.write("given_up", names=remove_lost(world.store_words))
         until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
         self.write("swept", left=self.leftovers())
         self.look_at_targets()
@@ -279,12 +281,22 @@ def verify(store: Sequence[str]) -> Event:
     return {"began": began, "whole": whole, "rows": rows, "errors": errors.getvalue()}
 
 
-def _rows(action: str, store: Sequence[str]) -> list[list[str]]:
+def remove_lost(store: Sequence[str]) -> list[str]:
+    """As an operator must, since a name that lacks files keeps its old versions. No checkpoint is
+    removed, as none should be there."""
+    rows = _rows("repair", store, owner="")
+    lost = [row[0] for row in rows if row[3].startswith("LOST") and not _is_old(row)]
+    if names := [name for name in lost if CHECKPOINTS not in name]:
+        _rows("rm", [*store, "--force", *names])
+    return names
+
+
+def _rows(action: str, store: Sequence[str], owner: str = "~ann/") -> list[list[str]]:
     """What `skerry store` says of each version. A Slurm lane's names are shown with their owner."""
     with contextlib.redirect_stdout(io.StringIO()) as said:
         cli.main(["store", action, *store])
     lines = said.getvalue().splitlines()
-    return [line.removeprefix("~ann/").split("\t") for line in lines if "\t" in line]
+    return [line.removeprefix(owner).split("\t") for line in lines if "\t" in line]
 
 
 def _is_old(row: list[str]) -> bool:

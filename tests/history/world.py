@@ -273,6 +273,12 @@ class StandIns(Folder):
         shell(f"mount -t tmpfs -o size=256m,mode=700 small {self.disk(k)}")
         if keeps_data:
             subprocess.run(["cp", "-a", f"{self.folder}/snapshot-{k}/.", self.disk(k)])
+        self.declare_new_drive(k)
+
+    def declare_new_drive(self, k):
+        """As own-disks.md says. A server would take it for a drive that is not mounted."""
+        if self.has_network:
+            (self.disk(k) / "versions").mkdir(exist_ok=True)
 
     def fill(self, k):
         with contextlib.suppress(OSError), open(self.disk(k) / "filler", "ab", 0) as file:
@@ -281,6 +287,7 @@ class StandIns(Folder):
 
     def unmount_small_disk(self, k):
         shell(f"umount --lazy {self.disk(k)}")
+        self.declare_new_drive(k)
 
 
 class Crowd(StandIns):
@@ -463,7 +470,8 @@ class Heads(Cluster):
 
     machines, newcomers, head_count, shapes = 6, 0, 2, [[2, 3], [3, 2]]
     roles, faults = ("raise", "recover", "modeller"), ("lose_head", "rest", "rest", "rest")
-    paths = "outlived a lost head", "successors"
+    # A sleeper outlives its replacement only where what would end it can sleep too, as a node can.
+    paths = "outlived a lost head", "successors", "woke beside its successor"
 
     def options_of(self, k):
         return ["--cores=1", "--memory=1GiB"] * (k < self.head_count)
@@ -497,8 +505,7 @@ class Models(StandIns):
 
     roles, shapes = ("modeller", "sharer"), [[2, 2], [2, 3], [3, 2]]
     paths = "successors", "baselines", "false alarms", "failed successors", "slow machines"
-    paths += "restarts", "kill_again", "woke beside its successor", "kill_sharer"
-    paths += ("outlived a short pause",)
+    paths += "restarts", "kill_again", "kill_sharer", "outlived a short pause"
 
 
 class Reruns(Servers):

@@ -131,7 +131,8 @@ def claim_all(folders: Sequence[Path]) -> Path:
         if is_blank(folder):
             mounts.check_mounted(str(folder), remedy)
             mounts.check(str(folder), "", remedy, socket.gethostname())
-        else:
+        elif any(any(folder.glob(x)) for x in (NODE_FILE, "records/*", "versions/*")):
+            # Otherwise it is no copy, but a new drive that has had the remedy.
             mounts.check(str(folder), "disk", "", socket.gethostname())
         _refuse_others_files(folder)
         claim(folder)

@@ -55,13 +55,27 @@ def test_a_jobs_overtime_does_not_make_the_next_seem_futile(began_with, is_futil
     assert launcher.is_futile == is_futile
 
 
+def note(job, end, limit, left):
+    SlurmJob._note_time_left(job, JobStatus("RUNNING", "", end, limit, left, "n1", "None"))
+    return job._ends
+
+
 def test_asking_slurm_again_does_not_forget_the_overtime():
     """It is asked twice a minute, and a site may allow many minutes of overtime."""
-    job = Stub(_ends=(ends := time.monotonic() - 100))
-    SlurmJob._note_time_left(job, JobStatus("RUNNING", "", 0.0, "n1", "None"))
-    assert job._ends == ends
-    SlurmJob._note_time_left(job, JobStatus("RUNNING", "", 600.0, "n1", "None"))
-    assert job._ends >= ends + 700  # Its limit has been raised.
+    job = Stub(_ends=(ends := time.monotonic() - 100), _end="12:01", _lag=0.0)
+    assert note(job, "12:01", 60.0, 0.0) == ends
+    assert note(job, "12:13", 780.0, 600.0) >= ends + 700  # Its limit has been raised.
+
+
+@pytest.mark.parametrize("behind_at_first", [0, 120])
+def test_a_calendar_that_is_behind_adds_no_time_to_a_job(monkeypatch, behind_at_first):
+    monkeypatch.setattr("skerry.cluster.remote.slurm.job.time", Stub(monotonic=lambda: 0.0))
+    job = Stub(_ends=math.inf, _end="", _lag=0.0)
+    assert note(job, "12:10", 600, 600 + behind_at_first) == 600
+    assert note(job, "12:10", 600, 720) == 600
+    assert note(job, "12:20", 1200, 1320) == 1200
+    assert note(job, "NONE", math.inf, math.inf) == math.inf
+    assert note(job, "12:05", 300, 320) == 200
 
 
 @pytest.mark.parametrize("shards", [2.2, 5.5])

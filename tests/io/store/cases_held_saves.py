@@ -66,18 +66,12 @@ def up_still_refuses_a_data_folder_whose_parent_is_new():
         assert address, "it refused to start"
 
 
-@known_bug
-@case("lost")
-def held_save_whose_clock_is_ahead_replaces_a_later_one():
-    """P45. A is held up before it first reaches the store. B then begins, and returns.
-
-    Trigger: A's clock is an hour ahead. It wakes, and replaces B in silence.
-    Cause: `_to_outrank` in protocol/records.py looks at the disks' times only if it is outranked.
-    """
+def check_that_a_held_save_with_its_clock_ahead_loses(elsewhere=""):
     code = f"""import os, sys, time
 time.time_ns = lambda now=time.time_ns: now() + {TRIGGER * 3600 * 10**9}
 import skerry as sk
 from skerry.io.store.catalog import Catalog
+{elsewhere}
 Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
 with sk.Mesh(1, store="s"):
     sk.save(sk.full(9, 1), "x")"""
@@ -89,6 +83,25 @@ with sk.Mesh(1, store="s"):
             sk.save(sk.full(9, 2), "x")
             first.communicate()
         assert sk.load("x").to_numpy()[0] == 2, "the save that began earlier has won"
+
+
+@case("lost")
+def held_save_whose_clock_is_ahead_replaces_a_later_one():
+    """P45. A is held up before it first reaches the store. B then begins, and returns.
+
+    Trigger: A's clock is an hour ahead. It wakes, and replaces B in silence.
+    Cause: `_to_outrank` in protocol/records.py looked at the disks' times only if it was outranked.
+    """
+    check_that_a_held_save_with_its_clock_ahead_loses()
+
+
+@known_bug
+@case("lost")
+def held_save_whose_clock_is_ahead_replaces_another_machines_later_one_in_a_folder():
+    """P45. The same, but A's steady clock is another machine's, so B's times tell it nothing."""
+    check_that_a_held_save_with_its_clock_ahead_loses(
+        "from skerry.io.store.disks import arrivals; arrivals._clock = lambda: 'another'"
+    )
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.protocol import company, manifests, membership, records, salvaging
-from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.protocol.order import BEGAN, Start, Unordered
 from skerry.io.store.protocol.terms import (
     Busy,
     NoQuorum,
@@ -63,7 +63,7 @@ class Scenario(NamedTuple):
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
     unseated: str = ""  # the disks that have lost their roster at the start
-    timed: str = ""  # the event whose age shows that a save is new: "heard" or "took"
+    timed: str = ""  # the event whose age shows that a save is new: "began", "heard" or "took"
 
 
 class History(NamedTuple):
@@ -352,9 +352,10 @@ def _with_ages(answer: str, earlier: frozenset[str], event: str) -> str:
     """The worst that a disk can truly say: every save is new, unless it had already ended."""
     entry, old = json.loads(answer), set(map(counter_of, earlier))
     counters = {counter_of(entry["reserved"]), counter_of(entry["stamp"])}
-    heard = [(x, 2 if x in old else int(event != "heard")) for x in sorted(counters)]
+    heard = [(x, 2 if x in old else int(event == "took")) for x in sorted(counters)]
     took = [(x := counter_of(entry["stamp"]), 2 * (x in old))] * (event == "took")
-    return _text(entry | {"heard": heard, "took": took})
+    began = dict.fromkeys(BEGAN * (event == "began"), heard)
+    return _text(entry | began | {"heard": heard, "took": took})
 
 
 def _noted(state: State, who: int, event: str, subject: Any) -> State:

@@ -42,7 +42,14 @@ from skerry.cluster.remote.protocol import (
     Request,
     Waiting,
 )
-from skerry.cluster.remote.turns import Claim, going_first, is_recalled, may_borrow, waiting_helps
+from skerry.cluster.remote.turns import (
+    Claim,
+    fits,
+    going_first,
+    is_recalled,
+    may_borrow,
+    waiting_helps,
+)
 from skerry.net import wire
 from skerry.system.watchdog import Watchdog, comes_true
 
@@ -53,6 +60,7 @@ _FRESH = 0.5  # seconds for which one look at the cluster serves every holder in
 _FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
 _NOTICING = 3.0  # seconds for Ray to count cores as free, and to place a group that fits them
+_OVERLOOKED = 10.0  # seconds for which a group may fit and not be placed, before it is made anew
 _SETTLE = 0.02
 _TRIES = 3
 _TITLE = (
@@ -222,6 +230,12 @@ def _claims() -> list[Claim]:
     return claims
 
 
+def _has_room(shape: Shape) -> bool:
+    if shape.shortage or _EVERY_MACHINE in shape.excluded:
+        return False
+    return fits(shape, _claims(), _nodes()) and _free_cores() >= sum(shape.bundles)
+
+
 def meshes() -> tuple[MeshStatus, ...]:
     """An adopted mesh has a group on each of its machines."""
     names = {node["NodeID"]: _name_of(node) for node in ray.nodes()}
@@ -304,7 +318,7 @@ class RayGroup:
         self._title = f"skerry: {request.owner}, {request.workers} workers, since {self._since}"
         self._has_turn = request.fewest is not None  # a mesh that is recovering has had its turn
         self._is_lent = False
-        self._in_vain = Watchdog(_NOTICING)
+        self._in_vain, self._overlooked = Watchdog(_NOTICING), Watchdog(_OVERLOOKED)
         self._group: Any = None
         self._shape: Shape | None = None
         self._hosts: list[Host] = []
@@ -379,7 +393,9 @@ class RayGroup:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
         elif not first and now - self._began < _NOTICING:  # Ray's own tasks may be in the way.
             shape = preferring(set(_seats.get(self._size, ())), shape, _nodes(), _held())
-        if self._shape is None or (shape[:3], is_lent) != (self._shape[:3], self._is_lent):
+        is_same = self._shape and (shape[:3], is_lent) == (self._shape[:3], self._is_lent)
+        # Ray times its next try at a group by the calendar, which may have been set back since.
+        if self._overlooked.expired(alive=not (is_same and _has_room(shape))) or not is_same:
             if self._group and not _remove(self._group):
                 return state
             self._is_lent = is_lent
@@ -409,6 +425,7 @@ class RayGroup:
         return first if first and not self._in_vain.expired(alive=helps) else []
 
     def _create(self, shape: Shape) -> None:
+        self._overlooked.feed()
         is_held_back = _EVERY_MACHINE in shape.excluded
         allowed = "nowhere" if is_held_back else f"!in({','.join(shape.excluded)})"
         selectors = [{"ray.io/node-id": allowed}] * len(shape.bundles)

@@ -45,7 +45,7 @@ def may_borrow(
 ) -> bool:
     """Whether it can start at once, on cores that those who go `first` must leave idle for now."""
     owned = [claim for claim in claims if not claim.is_lent]
-    return _fits(shape, claims, nodes) and not any(_fits(x, owned, nodes) for x in first)
+    return fits(shape, claims, nodes) and not any(fits(x, owned, nodes) for x in first)
 
 
 def is_recalled(own: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float) -> bool:
@@ -54,7 +54,7 @@ def is_recalled(own: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], n
         return False
     owned = [claim for claim in claims if not claim.is_lent]
     older = (x for x in claims if not x.held and x.since < own.since)
-    return any(_fits(x, owned, nodes) and not _fits(x, claims, nodes) for x in older)
+    return any(fits(x, owned, nodes) and not fits(x, claims, nodes) for x in older)
 
 
 def waiting_helps(waiting: Claim, claims: Sequence[Claim], free: int, now: float) -> bool:
@@ -73,10 +73,10 @@ def _could_start_soon(
     waiting: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
 ) -> bool:
     """Cores are not kept idle for a mesh that must outwait a notebook in any case."""
-    return _fits(waiting, (x for x in claims if _is_long_running(x, waiting, now)), nodes)
+    return fits(waiting, (x for x in claims if _is_long_running(x, waiting, now)), nodes)
 
 
-def _fits(waiting: Claim | Shape, beside: Iterable[Claim], nodes: Sequence[RayNode]) -> bool:
+def fits(waiting: Claim | Shape, beside: Iterable[Claim], nodes: Sequence[RayNode]) -> bool:
     room = Counter({n.id: n.cores for n in nodes if n.answers})
     for claim in beside:
         room.subtract(claim.held)

@@ -27,6 +27,7 @@ from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.owners import Person, checked_user
 from skerry.io.store.places import Served
 from skerry.io.store.protocol.membership import MOST_MEMBERS
@@ -110,6 +111,12 @@ class Standalone(Listed):
         """`by_secret` is for an operator, who may also have a person's credentials."""
         super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
         self.where = url
+        try:
+            unless_hung(lambda: self._read_credentials(by_secret))
+        except TimeoutError as error:
+            raise StoreError(f"cannot read your credentials for {url}: {error}") from None
+
+    def _read_credentials(self, by_secret: bool) -> None:
         if (path := credentials_file()).exists() and not by_secret:
             name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
             self.person = Person(name, has_namespace=True, is_guest=True)

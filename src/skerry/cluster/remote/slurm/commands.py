@@ -24,7 +24,9 @@ class Node(NamedTuple):
 class JobStatus(NamedTuple):
     state: str
     start: str  # as 2030-01-31T23:59:00. For a job that is pending, it is an estimate
-    time_left: float  # seconds
+    end: str  # likewise. Only the controller moves it
+    limit: float  # seconds
+    time_left: float  # seconds, as `squeue` works them out by this machine's calendar
     nodes: str  # as n[1-4]
     reason: str
 
@@ -56,13 +58,15 @@ def _run(command: Sequence[str], patience: float | None) -> tuple[str, str]:
 def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
     """None if the controller is away. The last task of a job array has the array's own number,
     for which Slurm lists all the other tasks too."""
-    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%A|%T|%S|%L|%N|%r"
+    columns = "--format=%A|%T|%S|%e|%l|%L|%N|%r"
+    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", columns
     output, complaint = _run(command, patience)
     for line in output.splitlines():
-        if len(fields := line.split("|", 5)) == 6 and fields[0] == job:
-            state, start, left, nodes, reason = fields[1:]
-            return JobStatus(state, start, _seconds(left), nodes, reason)
-    return JobStatus("FORGOTTEN", "", 0.0, "", "") if "Invalid job id" in complaint else None
+        if len(fields := line.split("|", 7)) == 8 and fields[0] == job:
+            state, start, end, limit, left, nodes, reason = fields[1:]
+            return JobStatus(state, start, end, _seconds(limit), _seconds(left), nodes, reason)
+    is_forgotten = "Invalid job id" in complaint
+    return JobStatus("FORGOTTEN", "", "", 0.0, 0.0, "", "") if is_forgotten else None
 
 
 def birth_of(job: str) -> tuple[str, ...]:

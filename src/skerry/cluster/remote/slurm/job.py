@@ -100,6 +100,7 @@ class SlurmJob:
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
         self._ends = math.inf  # by the monotonic clock
+        self._end, self._lag = "", 0.0  # by the controller's, and how far ours has fallen behind it
         self._released = threading.Event()
         self._thread = in_background(self._live)
 
@@ -290,10 +291,18 @@ class SlurmJob:
         return Granted(tuple(offers), spares, has_driver=not self._is_ours)
 
     def _note_time_left(self, status: JobStatus | None) -> None:
-        """Past the limit Slurm says only that none is left, and the overtime must still count."""
-        if status and status.state == "RUNNING":
-            ends = time.monotonic() + status.time_left
-            self._ends = ends if status.time_left else min(ends, self._ends)
+        """Past the limit Slurm says only that none is left, and the overtime must still count.
+
+        If more seems to be left though the end has not moved, our calendar has been set back.
+        """
+        if not (status and status.state == "RUNNING"):
+            return
+        now, left = time.monotonic(), status.time_left
+        if left and status.end != self._end:
+            self._end, self._ends = status.end, now + min(left - self._lag, status.limit or left)
+        self._ends = min(self._ends, now + left)
+        if 0 < left < math.inf:
+            self._lag = now + left - self._ends
 
     def _ending(self, status: JobStatus | None) -> Ended | None:
         """How the job ended. If Slurm will not say until its epilog is over, that is noted."""

@@ -10,12 +10,12 @@ from functools import cache
 from pathlib import Path
 
 from skerry.io.store.disks.keys import boot_id
-from skerry.io.store.protocol.order import HEARD, TOOK, steady_clock
+from skerry.io.store.protocol.order import BEGAN, HEARD, TOOK, steady_clock
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import Document, counter_of
-from skerry.io.store.protocol.voter import TIMES
+from skerry.io.store.protocol.voter import TIMES, WAITED
 
-_MOST = 16  # times in one entry
+_MOST = 18  # times in one entry
 
 
 def noted(old: Document, changes: Document) -> Document:
@@ -27,10 +27,13 @@ def noted(old: Document, changes: Document) -> Document:
         times.setdefault((counter_of(changes["reserved"]), HEARD), now)
     if changes.get("stamp", "") > old["stamp"]:
         current = counter_of(changes["record"]["version"])
-        if times.get((current, HEARD), ("", 0))[0] == _clock():
+        clock, heard = times.get((current, HEARD), ("", 0))
+        if clock == _clock():
             times.setdefault((current, TOOK), now)
+            for event, waited in zip(reversed(BEGAN), changes.get(WAITED) or ()):
+                times.setdefault((current, event), (clock, round(heard - waited, 6)))
     kept = sorted([*key, *time] for key, time in times.items() if key[0] >= current)
-    del kept[2 : 2 - _MOST]  # Only the current save and the latest are ever asked about.
+    del kept[4 : 4 - _MOST]  # Only the current save and the latest are ever asked about.
     return {TIMES: kept} if kept else {}
 
 
@@ -39,7 +42,7 @@ def ages(entry: Document) -> Document:
     now, times = steady_clock(), [x for x in entry.get(TIMES, ()) if x[2] == _clock()]
     return {
         event: [(counter, now - at) for counter, kind, _, at in times if kind == event]
-        for event in (HEARD, TOOK)
+        for event in (*BEGAN, HEARD, TOOK)
     }
 
 

@@ -71,7 +71,10 @@ def _knew_a_double(disk: str, witness: str, seats: Seats) -> bool:
     # An earlier release noted no company. A disk that has just been refilled has an empty one.
     last = own["company"].get(disk)
     has_strayed = "company" not in other or other["company"].get(disk, last) != last
-    return has_strayed and met not in (other.get("at"), *other.get("places", ()))
+    places, known = other.get("places", []), other.get("company", {}).get(disk)
+    # The witness has moved on since they met, and beside a disk that this one never was.
+    is_left_behind = met in places[:-1] and known not in (None, *own.get("places", ()))
+    return has_strayed and (is_left_behind or met not in (other.get("at"), *places))
 
 
 def _have_news(roster: Roster, disks: Sequence[str], others: Collection[str]) -> Procedure[bool]:

@@ -23,6 +23,9 @@ BLANK_ENTRY: Document = {
     "record": None,
 }
 TIMES = "times"  # An entry may have these too. They are one disk's own, and are never copied.
+# In a record that its own save offers: the seconds from its beginning until it asked for its stamp,
+# and until it had it. They go only into the times, as earlier releases refuse a record's new field.
+WAITED = "waited"
 
 
 class Refused(OSError):
@@ -99,7 +102,8 @@ class Voter:
     def accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Document:
         if stamp < (self._intact(key) or BLANK_ENTRY)["promised"]:
             return self._merge(roster, key)
-        return self._merge(roster, key, stamp=stamp, record=record)
+        kept = {field: value for field, value in record.items() if field != WAITED}
+        return self._merge(roster, key, stamp=stamp, record=kept, waited=record.get(WAITED))
 
     def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
         seat, asked = self.seat(), Roster.of(roster)

@@ -1,0 +1,228 @@
+"""Copies of a store that are still taken for it, and folders that hang."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import skerry as sk
+from tests.io.store.cases_missing_and_hung_mounts import hung
+from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.scenes.stores import (
+    Servers,
+    at_home,
+    chunk_files,
+    comes,
+    drive_at,
+    gives,
+    noise,
+    saves,
+    script,
+    store,
+    until,
+)
+
+
+def copy(source, target):
+    subprocess.run(["cp", "-a", source, target], check=True)
+
+
+@contextlib.contextmanager
+def serving(servers, folder, names="abc"):
+    servers.drives = {x: [f"{folder}/{x}"] for x in "abc"}
+    try:
+        servers.start(*names)
+        yield
+    finally:
+        servers.stop(*list(servers.running))
+
+
+def save_to(servers, name):
+    with sk.Mesh(3, store=servers.url):
+        assert saves(noise(300, 300), name)
+
+
+def check_that_the_thesis_stays(servers, before, folder):
+    status, said = store("repair", servers.url)
+    after = set().union(*(chunk_files(f"{folder}/{x}") for x in "abc"))
+    assert before <= after, f"the save has been deleted, and repair gave {status}: {said}"
+
+
+@case("lost")
+def disk_of_the_copy_that_a_move_left_behind_is_refused():
+    """A store is copied to new folders, and goes on there. A name is later removed in the old
+    folders. A disk of the store is then lost, and the old one is copied into its place.
+
+    saving.md: disks "that bring changes from a copy in other folders are refused". Got: the removal
+    spreads, the save is deleted, and repair exits with 0.
+
+    Cause: `_knew_a_double` in protocol/company.py accepts any place that the witness has had,
+    and the store's disks were once in the old folders. The control renames those first.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "old"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("old", "new")
+        with serving(servers, "new"):
+            save_to(servers, "later")
+        os.rename("old", left := "old" if TRIGGER else "attic")
+        with serving(servers, left):
+            assert not store("rm", servers.url, "thesis")[0]
+        shutil.rmtree("new/c")
+        copy(f"{left}/c", "new/c")
+        before = chunk_files("new/a") | chunk_files("new/b")
+        with serving(servers, "new"):
+            check_that_the_thesis_stays(servers, before, "new")
+
+
+@known_bug
+@case("lost")
+def disks_of_a_copy_are_refused_though_they_start_first():
+    """Two disks are put back from a backup in which a name was removed. Their servers are up a
+    little before that of the store's own disk.
+
+    saving.md: such disks are refused, and no longer only if most are the store's. Got: the removal
+    spreads, and deletes the last chunks. The control starts the store's own disk first.
+
+    Cause: the two note their new places at once, as any pass of repair does. `has_strayed` in
+    `_knew_a_double` (protocol/company.py) is then false, though they remember the third's double.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "data"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("data", "backup")
+        with serving(servers, "backup"):
+            assert not store("rm", servers.url, "thesis")[0]
+        *others, own = sorted("abc", key=lambda x: len(chunk_files(f"data/{x}")))
+        for disk in others:
+            shutil.rmtree(f"data/{disk}")
+            copy(f"backup/{disk}", f"data/{disk}")
+        before = chunk_files(f"data/{own}")
+        with serving(servers, "data", others if TRIGGER else [own]):
+            if TRIGGER:
+                store("init", servers.url)  # It only hastens what the servers do by themselves.
+            servers.start(*[own] if TRIGGER else others)
+            check_that_the_thesis_stays(servers, before, "data")
+
+
+@known_bug
+@case("lost")
+def open_mesh_notices_that_its_mount_has_left_a_copy():
+    """A store was copied to a drive that is mounted over the old files. The mount goes under a job.
+
+    saving.md: "If a store that a mesh has used is unmounted ... that mesh's saves and loads wait
+    until the deadline, and then raise", also "if only a copy is left". Got: a load gives an old
+    version, and a save returns, and is hidden once the drive is back.
+
+    Cause: `InFolder.recognise` in io/store/places.py calls `mounts.check` only at the first use.
+    """
+    at_home()
+    old, new, result = (noise(100, seed=k) for k in range(3))
+    os.mkdir("data")
+    assert not store("init", "data/saves")[0]
+    with sk.Mesh(1, store="data/saves"):
+        assert saves(old, "state")
+    copy("data", "drive")
+    if not TRIGGER:
+        shutil.rmtree("data/saves")
+    with contextlib.ExitStack() as mount:
+        mount.enter_context(drive_at("data", "drive"))
+        with sk.Mesh(1, store="data/saves"):
+            assert saves(new, "state")
+        with sk.Mesh(1, store="data/saves", deadline=5):
+            assert gives("state", new)
+            mount.close()
+            is_stale, is_saved = gives("state", old), saves(result, "result")
+    with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+        is_lost = is_saved and not gives("result", result)
+    assert not (is_stale or is_lost), f"an old version: {is_stale}; a lost save: {is_lost}"
+
+
+@known_bug
+@case("lost")
+def missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point():
+    """The store's old drive is mounted at `data`, and the new one, with its copy, on top of it.
+    One day the new one is not mounted.
+
+    saving.md: saves and loads raise "if only a copy is left under the missing mount". Got: an old
+    version, and a save that is hidden once the drive is back.
+
+    Cause: `check` in io/store/mounts.py wants the present mount point strictly above the noted one.
+    """
+    at_home()
+    old, new, result = (noise(100, seed=k) for k in range(3))
+    os.mkdir("data")
+    with drive_at("data", "small") if TRIGGER else contextlib.nullcontext():
+        assert not store("init", "data/saves")[0]
+        with sk.Mesh(1, store="data/saves"):
+            assert saves(old, "state")
+        copy("data", "drive")
+        with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+            assert saves(new, "state")
+        with sk.Mesh(1, store="data/saves"):
+            is_stale, is_saved = gives("state", old), saves(result, "result")
+        with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+            is_lost = is_saved and not gives("result", result)
+    assert not (is_stale or is_lost), f"an old version: {is_stale}; a lost save: {is_lost}"
+
+
+@case("promise")
+def server_starts_on_a_folder_that_is_declared_new_where_a_mount_was():
+    """own-disks.md: "If you have put in a new drive, run `mkdir -p FOLDER/versions` first"."""
+    with Servers("ab") as servers:
+        os.mkdir("data")
+        with drive_at("data", "drive"), serving(servers, "data", "a"):
+            pass
+        os.makedirs("data/a/versions")
+        with serving(servers, "data", "a"):
+            assert set(os.listdir("data/a")) > {"versions"}
+
+
+OPENER = """
+import os, sys, time, skerry as sk
+open("begun", "w").close()
+while not os.path.exists("go"):
+    time.sleep(0.05)
+try:
+    with sk.Mesh(1, store=sys.argv[1]):
+        sk.save(sk.ones(100), "x")
+finally:
+    open("ended", "w").close()
+"""
+
+
+def check_that_a_job_ends(folder, where):
+    with script(OPENER, where):
+        until(Path("begun").exists)
+        with hung(folder):
+            Path("go").touch()
+            assert comes(Path("ended").exists, 100), "it has neither saved nor raised"
+
+
+@case("hang", seconds=240, long=True)
+def mesh_ends_though_the_folder_of_its_file_url_hangs():
+    """P7, P51. Expected: `StoreError` within 30 s, as for the plain path. Got: it waits for ever.
+
+    Cause: `open_store` in io/store/places.py calls `os.path.isdir(root)` without `_in_time`.
+    """
+    at_home()
+    assert not store("init", "scratch/saves")[0]
+    check_that_a_job_ends("scratch", Path("scratch/saves").absolute().as_uri())
+
+
+@case("hang", seconds=240, long=True)
+def mesh_on_machines_own_disks_ends_though_the_home_folder_hangs():
+    """P7, P51. Expected: `StoreError` within 30 s. Got: it waits for as long as the home does.
+
+    Cause: `Standalone.__init__` in io/store/standalone.py reads the credentials with no limit.
+    """
+    with Servers("ab") as servers:
+        servers.begin()
+        check_that_a_job_ends("home/.skerry", servers.url)
+
+
+if __name__ == "__main__":
+    main()
