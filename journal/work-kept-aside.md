@@ -4,3 +4,5 @@
 Its note told of a third wrong answer. The only one whose details survive is the interrupted opening of a virtual dataset.
 
 A fix that let a queue outlive its head was undone: with a holder that spoke nonsense, it waited for ever.
+
+`0d0fea15` is reachable too. It is the attempt at [a held-up save](bugs/held-save-with-its-clock-ahead.md) that made entries too large.
