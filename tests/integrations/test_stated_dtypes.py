@@ -1,4 +1,4 @@
-"""A dtype or a template that was given for Dask's sake rounds nothing, as with Dask or NumPy."""
+"""Singles that are stated and returned stay singles. For doubles, see cases_stated_dtypes.py."""
 
 import numpy as np
 import pytest
@@ -22,20 +22,18 @@ def on_mesh(x):
 
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("dtype", ["f4", "c8"])
-@pytest.mark.parametrize("offset", [np.float32(1027), np.float64(1027)], ids=["single", "double"])
-def test_a_result_has_the_precision_that_was_returned(mesh, way, dtype, offset):
+def test_a_result_has_the_precision_that_was_returned(mesh, way, dtype):
+    offset = np.float32(1027)
     found = WAYS[way](lambda x: x + offset, on_mesh(SINGLES.astype(dtype)))
     assert found.chunks == ((3, 3, 2), (6,))
     np.testing.assert_array_equal(found.values, SINGLES.values.astype(dtype) + offset, strict=True)
 
 
 @pytest.mark.parametrize("way", ["ufunc", "template"])
-def test_what_cannot_be_tried_is_refused_only_if_it_would_be_rounded(mesh, way):
-    singles, doubles = np.arange(12, dtype="f4")[::2], np.arange(6) / 7
+def test_what_cannot_be_tried_runs(mesh, way):
+    singles = np.arange(12, dtype="f4")[::2]
     found = WAYS[way](lambda x: x + singles.reshape(x.shape[-1]), on_mesh(SINGLES))
     np.testing.assert_array_equal(found.values, SINGLES.values + singles, strict=True)
-    with pytest.raises(TypeError, match="returned float64 where float32"):
-        WAYS[way](lambda x: x + doubles.reshape(x.shape[-1]), on_mesh(SINGLES)).compute()
 
 
 def test_a_trial_makes_nothing_narrower(mesh):
@@ -44,9 +42,8 @@ def test_a_trial_makes_nothing_narrower(mesh):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("dtype", ["f4", "f8"])
-def test_xgcms_transform_has_numpys_dtype(mesh, compat, dtype):
-    heat, levels = SINGLES.assign_coords(z=np.arange(6)), np.arange(1, 2, 0.03, dtype=dtype)
+def test_xgcms_transform_has_numpys_dtype(mesh, compat):
+    heat, levels = SINGLES.assign_coords(z=np.arange(6)), np.arange(1, 2, 0.03, dtype="f4")
     grid = xgcm.Grid(heat.to_dataset(), coords={"Z": {"center": "z"}}, autoparse_metadata=False)
     found, expected = (
         grid.transform(x**2, "Z", levels, target_data=x) for x in (on_mesh(heat), heat)

@@ -271,16 +271,10 @@ class Guarded:
             if not _may_cast(result, dtype, self.casting):
                 raise TypeError(
                     f"{self.function.name} returned {result.dtype} where {dtype} was expected; "
-                    f"make it return one dtype throughout, or state the dtype that it returns"
+                    f"make it return one dtype throughout, or state the dtype"
                 )
             result = result.astype(dtype)
         return result.view(np.int64) if dtype.kind in "mM" else result
-
-
-def widened(stated: Any, returned: Any = float) -> np.dtype:
-    """A dtype that was stated for Dask's sake, with room for the floats that were returned."""
-    are_floats = np.dtype(stated).kind in "fc" and np.dtype(returned).kind in "fc"
-    return np.promote_types(stated, returned) if are_floats else np.dtype(stated)
 
 
 def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:

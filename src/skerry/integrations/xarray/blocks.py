@@ -1,6 +1,5 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
-import contextlib
 import functools
 import math
 from collections.abc import Callable, Hashable, Mapping, Sequence
@@ -22,7 +21,7 @@ from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
 from skerry.ops.arguments import own_copy
 from skerry.ops.per_block import Grid, Result
-from skerry.shipping.capture import widened
+from skerry.shipping.capture import Casting
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
@@ -56,24 +55,9 @@ def _map_blocks(
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
-        _widen(model, functools.partial(_inferred, func, given, kwargs))
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
-    _fill(model, call, operands, grid, sizes)
+    _fill(model, call, operands, grid, sizes, "same values" if template is None else "stated")
     return model.assembled(model.variables, model.indexes)
-
-
-def _widen(model: "_Parts", trial: Callable[[], Any]) -> None:
-    """A template is often just the input. Dask does not round the function's doubles to it."""
-    data = {name: v for name, v in model.variables.items() if name not in model.coords}
-    narrow = {
-        name: v for name, v in data.items() if v.dtype.kind in "fc" and widened(v.dtype) != v.dtype
-    }
-    with contextlib.suppress(ValueError, TypeError):
-        tried = _Parts(trial()).variables if narrow else {}
-        for name in narrow.keys() & tried.keys():
-            old = narrow[name]
-            blank = np.broadcast_to(np.zeros((), widened(old.dtype, tried[name].dtype)), old.shape)
-            model.variables[name] = xr.Variable(old.dims, blank, old.attrs, old.encoding)
 
 
 def _fill(
@@ -82,6 +66,7 @@ def _fill(
     operands: Sequence[tuple[Array, Any]],
     grid: Grid,
     sizes: Grid,
+    casting: Casting,
 ) -> None:
     """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
     # Indexes and names must stay on the driver. Each block's must agree with the template's.
@@ -97,8 +82,7 @@ def _fill(
         results = [Result(computed[name].dims, computed[name].dtype) for name in names]
         some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
         cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
-        arrays = per_block(call, some, cut, results, made, "same values")
-        for name, x in zip(names, arrays, strict=True):
+        for name, x in zip(names, per_block(call, some, cut, results, made, casting), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
 

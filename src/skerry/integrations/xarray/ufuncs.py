@@ -24,7 +24,7 @@ from skerry.errors import MeshError, PlanError
 from skerry.integrations import points
 from skerry.integrations.wrapping import Function, array_in, count_import, sk
 from skerry.ops.arguments import OnCopies, OnPythonNumbers
-from skerry.shipping.capture import Guarded, Restored, WithConstants, widened
+from skerry.shipping.capture import Guarded, Restored, WithConstants
 from skerry.units import MiB, format_bytes
 
 _MOST_READ = 64 * MiB
@@ -96,20 +96,17 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
         return apply()
     if not _ignores_chunks(func, call.kwargs, whole, args[0]):
         apply = functools.partial(apply, runner=_as_dask_would)
-    is_known = _is_interpolation(func) and args[0].dtype.kind in "fc"
-    return apply() if is_known else _with_true_dtypes(apply, stated)
+    return _with_true_dtypes(apply, stated)
 
 
 def _with_true_dtypes(apply: Function, stated: Any) -> Any:
-    """Callers often state an input's dtype for a result that is a fraction, or a double, and Dask
-    gives what the function returns. So a trial's dtype is preferred, and nothing is rounded."""
-    dtypes = [] if stated is None else [np.dtype(own) for own in np.ravel(stated)]
-    with _trial_may_fail():
-        if any(own.kind in "biu" for own in dtypes):
+    """Apply a function whose results' dtypes have been `stated`."""
+    if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
+        # Packages often state an integer input's dtype for a result that is a fraction, and Dask
+        # gives what the function returns. So a trial's dtype is preferred, if there can be one.
+        with _trial_may_fail():
             return apply(output_dtypes=None)
-        if any(widened(own).itemsize > own.itemsize for own in dtypes):
-            return apply(output_dtypes=None, at_least=dtypes)
-    return apply(casting="same values")
+    return apply()
 
 
 @contextlib.contextmanager
