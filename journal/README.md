@@ -290,6 +290,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
@@ -762,6 +763,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md)
 - [A module that a function is the first to import can be refused needlessly](bugs/first-import-refused-needlessly.md)
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)

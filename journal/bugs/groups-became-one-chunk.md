@@ -1,6 +1,6 @@
 # Periods and groups became one chunk
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -22,3 +22,10 @@ A search for cohorts on the driver. `to_zarr` writes these chunks, as it does wi
 ## Tests
 
 `test_a_function_gets_dasks_blocks_of_periods_and_groups` in `tests/integrations/test_chunks.py`.
+
+## Still failing
+
+Another model tester found two more ways, which 444eece has too. No fix has been tried, for lack of time. They are in `tests/integrations/cases_coarsened_chunks.py`:
+
+- `function_gets_dasks_blocks_of_padded_weeks`: `_in_rows` in api/chunks.py is not Dask's rule for uneven chunks.
+- `function_gets_dasks_blocks_of_years_by_months`: `reshaped` labels only the first of the new dimensions.
