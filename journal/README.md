@@ -663,6 +663,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [A busy web server's `Retry-After` outlasts our limit](bugs/retry-after-outlasts-our-limit.md)
+- [xarray's opening of a Zarr store waits for a silent web server](bugs/xarray-waits-for-a-silent-zarr-server.md)
 - [Opening a `file://` or `disks://` store waited on a hung mount](bugs/opening-a-store-on-a-hung-mount.md)
 - [A mesh queued on an idle cluster after the head's clock went back](bugs/queue-stood-still-after-a-clock-went-back.md)
 - [A cancel left a context manager's lock held](bugs/cancel-left-a-lock-held.md).
@@ -768,6 +770,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
 - [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md)
