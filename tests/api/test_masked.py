@@ -59,6 +59,19 @@ def run(program, xp, area):
             "np.log(abs(np.fft.rfft(y[:, :2] * 0)))",
         ),
         *("xr.DataArray(k * ma([1, 1, 2, 3], mask=False)) + 0.5", "np.average(x, 0, area[:3])"),
+        *(
+            f"n = np.nan_to_num(y / 2); {step}"
+            for step in (
+                *(
+                    "np.asarray(n / 2)",
+                    "np.asarray(n**2)",
+                    "n *= 2; np.asarray(n)",
+                    "n + z * y / 2",
+                ),
+                *("(n / 2 + 1).mean()", "xr.DataArray(n * 2)", "xr.DataArray(k) * (n * 2)"),
+            )
+        ),
+        *("np.nan_to_num(y.std(0)).sum()", "np.asarray(np.nan_to_num(y.mean(0)) * 2)"),
         *("xr.DataArray(x) % area", "xr.DataArray(k) // ma([0, 1, 2, 3])"),
     ],
 )
@@ -72,6 +85,7 @@ def test_later_steps_mask_what_numpys_do(mesh, program, area):
     "program",
     [
         *("np.cumsum(z)", "np.sort(z)", "z.argmax()", "z @ x.T", "np.stack([z, z])", "z[0, 1]"),
+        *("np.ma.filled(y.mean(0), 0)", "y.std(0).sum()", "np.nan_to_num(y.std(0)).mean()"),
         "(y - np.cumsum(y, 0).mean(0)).max()",
         "v = x * ma(1.0); v[...] = y; v.mean(0).max()",
         *("x[...] = z", "z[0] = 1", "x += z", "np.add(z, 1, out=x)", "np.log(x, out=y)"),

@@ -14,7 +14,7 @@ from typing import Any, cast
 
 import numpy as np
 
-from skerry.api import lazy, wrappers
+from skerry.api import dtype_metadata, lazy, wrappers
 from skerry.api.arguments import Function
 from skerry.api.array import TYPE_NAME, Array
 from skerry.api.calls import operation
@@ -29,7 +29,7 @@ _DROPPING = {"array", "asarray", "ascontiguousarray", "to_numpy", "where", "_sav
 _DROPPING |= {"compute_together", "to_zarr", "write_by_workers", "write_into"}
 _BLIND = {"_refreshed_placements", "_is_read_from", "is_unread", "persist"}
 _KEEPING = {"copy", "imag", "in_order", "real", "rechunk", "redistribute", "round"}
-_KEEPING |= {"full_like", "nan_to_num"}  # These alone leave numbers beneath it.
+_KEEPING |= {"full_like", "nan_to_num"}  # These put numbers beneath it, for later steps to use.
 _AT_LEAST = {"atleast_1d", "atleast_2d", "atleast_3d"}
 _BY_ELEMENT = {"astype", "clip"}
 _MOVING = {"get_item", "expand_dims", "flip", "matrix_transpose", "moveaxis", "permute_dims"}
@@ -57,10 +57,13 @@ class Masked(Array):
 
     def filled(self, fill_value: Any = None) -> Array:
         """A plain array, as from `np.ma.filled`. NumPy's own `fill_value` has not been kept."""
-        if self._hidden is None or fill_value is None or type(self) is _Unsure:
+        if self._hidden is None or fill_value is None:
             _refuse([self])
             return _plain(self)
-        return cast(Array, np.where(self._hidden, np.asarray(fill_value, self.dtype), _plain(self)))
+        x, fill = _plain(self), np.asarray(fill_value, self.dtype)
+        if type(self) is _Unsure:
+            _refuse_any(self._hidden & (x != fill) & ~(np.isnan(x) & np.isnan(fill)))
+        return cast(Array, np.where(self._hidden, fill, x))
 
     def to_device(self, device: Any, /, *, stream: None = None) -> Array:
         if device is self.mesh:
@@ -100,14 +103,17 @@ def hide_infinite(a: Any, b: Any, result: Array) -> Array:
         return result
     if result.dtype.kind not in "fc":
         return result
-    return _on_elements(lambda: _filled(result, type(result), ~np.isfinite(result)))
+    gaps = ~_on_elements(np.isfinite, result)
+    mask = reduce(operator.or_, _masks([result]), gaps)
+    return _on_elements(_filled, result, type(result), mask, gaps)
 
 
 def with_gaps(x: Masked) -> Array:
     """A plain array with NaN for whatever is masked, as xarray makes it."""
     is_widened = type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu"
     dtype = np.result_type(x.dtype, "f4") if is_widened else x.dtype
-    return x.__array_namespace__().asarray(x.astype(dtype))
+    new = _on_elements(lambda: _filled(x.astype(dtype), type(x), x._hidden))
+    return x.__array_namespace__().asarray(new)
 
 
 def without_mask(x: Any) -> Any:
@@ -137,6 +143,12 @@ def _kind(operands: Sequence[Any]) -> type[Array] | None:
 
 def _masks(operands: Iterable[Any]) -> list[Any]:
     return [x._hidden for x in operands if isinstance(x, Masked) and x._hidden is not None]
+
+
+def _gaps(operands: Iterable[Any]) -> list[Any]:
+    """Their masks, but for the floats that have been given numbers, as by `nan_to_num`."""
+    ours = (x for x in operands if _masks([x]))
+    return [x._hidden & np.isnan(x) if x.dtype.kind in "fc" else x._hidden for x in ours]
 
 
 def _blank_masks(operands: Iterable[Any]) -> list[Any]:
@@ -229,7 +241,7 @@ def _of_one(function: Function, args: Any, kwargs: dict[str, Any]) -> Any:
         return None
     if name in _BY_ELEMENT:
         mask = next(iter(_masks([x]) or _blank_masks([*rest, *kwargs.values()])), None)
-        return _filled(result, _kind([*args, *kwargs.values()]) or Array, mask)
+        return _filled(result, _kind([*args, *kwargs.values()]) or Array, mask, *_gaps([x]))
     return _marked(result, kind, mask)
 
 
@@ -243,7 +255,8 @@ def _reduced(function: Function, name: str, x: Masked, options: dict[str, Any]) 
     elif name in _SKIPPING and x.dtype.kind in "fc":
         result = function(np.where(mask, np.nan, x))
     elif kind is _Unsure:
-        _refuse_any(mask.any(**along) & ~mask.all(**along))
+        counted = mask & (x != 0) if name == "sum" else mask
+        _refuse_any(counted.any(**along) & ~mask.all(**along))
         result = function(x)
     elif name in _EXTREMES:
         result = function(np.where(mask, x.dtype.type(_EXTREMES[name](x.dtype)), x))
@@ -269,12 +282,12 @@ def _ufunc(call: Function, ufunc: np.ufunc, inputs: Any, outs: Any, given: Seque
     _refuse(x for x in given if not any(x is operand for operand in inputs))
     results = call() if ufunc.nout > 1 else [call()]
     if isinstance(results[0], Array):
-        masks = [x for x in (*_masks(inputs), _undefined(ufunc, inputs)) if x is not None]
-        masks = masks or _blank_masks(inputs)
-        mask = reduce(operator.or_, masks) if masks else None
+        new = [x for x in [_undefined(ufunc, inputs)] if x is not None]
+        masks = _masks(inputs) + new or _blank_masks(inputs)
+        mask, gaps = (reduce(operator.or_, x) if x else None for x in (masks, _gaps(inputs) + new))
         if kind is Masked and _adds_a_guess(inputs):
             kind = _Unsure
-        results = [_filled(x, kind, mask) for x in results]
+        results = [_filled(x, kind, mask, gaps) for x in results]
     return tuple(results) if ufunc.nout > 1 else results[0]
 
 
@@ -312,22 +325,23 @@ def _in_place(function: Function, x: Array, other: Any) -> Any:
         _refuse_any(mask if x._hidden is None else mask != x._hidden)
     result = _on_elements(function, x, other)
     if mask is not None and x.dtype.kind in "fc":
-        _on_elements(np.copyto, x, np.nan, where=mask)
+        _on_elements(np.copyto, x, np.nan, where=_on_elements(_gaps, [new])[0])
     x._hidden = mask
     return result
 
 
-def _filled(result: Any, kind: type[Array], mask: Any) -> Any:
-    """A new result, with NaN beneath a mask that need only broadcast to it."""
+def _filled(result: Any, kind: type[Array], mask: Any, gaps: Any = None) -> Any:
+    """A new result, with NaN beneath a mask that need only broadcast to it, or only in `gaps`."""
     if mask is None or result._is_scalar or result.dtype.kind in "mM":
         return _marked(result, kind, mask)
     if not (isinstance(mask, Array) and mask.shape == result.shape):
         mask = np.zeros_like(result, bool) | mask
     if result.dtype.kind in "fc":
+        gaps = mask if gaps is None else gaps
         if kind is _Unsure:
-            _refuse_any(mask & ~np.isnan(result))
+            _refuse_any(gaps & ~np.isnan(result))
         else:
-            result = np.where(mask, np.nan, result)
+            result = dtype_metadata.given(cast(Array, np.where(gaps, np.nan, result)), result.dtype)
     return _marked(result, kind, mask)
 
 

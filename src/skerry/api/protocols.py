@@ -133,8 +133,9 @@ def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.
     common = np.result_type(*given)
     # Each is tried alone: int8 and uint8 both fit in float16, though their common type does not.
     terms = given if integers else [np.result_type(common, 1.0)]
-    wider = common != out.dtype and all(np.can_cast(x, out.dtype) for x in terms)
-    return out.dtype if wider else None
+    dtype = out.dtype if out.dtype.isnative else out.dtype.newbyteorder()
+    wider = common != dtype and all(np.can_cast(x, dtype) for x in terms)
+    return dtype if wider else None
 
 
 def _is(value: Any, setting: Any) -> bool:

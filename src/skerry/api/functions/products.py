@@ -330,6 +330,7 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
 def trace(
     x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1, dtype: DType = None
 ) -> Array:
+    dtype = None if dtype is None else np.dtype(dtype).newbyteorder("=")
     return diagonal(x, offset, axis1, axis2).sum(-1, dtype)
 
 

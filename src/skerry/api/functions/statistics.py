@@ -360,6 +360,7 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: DType, include_initial:
             "For arrays which have more than one dimension ``axis`` argument is required."
         )
     axis = normalize_axis_index(axis or 0, len(x.shape))
+    dtype = None if dtype is None else np.dtype(dtype).newbyteorder("=")
     monoid, x, final = reducing.prepared(monoid, x, dtype)
     lines, first = Array(x), (slice(None),) * axis + (slice(1),)
     if not include_initial:

@@ -1,0 +1,21 @@
+# An opened file whose save a rerun skipped still needs that file
+
+Kind: promise. State: open.
+
+Found by a model tester of the latest fixes.
+
+## How it showed
+
+A script saves an opened file, deletes the file and uses the array. A first run works, and a rerun raises.
+
+## Cause
+
+`Job._read_back` skips values that are `is_loaded`.
+
+## Fix
+
+None has been tried.
+
+## Still failing
+
+In `tests/api/cases_masks_and_byte_order.py`: `an_opened_file_whose_save_a_rerun_skipped_outlives_that_file`.
