@@ -112,8 +112,14 @@ def with_gaps(x: Masked) -> Array:
     """A plain array with NaN for whatever is masked, as xarray makes it."""
     is_widened = type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu"
     dtype = np.result_type(x.dtype, "f4") if is_widened else x.dtype
-    new = _on_elements(lambda: _filled(x.astype(dtype), type(x), x._hidden))
-    return x.__array_namespace__().asarray(new)
+    return x.__array_namespace__().asarray(with_nan_beneath(x.astype(dtype)))
+
+
+def with_nan_beneath(x: Any) -> Any:
+    """An argument of a function that skips NaN, with that in place of any masked float."""
+    if not _masks([x]) or x.dtype.kind not in "fc":
+        return x
+    return _on_elements(lambda: _filled(x.astype(x.dtype), type(x), x._hidden))
 
 
 def without_mask(x: Any) -> Any:

@@ -123,8 +123,7 @@ def handled(handler: Handler, call: Call) -> Any:
     """A call that fails our way may yet be valid: its trial on made-up data may be at fault, or an
     argument may not travel. SciPy then has the last word, if the arrays can be read."""
     if call.kwargs.get("nan_policy") == "omit":
-        gappy = {slot: x for slot, x in call.given.items() if isinstance(x, masked.Masked)}
-        call = call.having({slot: masked.with_gaps(x) for slot, x in gappy.items()})
+        call = call.having({slot: masked.with_nan_beneath(x) for slot, x in call.given.items()})
     else:
         plain = {slot: masked.without_mask(x) for slot, x in call.given.items()}
         if not str(call.function).startswith("scipy.stats"):  # whose results may be masked arrays
