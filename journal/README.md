@@ -172,6 +172,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Work that is kept aside](work-kept-aside.md)
 - [Verdicts on what was known at 444eece](verdicts.md)
 - [Leads on files](leads/files.md)
+- [Leads from trying the fixes](leads/from-the-fixes.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [The tests with no pins, on conda-forge's Python](with-no-pins.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
@@ -736,6 +737,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
+- [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
+- [A disk of a backup that was only checked stops the store](bugs/disk-of-a-checked-backup-is-refused.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)

@@ -114,6 +114,14 @@ def _claim_remembered(data: Path) -> bool:
     return True
 
 
+def _is_declared_new(folder: Path) -> bool:
+    """Whether it has only an empty `versions`, which was made since its mount was noted."""
+    if any(any(folder.glob(x)) for x in (NODE_FILE, "records/*", "versions/*")):
+        return False
+    made = (x.stat().st_mtime for x in folder.glob("versions"))
+    return max(made, default=0.0) > mounts.noted_at(str(folder), socket.gethostname())
+
+
 def claim_all(folders: Sequence[Path]) -> Path:
     """Make one disk of several folders, and return the first, by which it is known."""
     first, *others = dict.fromkeys(folder.absolute() for folder in folders)
@@ -131,8 +139,7 @@ def claim_all(folders: Sequence[Path]) -> Path:
         if is_blank(folder):
             mounts.check_mounted(str(folder), remedy)
             mounts.check(str(folder), "", remedy, socket.gethostname())
-        elif any(any(folder.glob(x)) for x in (NODE_FILE, "records/*", "versions/*")):
-            # Otherwise it is no copy, but a new drive that has had the remedy.
+        elif not _is_declared_new(folder):
             mounts.check(str(folder), "disk", "", socket.gethostname())
         _refuse_others_files(folder)
         claim(folder)

@@ -393,9 +393,7 @@ class RayGroup:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
         elif not first and now - self._began < _NOTICING:  # Ray's own tasks may be in the way.
             shape = preferring(set(_seats.get(self._size, ())), shape, _nodes(), _held())
-        is_same = self._shape and (shape[:3], is_lent) == (self._shape[:3], self._is_lent)
-        # Ray times its next try at a group by the calendar, which may have been set back since.
-        if self._overlooked.expired(alive=not (is_same and _has_room(shape))) or not is_same:
+        if self._needs_a_new_group(shape, is_lent):
             if self._group and not _remove(self._group):
                 return state
             self._is_lent = is_lent
@@ -423,6 +421,11 @@ class RayGroup:
         first = going_first(self._since, claims, _nodes(), now)
         helps = any(waiting_helps(claim, claims, _free_cores(), now) for claim in first)
         return first if first and not self._in_vain.expired(alive=helps) else []
+
+    def _needs_a_new_group(self, shape: Shape, is_lent: bool) -> bool:
+        """Ray times its next try at a group by the calendar, which may have been set back since."""
+        is_same = self._shape and (shape[:3], is_lent) == (self._shape[:3], self._is_lent)
+        return self._overlooked.expired(alive=not (is_same and _has_room(shape))) or not is_same
 
     def _create(self, shape: Shape) -> None:
         self._overlooked.feed()

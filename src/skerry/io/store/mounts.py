@@ -118,6 +118,13 @@ def remember(root: str, identity: str, host: str = "") -> None:
         _write_note(path, identity, _note_for(host + path))
 
 
+def noted_at(root: str, host: str) -> float:
+    """When its mount was first noted, or 0."""
+    with contextlib.suppress(OSError):
+        return _note_for(host + root).stat().st_mtime
+    return 0.0
+
+
 def _names_of(root: str) -> list[str]:
     """A link may lead to it, as ~/scratch often does, or may itself be on the missing mount."""
     return sorted({root, os.path.realpath(root)})

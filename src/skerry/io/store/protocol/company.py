@@ -54,8 +54,8 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
         if (yield from _have_news(roster, disks, {*voters, *witnesses}.difference(disks))):
             fewer = disks if len(disks) <= len(witnesses) else list(witnesses)
             raise NoQuorum(
-                f"{', '.join(disks)} came from another folder, with changes that were made beside "
-                f"another {', '.join(witnesses)}. So these are disks of two copies of the store. "
+                f"{', '.join(disks)} came from another folder than {', '.join(witnesses)}, and "
+                f"with later changes. Either may be of the store, and the other of a copy of it. "
                 f"Take away those of the copy that you do not want, and put empty disks in their "
                 f"place. To keep the later change of each name instead, removals too, delete "
                 f"records/roster on {', '.join(fewer)}"
