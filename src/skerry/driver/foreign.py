@@ -26,7 +26,7 @@ from skerry.system import exits
 from skerry.system.catching import insist, would_swallow
 from skerry.system.linux import end_awaited_program
 from skerry.system.signals import held_back_at_locks, is_at_a_lock
-from skerry.system.threads import in_background
+from skerry.system.threads import current_frames, in_background
 from skerry.system.watchdog import TICK, Ticker, Watchdog
 
 if TYPE_CHECKING:
@@ -96,7 +96,7 @@ class Lookout:
         try:
             self._program.look_for_failure()
         except MeshError as error:
-            frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
+            frames = _stack(current_frames().get(threading.main_thread().ident or 0))
             entry = _argument_being_read(frames, self._program)
             is_new, self._entry = id(entry) != self._entry, id(entry)
             if self._patience.expired(alive=is_new) and entry:
@@ -218,7 +218,7 @@ def _break_in(request: _BreakIn) -> None:
 def _end_program_of(entry: FrameType) -> None:
     """`os.system` waits on through signals. Ctrl-C would end its program, and so do we."""
     main = threading.main_thread()
-    frames = _up_to(entry, sys._current_frames().get(main.ident or 0))
+    frames = _up_to(entry, current_frames().get(main.ident or 0))
     if frames and not _is_delicate(frames):
         end_awaited_program(main.native_id or 0)
 

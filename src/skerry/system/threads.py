@@ -5,11 +5,14 @@ All of them are daemons, so that such a call cannot keep a process from ending.
 
 import contextlib
 import contextvars
+import gc
 import queue
+import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from types import FrameType
 from typing import Any, TypeVar
 
 from skerry.system.signals import held_back
@@ -17,6 +20,17 @@ from skerry.system.watchdog import Ticker
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
+
+
+def current_frames() -> dict[int, FrameType]:
+    """Each thread's. Python 3.11 deadlocks if it collects a `threading.local` as it lists them."""
+    was_enabled = gc.isenabled()
+    try:
+        gc.disable()
+        return sys._current_frames()
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def in_background(function: Callable[..., object], *arguments: Any) -> threading.Thread:

@@ -385,6 +385,22 @@ def test_looking_at_the_threads_keeps_no_array_alive():
         gc.enable()
 
 
+COLLECTING = """
+import gc, threading
+from skerry.system.threads import current_frames
+def look(depth): return look(depth - 1) if depth else len(current_frames())
+for k in range(2000):
+    gc.collect(0); gc.disable()
+    cycle = [threading.local()]; cycle.append(cycle); del cycle
+    gc.set_threshold(1 + k % 20); gc.enable()
+    assert look(5) and gc.isenabled()
+"""
+
+
+def test_looking_at_the_threads_ends_though_a_collection_is_due():
+    subprocess.run([sys.executable, "-c", COLLECTING], check=True, timeout=120)
+
+
 def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
     """Even a short look could keep a value from being freed in time."""
     run, watch, replaying, lookers = Replay.run, foreign.Lookout.watch, [], []

@@ -13,6 +13,8 @@ from typing import Any
 import dask
 from dask.delayed import Delayed
 
+from skerry.system.threads import current_frames
+
 
 def delayed(write: Any) -> Any:
     """The write, a `DelayedWrite`, is data of the graph. Two tasks depend on it, or Dask could
@@ -29,7 +31,7 @@ def _hand_over(write: Any, _: object) -> None:
     if not (hasattr(write, "make_among") and any(_calls_of("execute_task", sys._getframe()))):
         write()  # It is a `Client`'s report, or the scheduler is not one of Dask's local ones.
         return
-    for stack in sys._current_frames().values():
+    for stack in current_frames().values():
         for scheduler in _calls_of("get_async", stack):
             names = scheduler.f_locals
             data = list(names.get("state", {}).get("cache", {}).values())

@@ -31,7 +31,7 @@ from skerry.io.formats.versions import REPLACED, Changed
 from skerry.io.formats.writing.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.zarr import references
 from skerry.system import nfs
-from skerry.system.threads import in_parallel
+from skerry.system.threads import current_frames, in_parallel
 from skerry.system.watchdog import Watchdog
 
 Options = Mapping[str, Any] | None
@@ -762,5 +762,5 @@ def _let_clients_leave() -> None:
         return outermost.f_code.co_name == "call_soon_threadsafe"
 
     end = time.monotonic() + _AT_EXIT
-    while any(map(is_telling, sys._current_frames().values())) and time.monotonic() < end:
+    while any(map(is_telling, current_frames().values())) and time.monotonic() < end:
         time.sleep(0.01)
