@@ -740,6 +740,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
 - [A disk of a backup that was only checked stops the store](bugs/disk-of-a-checked-backup-is-refused.md)
 - [Listing the threads' frames could deadlock the script](bugs/listing-frames-deadlocked-python.md)
+- [A replay left the checkpoints that it had superseded](bugs/replay-left-old-checkpoints.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
 - [Ctrl-C could leave a function's finder of modules on a worker, or a lock held](bugs/cancel-left-a-snapshot-in-place.md)
 - [The check of a moved Dask array takes memory for a whole dimension](bugs/check-lists-a-whole-dimension.md)

@@ -53,4 +53,3 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `test_the_panels_of_a_group_by_are_sent_straight_from_the_file` | [A partly wanted chunk now counts once more](bugs/huge-chunk-copied-more-often.md), so its job was refused | Its limit has grown by that one chunk |
 | `emptied_disk_is_refilled_while_another_machine_restarts` | With three tasks to a core, 18 of 169 files were not copied in its 25 s. Six more runs under load took 8 to 18 s | It runs in the quiet stage, with the same limit |
 | `test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while` | Once, under such load on Python 3.14, its disk was given no files. The cause is unknown: a slow start, a slow vote and the choice of homes do not give that | It now says why the disk was left out |
-| `test_a_job_ends_though_no_workers_last_as_long_as_its_replay` | It found four versions in 20 of 78 runs under load. Waiting did not lessen them. Two came at once in a late turn, by the code as a replay's own checkpoint beside the last one | It allows four, and not three. **That is looser** |

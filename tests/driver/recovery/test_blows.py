@@ -242,8 +242,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
             x = sk.map_blocks(slow, x, dtype=x.dtype).persist(copy=False)
             assert float(x.max()) == turn + 1
             most = max(most, len(list(store.glob(".skerry/versions/*"))))
-        # The last checkpoint and a replay's own may each have the old `x` and the new one.
-        assert mesh.recoveries and (x == 30).all() and 1 <= most <= 4
+        assert mesh.recoveries and (x == 30).all() and 1 <= most <= 3
 
 
 @pytest.mark.long

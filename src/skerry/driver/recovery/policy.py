@@ -46,6 +46,7 @@ class CheckpointPolicy:
         has_room: Callable[[int], bool],
     ) -> None:
         self._has_room = has_room
+        self._owes_a_discard = False  # A failure has cut one short, as it does during a replay.
         self._slowness = 1.0  # how many times its estimate the last periodic checkpoint took
         self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
         self._idle_at: tuple[Session, int] | None = None  # its batches, at the last idle look
@@ -66,6 +67,9 @@ class CheckpointPolicy:
         is_due = self._is_due(self._supervisor.current, self._program)
         if is_due and self._periodic not in self._program.before_next:
             self._program.before_next.append(self._periodic)
+        if self._owes_a_discard and not self._supervisor.current.failure:
+            self._owes_a_discard = False
+            self._program.before_next.append(self._discard)
 
     def uploading(self, data: np.ndarray, put: Callable[[np.ndarray, Program], Value]) -> Value:
         """`put(data, program)`, keeping what is needed to do it again."""
@@ -473,7 +477,7 @@ class CheckpointPolicy:
                     unused[-1]()
                 unused.pop()
         except MeshError:  # which is reported when the workers are next needed
-            pass
+            self._owes_a_discard = True
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
 
