@@ -29,6 +29,7 @@ def store_takes_a_disk_from_a_backup_that_was_only_checked():
         if TRIGGER:
             with serving(servers, "backup"):
                 assert not store("verify", servers.url)[0]
+                store("init", servers.url)  # Or the servers may stop before they note their places.
         with serving(servers, "data"):
             save_to(servers, "later")
         shutil.rmtree("data/c")
