@@ -1,5 +1,6 @@
 """Sound stores that are refused, and servers that start under a missing mount."""
 
+import contextlib
 import os
 import shutil
 
@@ -21,6 +22,13 @@ def store_takes_a_disk_from_a_backup_that_was_only_checked():
     Cause: `is_left_behind` in protocol/company.py holds of the store's own disks, with the backup's
     as their witness, and they have the later records.
     """
+    for attempt in range(12 if TRIGGER else 1):  # About one in three escapes it by chance.
+        os.mkdir(folder := f"try-{attempt}")
+        with contextlib.chdir(folder):
+            restore_one_disk()
+
+
+def restore_one_disk():
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "data"):
             assert not store("init", servers.url)[0]
@@ -29,7 +37,6 @@ def store_takes_a_disk_from_a_backup_that_was_only_checked():
         if TRIGGER:
             with serving(servers, "backup"):
                 assert not store("verify", servers.url)[0]
-                store("init", servers.url)  # Or the servers may stop before they note their places.
         with serving(servers, "data"):
             save_to(servers, "later")
         shutil.rmtree("data/c")
