@@ -1,6 +1,6 @@
 # A copy under a missing mount is not always noticed
 
-Kind: lost. State: open.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -14,8 +14,17 @@ A store was copied to a drive that is mounted over the old files. The mount went
 
 ## Fix
 
-No code was tried. The first needs the check in every operation. In the second, the note cannot tell another drive at that point from a restore on the same drive.
+A folder is known by its file system's number, its inode and its birth. So is the top of its mount. A restore changes only the first, and a container's view only the second. If both have changed, it is a copy on another drive.
+
+An open mesh looks after every step of an operation, and waits for its own folder until the deadline. To look only at the start would miss a mount that goes during a save.
+
+The note keeps the latest folders that each machine has found there. A new drive is taken for a move. One that the store has left is refused, and so is any that comes to light as another is unmounted. A server refuses only the second, as an old disk may be put back.
+
+## Cost
+
+One more look at the folder in each step. A mesh must be opened again after its store has moved to another drive. An account with no note is protected only while its mesh is open.
 
 ## Tests
 
 `tests/io/store/cases_copies_left_behind.py`: `open_mesh_notices_that_its_mount_has_left_a_copy` and `missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point`.
+Also `save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp` and `drive_that_a_store_has_left_is_refused_in_the_new_ones_place`.

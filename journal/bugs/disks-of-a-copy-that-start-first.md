@@ -1,6 +1,6 @@
 # Disks of a used backup pass for the store's if they start first
 
-Kind: lost. State: open.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -14,8 +14,14 @@ They note their new places at once, and then no longer seem to have strayed.
 
 ## Fix
 
-No code was tried. To drop that condition would also refuse an old disk that had only been replaced for a while.
+A seat also notes where its own disk was when it last met each other voter (`met_from`). Starting without the witness does not change that.
+To drop the condition instead would have refused an old disk that had only been replaced for a while. The same mistake let in the disks that a move had left behind.
+
+## Cost
+
+About 30 bytes of a seat for each voter. If most disks are put back from other folders, and take a save before the rest start, the two sides are refused until the operator chooses.
 
 ## Tests
 
 `tests/io/store/cases_copies_left_behind.py`: `disks_of_a_copy_are_refused_though_they_start_first`.
+`test_disks_that_a_move_left_behind_are_refused_though_they_start_first`, and `moved_and_copied` in the model checker.

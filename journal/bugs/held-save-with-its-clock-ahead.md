@@ -1,6 +1,6 @@
 # A held-up save whose clock is ahead replaces a later one
 
-Kind: lost. State: open.
+Kind: lost. State: partly fixed.
 
 Found by a model developer, by reading.
 
@@ -23,8 +23,20 @@ Three attempts had the commit say so instead:
 1. The wait was kept in the record. Records refuse unknown fields, so no earlier release could have loaded a new save.
 2. Each disk kept only the save's earliest beginning. That is early by a synced write, so a save that began just after the held one was still replaced.
 3. Each disk kept the earliest and the latest. A save with a higher stamp raised if the committed one might have begun after it, and their clocks surely disagreed. The case then passed 10 times of 10, and so did the model checker.
-   But an entry grew to 624 bytes, and `test_a_record_is_small_however_many_arrays_it_has` allows under 500. There was no time to shrink it, so it was left out. It did nothing for two machines that share a folder.
+   But an entry grew to 624 bytes, and `test_a_record_is_small_however_many_arrays_it_has` allows under 500.
+
+The third is now in, with one row of times for each save in place of one for each event. It does nothing for two machines that share a folder or a bucket.
+Nor does it order two saves of which neither has committed when the other takes its stamp. Those overlap from then on, so neither had been confirmed.
+
+## Cost
+
+A save that cannot tell raises. That needs two clocks which surely disagree.
 
 ## Tests
 
 `tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_a_later_one`. It stands in for the clock and for the hold-up.
+`test_a_late_save_whose_clock_is_ahead_spares_a_later_one` and `test_a_late_save_passes_an_earlier_one_that_was_held_up_too`.
+
+## Still failing
+
+- `tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_another_machines`

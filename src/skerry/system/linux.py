@@ -147,6 +147,14 @@ def mount_of(path: Path) -> int:
         os.close(fd)
 
 
+def birth_of(path: str) -> int:
+    """When a file was made, in nanoseconds, or 0 if its file system does not say."""
+    status, here, birth = (ctypes.c_uint32 * 64)(), -100, 0x800  # AT_FDCWD, STATX_BTIME
+    with contextlib.suppress(AttributeError):  # before glibc 2.28
+        _libc.statx(here, os.fsencode(path), 0, birth, status)
+    return status[20] * 10**9 + status[22] if status[0] & birth else 0
+
+
 def has_lasting_inodes(path: str) -> bool:
     """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
     make their own up."""

@@ -7,8 +7,9 @@ import subprocess
 from pathlib import Path
 
 import skerry as sk
+from skerry.io.store.saving import Draft
 from tests.io.store.cases_missing_and_hung_mounts import hung
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.stores import (
     Servers,
     at_home,
@@ -77,7 +78,6 @@ def disk_of_the_copy_that_a_move_left_behind_is_refused():
             check_that_the_thesis_stays(servers, before, "new")
 
 
-@known_bug
 @case("lost")
 def disks_of_a_copy_are_refused_though_they_start_first():
     """Two disks are put back from a backup in which a name was removed. Their servers are up a
@@ -108,7 +108,6 @@ def disks_of_a_copy_are_refused_though_they_start_first():
             check_that_the_thesis_stays(servers, before, "data")
 
 
-@known_bug
 @case("lost")
 def open_mesh_notices_that_its_mount_has_left_a_copy():
     """A store was copied to a drive that is mounted over the old files. The mount goes under a job.
@@ -141,7 +140,6 @@ def open_mesh_notices_that_its_mount_has_left_a_copy():
     assert not (is_stale or is_lost), f"an old version: {is_stale}; a lost save: {is_lost}"
 
 
-@known_bug
 @case("lost")
 def missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point():
     """The store's old drive is mounted at `data`, and the new one, with its copy, on top of it.
@@ -167,6 +165,44 @@ def missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point():
         with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
             is_lost = is_saved and not gives("result", result)
     assert not (is_stale or is_lost), f"an old version: {is_stale}; a lost save: {is_lost}"
+
+
+def copy_to_a_drive(old):
+    at_home()
+    os.makedirs("data", exist_ok=True)
+    assert not store("init", "data/saves")[0]
+    with sk.Mesh(1, store="data/saves"):
+        assert saves(old, "state")
+    copy("data", "drive")
+
+
+@case("lost")
+def save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp():
+    """Every chunk then goes to the copy, which has the store's roster, and takes the commit."""
+    copy_to_a_drive(noise(100))
+    with contextlib.ExitStack() as mount:
+        mount.enter_context(drive_at("data", "drive"))
+        Draft.begin = lambda *x, begin=Draft.begin: (TRIGGER and mount.close(), begin(*x))
+        with sk.Mesh(1, store="data/saves", deadline=5):
+            is_saved = saves(new := noise(100, seed=1), "state")
+    with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+        assert gives("state", new if is_saved else noise(100))
+
+
+@case("lost")
+def drive_that_a_store_has_left_is_refused_in_the_new_ones_place():
+    """Neither is ever mounted over the other. A restore on the new one must still be taken."""
+    with drive_at("data", "small"):
+        copy_to_a_drive(old := noise(100))
+    with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+        assert saves(new := noise(100, seed=1), "state")
+    with drive_at("data", "small" if TRIGGER else "drive"), sk.Mesh(1, store="data/saves"):
+        assert not gives("state", old)
+    with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+        assert gives("state", new)
+        os.rename("data/saves", "data/backup")
+        copy("data/backup", "data/saves")
+        assert gives("state", new) and not store("verify", "data/saves")[0]
 
 
 @case("promise")

@@ -66,7 +66,6 @@ def up_still_refuses_a_data_folder_whose_parent_is_new():
         assert address, "it refused to start"
 
 
-@known_bug
 @case("lost")
 def held_save_whose_clock_is_ahead_replaces_a_later_one():
     """P45. A is held up before it first reaches the store. B then begins, and returns.
@@ -74,10 +73,23 @@ def held_save_whose_clock_is_ahead_replaces_a_later_one():
     Trigger: A's clock is an hour ahead. It wakes, and replaces B in silence.
     Cause: `_to_outrank` in protocol/records.py looks at the disks' times only if it is outranked.
     """
+    hold_a_save_whose_clock_is_ahead()
+
+
+@known_bug
+@case("lost")
+def held_save_whose_clock_is_ahead_replaces_another_machines():
+    """The same from two machines that share a folder, and so no steady clock."""
+    hold_a_save_whose_clock_is_ahead("arrivals.boot_id = lambda: 'another machine'")
+
+
+def hold_a_save_whose_clock_is_ahead(first_line=""):
     code = f"""import os, sys, time
 time.time_ns = lambda now=time.time_ns: now() + {TRIGGER * 3600 * 10**9}
 import skerry as sk
 from skerry.io.store.catalog import Catalog
+from skerry.io.store.disks import arrivals
+{first_line}
 Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
 with sk.Mesh(1, store="s"):
     sk.save(sk.full(9, 1), "x")"""

@@ -31,7 +31,7 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.protocol import company, manifests, membership, records, salvaging
-from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.protocol.order import BEGAN, Start, Unordered
 from skerry.io.store.protocol.terms import (
     Busy,
     NoQuorum,
@@ -63,7 +63,7 @@ class Scenario(NamedTuple):
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
     unseated: str = ""  # the disks that have lost their roster at the start
-    timed: str = ""  # the event whose age shows that a save is new: "heard" or "took"
+    timed: str = ""  # the event whose age shows that a save is new: "began", "heard" or "took"
 
 
 class History(NamedTuple):
@@ -352,9 +352,10 @@ def _with_ages(answer: str, earlier: frozenset[str], event: str) -> str:
     """The worst that a disk can truly say: every save is new, unless it had already ended."""
     entry, old = json.loads(answer), set(map(counter_of, earlier))
     counters = {counter_of(entry["reserved"]), counter_of(entry["stamp"])}
-    heard = [(x, 2 if x in old else int(event != "heard")) for x in sorted(counters)]
+    heard = [(x, 2 if x in old else int(event == "took")) for x in sorted(counters)]
     took = [(x := counter_of(entry["stamp"]), 2 * (x in old))] * (event == "took")
-    return _text(entry | {"heard": heard, "took": took})
+    began = dict.fromkeys(BEGAN * (event == "began"), heard)
+    return _text(entry | began | {"heard": heard, "took": took})
 
 
 def _noted(state: State, who: int, event: str, subject: Any) -> State:
@@ -658,6 +659,7 @@ def moved_and_copied(names: str, is_old: bool) -> int:
     """Any disks are moved and any then save, twice over. No load may be refused for that. A copy
     is then used by any of its disks, and some of those meet the store's: no load may give the
     copy's save if a disk answers whose double took part. Seats that are `is_old` have no company.
+    The copy's disks may start first. A disk of a copy that was only started must do no harm.
     """
 
     def at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
@@ -674,6 +676,13 @@ def moved_and_copied(names: str, is_old: bool) -> int:
             raise Violation(f"{some} cannot save, in {disks}")
         return disks | present, version
 
+    def noting() -> Generator[Any, Any, bool]:
+        return (yield from company.note(*(yield from membership.survey(names))))
+
+    def started(disks: dict[str, str], some: str) -> dict[str, str]:
+        _run(noting(), present := {x: disks[x] for x in some})
+        return disks | present
+
     first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
     first = {x: y.replace('"company": {}, ', "") if is_old else y for x, y in first.items()}
     first = at(first, names, "home") if is_old else saved(at(first, names, "home"), names)[0]
@@ -686,6 +695,13 @@ def moved_and_copied(names: str, is_old: bool) -> int:
         copy, version = saved(at(first, names, "copy"), users)
         if set(users) - set(taken):
             count += 1
-            if version in _answers(names, at(first | {x: copy[x] for x in taken}, taken, place)):
+            mixed = at(first | {x: copy[x] for x in taken}, taken, place)
+            early = started(mixed, taken) if set(taken) <= set(users) else mixed
+            if version in _answers(names, mixed) | _answers(names, early):
                 raise Violation(f"{taken} of a copy that {users} used pass for the store's")
+    store, version = saved(first, names)
+    checked = started(at(first, names, "copy"), names)
+    for taken in names * (not is_old):
+        if _answers(names, at(store | {taken: checked[taken]}, taken, "home")) != {version}:
+            raise Violation(f"{taken} of a copy in which nothing was changed stops the store")
     return count

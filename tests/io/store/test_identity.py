@@ -541,3 +541,34 @@ def test_disks_that_were_all_renamed_are_unharmed_and_the_error_has_their_old_na
         with pytest.raises(sk.StoreError, match="A, B"):
             use(cluster(tmp_path, "XY"))
     assert load(cluster(tmp_path, "AB")) == 1
+
+
+def put_in(disks, source, target):
+    for disk in disks:
+        shutil.rmtree(target / disk)
+        shutil.copytree(source / disk, target / disk)
+
+
+def test_disks_that_a_move_left_behind_are_refused_though_they_start_first(tmp_path):
+    (old := tmp_path / "old").mkdir()
+    save(cluster(old, "ABC"), 1)
+    mend(cluster(new := shutil.copytree(old, tmp_path / "new"), "ABC"))
+    cluster(old, "ABC").remove("x")
+    put_in("AB", old, new)
+    with cluster(new, "AB").catalog() as catalog:
+        catalog.ready()
+    with pytest.raises(sk.StoreError, match="A, B came from another folder"):
+        mend(cluster(new, "ABC"))
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_disk_of_a_backup_that_was_only_served_is_brought_up_to_date(tmp_path, is_copied):
+    (own := tmp_path / "own").mkdir()
+    save(cluster(own, "ABC"), 1)
+    mend(cluster(backup := shutil.copytree(own, tmp_path / "backup"), "ABC"))
+    save(cluster(own, "ABC"), 2)
+    shutil.rmtree(own / "C")
+    (shutil.copytree if is_copied else os.symlink)(backup / "C", own / "C")
+    assert load(cluster(own, "ABC")) == 2
+    mend(cluster(own, "ABC"))
+    assert load(cluster(own, "BC")) == 2

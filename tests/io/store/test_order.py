@@ -51,6 +51,36 @@ def test_a_late_save_stays_below_one_that_began_just_after_it(tmp_path, disks):
     assert load(store) == 2
 
 
+def an_hour_ahead():
+    return Start.now()._replace(stamp=stamp(time.time_ns() + 3600 * SECOND, "0" * 8))
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+@pytest.mark.parametrize("takes_a_place", [False, True])
+def test_a_late_save_whose_clock_is_ahead_spares_a_later_one(tmp_path, disks, takes_a_place):
+    save(store := store_at(tmp_path, disks), 0)
+    start, other = an_hour_ahead(), store_at(tmp_path, disks)
+    place = other.take_place("x") if takes_a_place else ""
+    save(other, 2, place=lambda: place)
+    for _ in range(2):
+        with pytest.raises(sk.StoreError, match="must not replace"):
+            save(store, 1, place=lambda: start)
+    assert load(store) == 2
+    for number, saver in enumerate([other, store, other], 3):
+        save(saver, number)
+        assert load(store) == number
+
+
+@pytest.mark.parametrize("disks", ["A", "ABC"])
+@pytest.mark.parametrize(("lead", "begin"), [(0, Start.now), (600, an_hour_ahead)])
+def test_a_late_save_passes_an_earlier_one_that_was_held_up_too(tmp_path, disks, lead, begin):
+    now, second = Start.now(), begin()
+    first = now._replace(waited=lambda: now.waited() + lead)
+    save(store_at(tmp_path, disks), 1, place=lambda: first)
+    save(store := store_at(tmp_path, disks), 2, place=lambda: second)
+    assert load(store) == 2
+
+
 def test_a_save_passes_a_returned_one_whose_clock_was_a_little_ahead(tmp_path):
     ahead = Start.now()._replace(stamp=stamp((now := time.time_ns()) + 1000, "0" * 8))
     save(store := store_at(tmp_path, "A"), 1, place=lambda: ahead)

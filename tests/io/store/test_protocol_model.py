@@ -94,6 +94,7 @@ SMALL = {
     "a late save after a crash, on 3": lambda: coming_late("ABC", in_turn=True),
     "a late save and another at once, on 2": lambda: coming_late("AB"),
     "a late save and one that it cannot time, on 2": lambda: coming_late("AB", "took"),
+    "a late save and one that says when it began, on 2": lambda: coming_late("AB", "began"),
     "a save and its cleaner, on 2": lambda: cleaning("AB"),
     "a second attempt and a later save, on 2": lambda: retrying(
         "AB", "save", in_turn=True, snapshots=True

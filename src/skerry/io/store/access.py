@@ -264,7 +264,9 @@ class Access:
         waiting, pause = Watchdog(_PATIENCE, blocking=WHILE_BUSY), 0.01
         while True:
             try:
-                return attempt()
+                outcome = attempt()
+                self.store.need_same_folder(self.fleet)
+                return outcome
             except NoQuorum as error:
                 self.stop_hurrying()
                 waiting.limit = WHILE_BUSY if isinstance(error, Busy) else _PATIENCE

@@ -9,15 +9,56 @@ import hashlib
 import json
 import os
 import random
+import socket
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
-from skerry.system.linux import mount_of
+from skerry.system.linux import birth_of, has_lasting_inodes, mount_of
 from skerry.system.watchdog import comes_true
 
 _FOUNDING = 2.0  # seconds for another save to fill the folder that it has just made
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
+_MOST_SIGHTINGS = 16  # in one note
+
+
+class Sighting(NamedTuple):
+    """Which folder a machine has found at a path. A copy differs in nothing else."""
+
+    host: str
+    folder: str
+    drive: str  # the folder at the top of its mount
+    depth: int  # how many mounts there are at that point, one over another
+
+    @classmethod
+    def of(cls, root: str) -> "Sighting":
+        point = _mount_point(root)
+        depth = sum(x[4].replace(r"\040", " ") == point for x in _mounts())
+        return cls(socket.gethostname(), fingerprint(root), fingerprint(point), depth)
+
+    def is_apart_from(self, other: "Sighting") -> bool:
+        """A restore changes only the folder, and a container's view only the mount."""
+        return self.folder != other.folder and self.drive != other.drive
+
+
+def fingerprint(folder: str) -> str:
+    """No copy has it, and it outlasts a restart. A device's number, which XFS gives as its own,
+    does not."""
+    status, number = os.stat(folder), os.statvfs(folder).f_fsid
+    if not has_lasting_inodes(folder):
+        return " ".join(_mount(folder))
+    return f"{number * (number != status.st_dev):x}-{status.st_ino:x}-{birth_of(folder):x}"
+
+
+def _has_gone_back(root: str, noted: list[Any], is_a_disk: bool) -> bool:
+    """Whether another drive has come to light at the same point, or one that the store had left
+    is there again. A disk may be put back, since the others bring it up to date."""
+    if not (own := [Sighting(*x) for x in noted if x[0] == socket.gethostname()]):
+        return False
+    now = Sighting.of(root)
+    is_back = now in own and not is_a_disk
+    return now.is_apart_from(own[-1]) and (is_back or now.depth < own[-1].depth)
 
 
 def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
@@ -32,10 +73,12 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
             _, known, *noted = json.loads((note := _note_for(host + path)).read_text())
         except (OSError, ValueError):
             continue
-        before, inode, now = noted[:2], noted[2:], _mount(root)
+        before, inode, now = noted[:2], noted[2:3], _mount(root)
         # A container or a file server may reach the very same folder by another mount.
         is_a_copy = known == identity and inode and inode != [os.stat(root).st_ino]
-        if is_a_copy and Path(now[0]) in Path(before[0]).parents:
+        is_beneath = is_a_copy and Path(now[0]) in Path(before[0]).parents
+        is_in_place = (known, before[:1]) == (identity, now[:1])
+        if is_beneath or (is_in_place and _has_gone_back(root, noted[3:], bool(host))):
             raise StoreError(
                 f"{path} was last used on a mount at {before[0]}, which is missing. What is there "
                 f"now is a copy, and may be out of date. Mount it. If you have moved it on "
@@ -133,7 +176,13 @@ def _names_of(root: str) -> list[str]:
 def _write_note(root: str, identity: str, note: Path) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
-        text = json.dumps([root, identity, *_mount(root), os.stat(root).st_ino])
+        head, now, seen = [root, identity, *_mount(root)], Sighting.of(root), []
+        with contextlib.suppress(OSError, ValueError):
+            old = json.loads(note.read_text())
+            seen = [Sighting(*x) for x in old[5:] if old[:3] == head[:3]]
+        if [x for x in seen if x.host == now.host][-1:] != [now]:
+            seen.append(now)
+        text = json.dumps([*head, os.stat(root).st_ino, *seen[-_MOST_SIGHTINGS:]])
         if note.exists() and note.read_text() == text:
             return
         note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -160,8 +209,12 @@ def _note_for(root: str) -> Path:
 def _mount(root: str) -> list[str]:
     """Its mount point, and the type of what is mounted there."""
     number = str(mount_of(Path(point := _mount_point(root))))
-    lines = map(str.split, Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
-    return [point, next((x[x.index("-") + 1] for x in lines if x[0] == number), "unknown")]
+    return [point, next((x[x.index("-") + 1] for x in _mounts() if x[0] == number), "unknown")]
+
+
+def _mounts() -> list[list[str]]:
+    lines = Path("/proc/self/mountinfo").read_text(errors="replace").splitlines()
+    return [line.split() for line in lines]
 
 
 def _mount_point(root: str) -> str:

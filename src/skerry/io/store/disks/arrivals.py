@@ -10,36 +10,37 @@ from functools import cache
 from pathlib import Path
 
 from skerry.io.store.disks.keys import boot_id
-from skerry.io.store.protocol.order import HEARD, TOOK, steady_clock
+from skerry.io.store.protocol.order import BEGAN, HEARD, TOOK, steady_clock
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import Document, counter_of
-from skerry.io.store.protocol.voter import TIMES
+from skerry.io.store.protocol.voter import TIMES, WAITED
 
-_MOST = 16  # times in one entry
+_MOST = 15  # saves in one entry
+_EVENTS = HEARD, TOOK, *BEGAN  # A save's row has its counter, a clock, and these times so far.
 
 
 def noted(old: Document, changes: Document) -> Document:
     """The times for an entry that is being changed."""
-    times = {(counter, event): (clock, at) for counter, event, clock, at in old.get(TIMES, ())}
-    now = _clock(), round(steady_clock(), 6)
-    current = counter_of((old["record"] or NOTHING)["version"])
+    rows = {counter: row for counter, *row in old.get(TIMES, ())}
+    now, current = round(steady_clock(), 6), counter_of((old["record"] or NOTHING)["version"])
     if changes.get("reserved", "") > old["stamp"]:
-        times.setdefault((counter_of(changes["reserved"]), HEARD), now)
+        rows.setdefault(counter_of(changes["reserved"]), [_clock(), now])
     if changes.get("stamp", "") > old["stamp"]:
-        current = counter_of(changes["record"]["version"])
-        if times.get((current, HEARD), ("", 0))[0] == _clock():
-            times.setdefault((current, TOOK), now)
-    kept = sorted([*key, *time] for key, time in times.items() if key[0] >= current)
-    del kept[2 : 2 - _MOST]  # Only the current save and the latest are ever asked about.
+        match rows.get(current := counter_of(changes["record"]["version"])):
+            case [clock, heard] if clock == _clock():
+                waits = reversed(changes.get(WAITED) or ())
+                rows[current] += [now, *(round(heard - waited, 6) for waited in waits)]
+    kept = sorted([counter, *row] for counter, row in rows.items() if counter >= current)
+    del kept[1 : 1 - _MOST]  # Only the current save and the latest are ever asked about.
     return {TIMES: kept} if kept else {}
 
 
 def ages(entry: Document) -> Document:
     """For each event, the counters of the saves whose time is known, with the seconds since."""
-    now, times = steady_clock(), [x for x in entry.get(TIMES, ()) if x[2] == _clock()]
+    now, rows = steady_clock(), [row for row in entry.get(TIMES, ()) if row[1] == _clock()]
     return {
-        event: [(counter, now - at) for counter, kind, _, at in times if kind == event]
-        for event in (HEARD, TOOK)
+        event: [(row[0], now - row[column]) for row in rows if column < len(row)]
+        for column, event in enumerate(_EVENTS, 2)
     }
 
 

@@ -37,6 +37,9 @@ class Digest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {"format": FORMAT, "arrays": msgspec.to_builtins(self)}
 
 
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
 class Record(msgspec.Struct, forbid_unknown_fields=True):
     name: str
     version: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}-[0-9a-f]{8}\Z")]
@@ -46,6 +49,7 @@ class Record(msgspec.Struct, forbid_unknown_fields=True):
     owner: str = ""
     readers: list[str] = []
     ticket: str = ""  # a disk adds it for somebody with whom the name is shared
+    waited: tuple[_Seconds, _Seconds] | None = None  # a disk takes it out
 
     @classmethod
     def of(cls, document: Any) -> "Record":

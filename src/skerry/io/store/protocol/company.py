@@ -48,7 +48,7 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
     voters = [disk for disk in roster.members if disk in seats]
     suspects: dict[tuple[str, ...], list[str]] = {}
     for disk in voters:
-        if witnesses := tuple(x for x in seats if _knew_a_double(disk, x, seats)):
+        if witnesses := tuple(x for x in seats if _knew_a_double(disk, x, roster, seats)):
             suspects.setdefault(witnesses, []).append(disk)
     for witnesses, disks in suspects.items():
         if (yield from _have_news(roster, disks, {*voters, *witnesses}.difference(disks))):
@@ -62,19 +62,22 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
             )
 
 
-def _knew_a_double(disk: str, witness: str, seats: Seats) -> bool:
-    """Whether it was last used where the witness did not know it, and beside another of that name.
+def _knew_a_double(disk: str, witness: str, roster: Roster, seats: Seats) -> bool:
+    """Whether it was used where the witness did not know it, and beside another of that name.
     If only the second is so, the witness is an old disk that was replaced for a while."""
     own, other = seats[disk], seats[witness]
     if (met := own.get("company", {}).get(witness)) is None:
         return False
-    # An earlier release noted no company. A disk that has just been refilled has an empty one.
-    last = own["company"].get(disk)
-    has_strayed = "company" not in other or other["company"].get(disk, last) != last
-    places, known = other.get("places", []), other.get("company", {}).get(disk)
-    # The witness has moved on since they met, and beside a disk that this one never was.
-    is_left_behind = met in places[:-1] and known not in (None, *own.get("places", ()))
-    return has_strayed and (is_left_behind or met not in (other.get("at"), *places))
+    last, known = own["company"].get(disk), other.get("company", {}).get(disk)
+    met_from, places = own.get("met_from", {}).get(witness, last), other.get("places", [])
+    if met not in (other.get("at"), *places):
+        # An earlier release noted no company. A disk that has just been refilled has an empty one.
+        return "company" not in other or not (known is None or known == last == met_from)
+    # The witness has moved on since they met, and beside another of this one's name. So this one
+    # was left behind, unless the store is still there, and the witness is back from a copy.
+    stayed = [x for x in roster.members if seats.get(x, {}).get("at", "") == own["company"].get(x)]
+    is_at_home = met_from == own.get("at") and 2 * len(stayed) > len(seats.keys() & roster.members)
+    return met in places[:-1] and known not in (None, met_from) and not is_at_home
 
 
 def _have_news(roster: Roster, disks: Sequence[str], others: Collection[str]) -> Procedure[bool]:

@@ -74,6 +74,8 @@ def _to_outrank(roster: Roster, key: str, start: Start) -> Procedure[str]:
         asked = start.waited()
         known = merged(entries := (yield from _take(roster, key, start.stamp)))
         highest = max(known["reserved"], known["promised"], known["stamp"])
+        if start.may_pass_a_later(entries, roster.to_write, asked):
+            continue
         with contextlib.suppress(Unordered):
             stays = highest <= start.stamp or start.stays_below(entries, roster.to_write, asked)
             return "" if stays else highest

@@ -23,6 +23,9 @@ BLANK_ENTRY: Document = {
     "record": None,
 }
 TIMES = "times"  # An entry may have these too. They are one disk's own, and are never copied.
+# In a record that its own save offers: the seconds from its beginning until it asked for its stamp,
+# and until it had it. They go only into the times, as earlier releases refuse a record's new field.
+WAITED = "waited"
 
 
 class Refused(OSError):
@@ -99,7 +102,8 @@ class Voter:
     def accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Document:
         if stamp < (self._intact(key) or BLANK_ENTRY)["promised"]:
             return self._merge(roster, key)
-        return self._merge(roster, key, stamp=stamp, record=record)
+        kept = {field: value for field, value in record.items() if field != WAITED}
+        return self._merge(roster, key, stamp=stamp, record=kept, waited=record.get(WAITED))
 
     def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
         seat, asked = self.seat(), Roster.of(roster)
@@ -136,7 +140,11 @@ class Voter:
         return self._note(places=[*earlier, place][-_MOST_PLACES:])
 
     def note_company(self, places: Mapping[str, str]) -> bool:
-        return self._note(company=self.seat().get("company", {}) | places)
+        """In "met_from" goes where this disk itself was, when it last worked with each."""
+        seat = self.seat()
+        here = {disk: place for disk in places for place in seat.get("places", [])[-1:]}
+        company, met_from = seat.get("company", {}) | places, seat.get("met_from", {}) | here
+        return self._note(company=company, met_from=met_from)
 
     def _note(self, **fields: Any) -> bool:
         if not (seat := self.seat())["caught_up"]:
