@@ -300,6 +300,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
 - [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
 - [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
+- [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
+- [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
@@ -451,6 +453,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
+- [An error's advice made a pair of disks give an older version](bugs/advice-emptied-the-newer-of-a-pair.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [An uncounted entry stood for a missing one](bugs/uncounted-entry-stood-for-a-missing-one.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
@@ -793,9 +796,16 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
+- [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
+- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
+- [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
+- [New records used up the room that `rm` needs](bugs/new-records-used-up-the-ballast.md)
+- [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md)
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
+- [`skerry up` took another's cluster for its own](bugs/up-took-anothers-cluster-for-its-own.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)

@@ -151,6 +151,7 @@ class Runtime:
                 stdout=log,
                 stderr=log,
                 env=environment,
+                cwd=None if os.path.exists(os.readlink("/proc/self/cwd")) else "/",
                 start_new_session=True,
             )
         self._guards.append(guard)

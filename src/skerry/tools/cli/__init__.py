@@ -29,9 +29,16 @@ class _Modules(click.Group):
 
 @click.group(cls=_Modules, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(skerry.__version__, message="skerry %(version)s")
-def commands() -> None:
+@click.pass_context
+def commands(context: click.Context) -> None:
     """NumPy code on arrays far too big for one machine."""
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
+    handler = logging.StreamHandler()
+    handler.setFormatter(logging.Formatter("%(asctime)s %(message)s", "%Y-%m-%d %H:%M:%S"))
+    if context.invoked_subcommand in ("run", "explain"):  # The root logger is the script's.
+        handler.addFilter(lambda _: not logging.root.handlers)
+        logging.getLogger("skerry").addHandler(handler)
+    else:
+        logging.basicConfig(handlers=[handler])
     logging.getLogger("skerry").setLevel(logging.INFO)
 
 

@@ -3,10 +3,12 @@
 import runpy
 import sys
 import traceback
+import zipfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 import click
@@ -43,7 +45,7 @@ def prepare(script: str, arguments: Sequence[str]) -> Callable[[], dict[str, Any
     """
     sys.argv = [script, *arguments]
     sys.path.insert(0, str(Path(script).resolve().parent))
-    return partial(_run, script)
+    return partial(_run, str(Path(script).absolute()))
 
 
 def _run(script: str) -> dict[str, Any]:
@@ -59,12 +61,22 @@ def _run(script: str) -> dict[str, Any]:
     pools: Any = ThreadPoolExecutor
     try:
         pools.submit = noted
-        variables = runpy.run_path(script, run_name="__main__")
+        variables = _run_as_main(script)
         while pending:
             wait(pending.copy(), timeout=1)  # It is not woken for one that is cancelled.
         return variables
     finally:
         pools.submit = submit
+
+
+def _run_as_main(script: str) -> dict[str, Any]:
+    """A file of source stays `__main__`, as its pools, threads and exit handlers outlive it."""
+    if script.endswith(".pyc") or zipfile.is_zipfile(script):
+        return runpy.run_path(script, run_name="__main__")
+    main = sys.modules["__main__"] = ModuleType("__main__")
+    main.__file__ = script
+    exec(compile(Path(script).read_bytes(), script, "exec", dont_inherit=True), vars(main))
+    return vars(main)
 
 
 def report(error: Exception) -> None:

@@ -1,9 +1,11 @@
 """`skerry up`"""
 
 import contextlib
+import errno
 import os
 import shlex
 import signal
+import socket
 import subprocess
 import sys
 
@@ -17,11 +19,12 @@ from skerry.errors import MeshError, StoreError
 from skerry.io.store import mounts
 from skerry.io.store.cluster import ClusterStore
 from skerry.system.linux import end_with_parent
-from skerry.system.watchdog import attempts
+from skerry.system.watchdog import attempts, comes_true
 from skerry.tools.cli import _options
 from skerry.tools.cli._options import count, option
 
 _PORTS_EACH = 200
+_ENDING = 10.0  # seconds
 _HEADS = 3
 _DATA = "~/.skerry/data"
 _PATIENCE = 180.0
@@ -48,6 +51,12 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     firsts, nodes = range(port, port + machines * _PORTS_EACH, _PORTS_EACH), []
     address = ",".join(f"127.0.0.1:{first}" for first in firsts[:_HEADS])
     cores = cores or max(4, len(os.sched_getaffinity(0)) // machines)
+    # Another cluster's machines would pass for ours. Those of one that was killed soon end.
+    if not comes_true(lambda: all(map(_is_free, firsts)), _ENDING):
+        raise ValueError(
+            f"the ports from {port} on are in use, perhaps by another `skerry up`. Stop that, or "
+            f"give another --port"
+        )
     _options.exit_on_signals()
     try:
         for k, first in enumerate(firsts):
@@ -70,6 +79,14 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
             node.send_signal(signal.SIGCONT)
         for node in nodes:
             node.wait()
+
+
+def _is_free(port: int) -> bool:
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except (OSError, OverflowError) as error:  # A node explains any other.
+        return getattr(error, "errno", 0) != errno.EADDRINUSE
+    return True
 
 
 def _begin_store(address: str) -> None:

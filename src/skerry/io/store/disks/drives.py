@@ -14,11 +14,12 @@ from typing import Any
 from skerry.io.store.disks import beneath
 from skerry.io.store.disks.keys import VERSION, draft_of
 from skerry.io.store.disks.volume import Append, Bytes, Folder
+from skerry.io.store.mounts import fingerprint
 from skerry.units import GiB
 
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
 _OTHERS = "folders"
-_OWNER = "of "  # begins the line of `_OTHERS` that says which folder the list was written in
+_OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 
 
@@ -44,11 +45,10 @@ class Folders(Folder):
         Args:
             claim: Locks a remembered folder, or returns False if another server has.
         """
-        (owner, listed), given = self._listed(), list(map(str, others))
-        is_ours = self._is_at(owner)
-        # It may also have been moved, copied alone to a new drive, or listed by an older release.
-        has_original = owner and os.path.exists(os.path.join(owner, _OTHERS))
-        if not is_ours and not (has_original and len(given) >= len(listed)):
+        (owner, listed, mark), given = self._listed(), list(map(str, others))
+        own_mark = fingerprint(str(self._root))
+        is_ours = self._is_at(owner) and mark in (None, own_mark)
+        if not is_ours and not (len(given) >= len(listed) and self._is_a_copy(owner, given)):
             self._refuse_doubtful(listed, given)
         for path in map(os.path.realpath, given):
             part = Folder(path, self._is_private)
@@ -67,8 +67,8 @@ class Folders(Folder):
         kept = [x for x in dict.fromkeys([*listed * is_ours, *given]) if x not in gone]
         signature = f"{_OWNER}{self._root}"
         # All name it as it is given now, since a link by which it once was may be removed.
-        if kept != listed or ((kept or owner) and owner != str(self._root)):
-            self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature])))
+        if kept != listed or ((kept or owner) and (owner, mark) != (str(self._root), own_mark)):
+            self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature, _OWNER + own_mark])))
         for part in (Folder(x, self._is_private) for x in kept if os.path.realpath(x) in locked):
             try:
                 if _owner_of(part) != str(self._root):
@@ -115,6 +115,13 @@ class Folders(Folder):
         with contextlib.suppress(OSError):
             return os.lstat(part._root / NODE_FILE).st_size > 0
         return False
+
+    def _is_a_copy(self, owner: str | None, given: Sequence[str]) -> bool:
+        """It may instead have been moved, copied alone to a new drive, or listed by an older
+        release. One in its original's place must bring copies of the further folders."""
+        if self._is_at(owner):
+            return all(self._is_at(_owner_of(Folder(path))) for path in given)
+        return owner is not None and os.path.exists(os.path.join(owner, _OTHERS))
 
     def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str]) -> None:
         named = set(map(os.path.realpath, given))
@@ -208,23 +215,24 @@ class Folders(Folder):
 
     @cached_property
     def _all(self) -> list[Folder]:
-        owner, listed = self._listed()
+        owner, listed, _ = self._listed()
         others = listed if owner is None or self._is_at(owner) else ()
         return [Folder(path, self._is_private) for path in (str(self._root), *others)]
 
-    def _listed(self) -> tuple[str | None, list[str]]:
-        """The folder that the list was written in, if it says, and the further ones."""
+    def _listed(self) -> tuple[str | None, list[str], str | None]:
+        """The path where the list was written, the further folders, and the first's fingerprint."""
         try:
             with self._opened(".") as root, beneath.opened(root, _OTHERS, os.O_RDONLY) as fd:
                 status, author = os.fstat(root), os.fstat(fd).st_uid
                 with open(fd, "rb", closefd=False) as file:
                     listed = os.fsdecode(file.read()).splitlines()
         except FileNotFoundError:
-            return None, []
+            return None, [], None
         if {status.st_uid, author} != {os.geteuid()} or status.st_mode & 0o022:
             raise PermissionError(f"{self._root / _OTHERS} is not believed: others can change it")
         owners = [line.removeprefix(_OWNER) for line in listed if line.startswith(_OWNER)]
-        return next(iter(owners), None), [line for line in listed if not line.startswith(_OWNER)]
+        owner, mark, *_ = *owners, None, None
+        return owner, [line for line in listed if not line.startswith(_OWNER)], mark
 
     def _choose(self, key: str, size: int, has_more: bool = False) -> Folder:
         """In turns that go by their room, so that the drives work at once and fill up together."""

@@ -208,6 +208,7 @@ class Folder(Tree):
             try:
                 if turn and not os.path.lexists(self._root / key):
                     self._put_by_spare()  # A new record keeps its inode, so it may not have this.
+                    self._put_by(_LEAST_BALLAST // 2)  # Nor the room that a removal needs.
                 self.create(draft, data)
                 self._rename(draft, key)
             except OSError:

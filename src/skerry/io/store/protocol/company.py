@@ -52,13 +52,14 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
             suspects.setdefault(witnesses, []).append(disk)
     for witnesses, disks in suspects.items():
         if (yield from _have_news(roster, disks, {*voters, *witnesses}.difference(disks))):
-            fewer = disks if len(disks) <= len(witnesses) else list(witnesses)
+            fewer = disks if len(disks) < len(witnesses) else list(witnesses)
             raise NoQuorum(
                 f"{', '.join(disks)} came from another folder than {', '.join(witnesses)}, and "
                 f"with later changes. Either may be of the store, and the other of a copy of it. "
                 f"Take away those of the copy that you do not want, and put empty disks in their "
                 f"place. To keep the later change of each name instead, removals too, delete "
-                f"records/roster on {', '.join(fewer)}"
+                f"records/roster on {', '.join(fewer)}, and run `skerry store repair` before "
+                f"any job starts"
             )
 
 

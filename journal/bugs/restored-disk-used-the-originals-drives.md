@@ -1,0 +1,21 @@
+# A backup under the store's own path used the store's further drives
+
+Kind: lost. State: fixed.
+
+Found by a model tester.
+
+## How it showed
+
+A first folder was moved aside, and its backup was served in its place, with its own further folders. Repair cleared later saves' chunks from the original's.
+
+## Cause
+
+A copy was told only by the path in its list of folders.
+
+## Fix
+
+The list also has the first folder's [fingerprint](copy-under-a-mount-that-is-not-noticed.md), on a line that earlier releases pass over. A copy that is given copies of the further folders forgets the originals. Any other must be given them by name, once, which is the cost. A list gains that line when its server next starts, so a backup from before then is still told only by its path.
+
+## Tests
+
+`tests/tools/cli/cases_scripts_and_disks.py`: `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`.

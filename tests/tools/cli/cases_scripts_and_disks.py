@@ -1,0 +1,382 @@
+"""The operator's tools: scripts under `skerry run`, and disks that hang."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import skerry as sk
+from tests.io.store.cases_copies_left_behind import copy, save_to, serving
+from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.scenes.stores import (
+    SKERRY,
+    Servers,
+    as_root,
+    at_home,
+    free_ports,
+    gives,
+    loaded,
+    mounted,
+    noise,
+    saves,
+    store,
+    voters,
+)
+
+
+def run_job(text):
+    """Under `skerry run`. The control opens the mesh in its first line, and is run by Python."""
+    at_home()
+    Path("job.py").write_text("import skerry as sk\n" + "sk.Mesh(1)\n" * (not TRIGGER) + text)
+    command = [*SKERRY, "run", "job.py", "--mesh=1"] if TRIGGER else [sys.executable, "job.py"]
+    return subprocess.run(command).returncode
+
+
+POOL = """
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+def write(year, total):
+    time.sleep(0.2)
+    Path(f"{year}.txt").write_text(str(total))
+
+totals = [float(sk.full(4, year).sum()) for year in range(12)]
+pool = ProcessPoolExecutor(2)
+pool.map(write, range(12), totals)
+"""
+
+
+@case("lost", seconds=90)
+def run_finishes_the_work_of_a_scripts_pool_of_processes():
+    """A script hands its results to a pool of processes to write, and ends. Python finishes that.
+
+    P230. Got: `skerry run` exits with 0 and says nothing, and few or none of the files are there.
+
+    Cause: `runpy.run_path` in tools/cli/_scripts.py puts the command's own `__main__` back at the
+    script's last line, so the queued calls can no longer be pickled. Only thread pools are awaited.
+    """
+    status = run_job(POOL)
+    count = len(list(Path().glob("*.txt")))
+    assert status or count == 12, f"it exited with 0, and wrote {count} of 12 results"
+
+
+LOG = """
+import logging
+logging.basicConfig(filename="results.log", level=logging.INFO)
+logging.info("the total is %s", float(sk.ones(4).sum()))
+"""
+
+
+@case("promise", seconds=90)
+def run_lets_a_script_set_up_its_own_log():
+    """P230. Got: no log file, the script's messages shown nowhere, and an exit with 0.
+
+    Cause: `commands` in tools/cli/__init__.py has called `logging.basicConfig`, so the script's
+    own call does nothing.
+    """
+    assert not run_job(LOG)
+    assert os.path.exists("results.log"), "it exited with 0, and the script's log was never written"
+    assert "the total is 4.0" in Path("results.log").read_text()
+
+
+BESIDE = """
+import os, numpy as np
+from pathlib import Path
+os.chdir("last-year")
+scale = np.loadtxt(Path(__file__).resolve().parent / "scale.txt")
+Path("total.txt").write_text(str(float((scale * sk.ones(4)).sum())))
+"""
+
+
+@case("wrong", seconds=90)
+def run_gives_a_script_its_own_folder_though_it_has_changed_to_another():
+    """P230. Python makes `__file__` absolute. Got: the job read another folder's input.
+
+    Cause: `_run` in tools/cli/_scripts.py gives `runpy.run_path` the path as it was typed.
+    """
+    os.mkdir("last-year")
+    Path("scale.txt").write_text("2")
+    Path("last-year/scale.txt").write_text("100")
+    assert not run_job(BESIDE)
+    assert (total := Path("last-year/total.txt").read_text()) == "8.0", f"{total}, and not 8.0"
+
+
+@known_bug
+@case("promise", seconds=400, long=True)
+def disk_that_hangs_for_good_loses_its_vote():
+    """One of four disks takes no write for three times `--repair-after`. Then another is lost.
+
+    P49; saving.md: one that "can no longer write loses its vote", and a stuck one "counts as absent
+    until it moves again". Got: it keeps its vote and its copies, even through `repair`, `ls` says
+    ok, and the next loss stops all saves. The control kills its server instead.
+
+    Cause: `unless_hung` gives a call up after 20 s, and `Stalls.watching` (disks/stalls.py) then
+    forgets it, though it still waits. So the disk is absent for only 5 s at a time, and each return
+    begins its grace again. `note_unfit` in access.py does not count ETIMEDOUT.
+    """
+    as_root("mkfs.ext4", "-qF", "image", "64M")
+    with mounted("drive", "-oloop", "image"), Servers("abcd", repair_after=40) as servers:
+        servers.drives = {"c": ["drive/c"]}
+        servers.begin()
+        with sk.Mesh(2, store=servers.url):
+            assert saves(noise(300, 300), "thesis")
+            as_root("fsfreeze", "--freeze", "drive") if TRIGGER else servers.stop("c")
+            try:
+                assert saves(noise(300, 300), "state")
+                end = time.monotonic() + 120
+                while "c" in voters("a") and time.monotonic() < end:
+                    time.sleep(1)
+                states = servers.states()
+                servers.stop("d")
+                assert saves(noise(300, 300), "state"), f"{voters('a')} vote; ls said {states}"
+            finally:
+                subprocess.run(["fsfreeze", "--unfreeze", "drive"], capture_output=True)
+
+
+@contextlib.contextmanager
+def filled_store():
+    """Three servers with 24 saves, on drives that something else has then filled."""
+    with contextlib.ExitStack() as stack:
+        for x in "abc":
+            stack.enter_context(mounted(f"drive-{x}", "-ttmpfs", "-osize=16m", "none"))
+        servers = stack.enter_context(Servers("abc"))
+        servers.drives = {x: [f"drive-{x}/data"] for x in "abc"}
+        servers.begin()
+        stack.enter_context(sk.Mesh(1, store=servers.url))
+        assert all(saves(noise(100, 100), f"x{k}") for k in range(24))
+        for x in "abc":
+            with contextlib.suppress(OSError), open(f"drive-{x}/other", "wb", buffering=0) as file:
+                while True:
+                    file.write(bytes(4096))
+        yield servers
+
+
+@case("promise", seconds=200)
+def rm_works_on_full_disks_after_a_few_names_have_been_shared():
+    """saving.md: `skerry store rm` works on a disk that something else has filled.
+
+    Got: after nine shares nothing can be removed, even by the operator, and no share be revoked.
+
+    Cause: `Folder.replace` in disks/volume.py lets any new record use up the ballast. Each share
+    makes two, and frees nothing.
+    """
+    with filled_store() as servers:
+        for k in range(24 * TRIGGER):
+            with contextlib.suppress(sk.StoreError):
+                sk.share(f"x{k}", ["bob"])
+        status, said = store("rm", servers.url, "x23")
+        assert not status, said
+
+
+@case("promise", seconds=200)
+def rm_works_on_full_disks_after_saves_of_many_new_names_have_been_refused():
+    """saving.md: `skerry store rm` works on a disk that something else has filled.
+
+    Got: once two dozen saves have been refused for want of room, nothing can be removed.
+
+    Cause: a save reserves its stamp, in a new record, before it is refused, and `Folder.replace`
+    in disks/volume.py gives that a block of the ballast for good.
+    """
+    with filled_store() as servers:
+        assert not any(saves(noise(100, 100), f"year-{k}") for k in range(24 * TRIGGER))
+        status, said = store("rm", servers.url, "x23")
+        assert not status, said
+
+
+@known_bug
+@case("promise", seconds=300)
+def backup_of_the_store_of_skerry_up_passes_its_check():
+    """saving.md: copy the store, and check the copy with `skerry store verify`. A folder with
+    `machine-<k>` folders is stand-in disks.
+
+    Got: the check always fails, "(local-0, local-1) must answer, and 0 did", and no mesh can open
+    the folder or its copy. The control's servers are named after their folders.
+
+    Cause: tools/cli/up.py names the disk in `machine-<k>` "local-<k>", and `StandIns` and
+    `_unserved` in io/store/places.py take a disk's name from its folder, and not from `.node`.
+    """
+    at_home()
+    Path("home/ray_bootstrap_config.yaml").write_text("{}")  # or Ray asks which cloud this is
+    if TRIGGER:
+        command = [*SKERRY, "up", "--data=saves", f"--port={free_ports(400)}"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+            try:
+                with sk.Mesh(2, cluster=up.stdout.readline().split('"')[1]):
+                    assert saves(noise(300, 300), "thesis")
+            finally:
+                up.terminate()
+    else:
+        os.mkdir("saves")
+        with Servers(["machine-0", "machine-1"]) as servers:
+            servers.drives = {x: [f"saves/{x}"] for x in servers.listed}
+            servers.begin()
+            save_to(servers, "thesis")
+    copy("saves", "backup")
+    status, said = store("verify", "./backup")
+    assert not status and "thesis" in said, said
+
+
+@known_bug
+@case("promise", seconds=200)
+def moved_store_takes_a_disk_from_a_backup_that_was_never_served():
+    """A store is backed up, and moved to new drives. One of them dies, and that machine's disk is
+    restored where it first was.
+
+    P209: it "is brought up to date"; only disks that bring changes are refused. Got: the whole
+    store stops, and blames its two sound disks. The control restores into the new folder.
+
+    Cause: `_knew_a_double` in protocol/company.py: the restored disk has never been where the
+    others last met it, so they pass for a copy's, and they have the later records.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "old"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("old", "backup")
+        os.rename("old", "new")
+        with serving(servers, "new"):
+            save_to(servers, "later")
+            servers.stop("c")
+            shutil.rmtree("new/c")
+            os.mkdir("old")
+            servers.drives["c"] = ["old/c" if TRIGGER else "new/c"]
+            copy("backup/c", *servers.drives["c"])
+            servers.start("c")
+            with sk.Mesh(1, store=servers.url, deadline=3):
+                assert gives("later", noise(300, 300)), loaded("later")
+
+
+@case("wrong", seconds=200)
+def pair_gives_no_older_version_once_the_errors_advice_is_followed():
+    """As above, with two machines. The error says: "To keep the later change of each name, delete
+    records/roster on a". The operator does, and a job that keeps trying loads again.
+
+    P4. Got: the backup's version, with no error, though both disks answer, until the next repair.
+    The control deletes the restored disk's roster.
+
+    Cause: for a tie, `need_no_copy` in protocol/company.py names the disk with the later records.
+    It then counts as empty, and a pair is read from the other alone.
+    """
+    old, new = noise(300, 300), noise(300, 300, seed=1)
+    with Servers("ab", repair_after=600) as servers:
+        with serving(servers, "old", "ab"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "x")
+        copy("old", "backup")
+        os.rename("old", "new")
+        with serving(servers, "new", "ab"), sk.Mesh(1, store=servers.url, deadline=3):
+            with sk.Mesh(1, store=servers.url):
+                assert saves(new, "x") and saves(new, "later")
+            servers.stop("b")
+            shutil.rmtree("new/b")
+            servers.drives["b"] = ["backup/b"]
+            servers.start("b")
+            if isinstance(error := loaded("x"), sk.StoreError):
+                disk = str(error).partition("delete records/roster on ")[2][:1] if TRIGGER else "b"
+                os.remove(f"{servers.drives[disk][0]}/records/roster")
+            later, is_old = loaded("later"), gives("x", old)
+            assert not (is_old or isinstance(later, FileNotFoundError)), f"{is_old=}; {later!r}"
+
+
+LATE = """
+import threading, time, skerry as sk
+
+def job():
+    time.sleep(2)
+    x = sk.random.default_rng(0).random((100_000, 100_000))
+    sk.to_zarr(x + x.T, "result.zarr")
+
+(thread := threading.Thread(target=job)).start()
+"""
+
+
+@known_bug
+@case("promise", seconds=90)
+def explain_counts_a_thread_that_run_would_wait_for():
+    """P231; explain.md: "The job's threads are counted". Python and `skerry run` wait for them.
+
+    Got: "0 operations", a peak of 0 B, and an exit with 0, for a job that passes the limit.
+
+    Cause: `run_to_its_exit` in tools/cli/explain.py joins no thread. Nor does `_run` in _scripts.py
+    wait for a pool's work if the script ends with `sys.exit(0)`.
+    """
+    Path("job.py").write_text(LATE + "thread.join()" * (not TRIGGER))
+    command = [*SKERRY, "explain", "job.py", "--mesh=4x4", "--memory-limit=16M"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1 and "job.py:6" in done.stdout, done.stdout
+
+
+@case("lost", seconds=200)
+def restored_backup_forgets_the_further_drives_though_it_has_the_stores_name():
+    """To get Monday's version back, the operator moves each first folder aside, restores the backup
+    under its name, and gives it only its own folders. Then the store is put back.
+
+    own-disks.md: "A copy of it, such as a restored backup, forgets them, so give the copy all its
+    own folders." Got: it also uses the store's further drives, unasked, and clears Friday's chunks
+    from them. The control serves the backup where it lies.
+
+    Cause: `Folders.add` in disks/drives.py tells a copy only by the path in its `folders`.
+    """
+
+    def serve(first, further):
+        servers.stop(*list(servers.running))
+        servers.drives = {x: [f"{first}/{x}", f"{further}/{x}"] for x in "abc"}
+        servers.start(*"abc")
+
+    def save(value):
+        with sk.Mesh(2, store=servers.url):
+            sk.save({f"v{k}": sk.full((60, 60), value) for k in range(40)}, "thesis")
+
+    os.mkdir("data")
+    os.mkdir("more")
+    with Servers("abc", repair_after=600) as servers:
+        serve("data", "more")
+        assert not store("init", servers.url)[0]
+        save(1.0)
+        servers.stop(*"abc")
+        copy("data", "data-monday")
+        copy("more", "more-monday")
+        serve("data", "more")
+        save(2.0)
+        servers.stop(*"abc")
+        if TRIGGER:
+            os.rename("data", "data-friday")
+            os.rename("data-monday", "data")
+        serve("data" if TRIGGER else "data-monday", "more-monday")
+        assert not store("repair", servers.url)[0]  # The servers would do the same in a moment.
+        servers.stop(*"abc")
+        if TRIGGER:
+            os.rename("data", "data-monday")
+            os.rename("data-friday", "data")
+        serve("data", "more")
+        status, said = store("verify", servers.url)
+        assert not status, said
+
+
+@case("promise", seconds=300)
+def up_is_not_ready_if_another_has_its_ports():
+    """P233. A second `skerry up`, with another `--data`, is run while the first is still up.
+
+    Got: it prints "Ready", and exits with 0, though its machines never started. What is saved at
+    that address goes to the first one's folder. The control gives it ports of its own.
+
+    Cause: `_wait_for_all` in tools/cli/up.py takes any cluster of as many machines for its own.
+    """
+    at_home()
+    Path("home/ray_bootstrap_config.yaml").write_text("{}")  # or Ray asks which cloud this is
+    port = free_ports(800)
+    with contextlib.ExitStack() as stack:
+        for data, first in ("trial", port), ("thesis", port if TRIGGER else port + 400):
+            command = [*SKERRY, "up", f"--data={data}", f"--port={first}"]
+            up = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            stack.callback(up.terminate)
+            if "Ready" in (said := up.stdout.readline()):
+                assert voters(f"{data}/machine-0"), f"{data} has no store, but it said: {said}"
+
+
+if __name__ == "__main__":
+    main()
