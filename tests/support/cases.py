@@ -15,13 +15,16 @@ A case that consults `TRIGGER` leaves its trigger out under `CONTROL=1`, and mus
 pytest collects them without importing their file; see `tests.support.collecting`.
 """
 
+import faulthandler
 import os
+import signal
 import sys
 from collections.abc import Callable
 from pathlib import Path
 
 KINDS = ("lost", "wrong", "security", "hang", "crash", "promise")  # The worst comes first.
 SKIPPED = "skipped: "
+SHOW_STACKS = signal.SIGRTMAX  # It is sent to a case whose time has run out.
 TRIGGER = not os.environ.get("CONTROL")
 _CASES: dict[str, Callable[[], None]] = {}
 
@@ -53,6 +56,7 @@ def known_bug(function):
 def main() -> None:
     """Run the case that the command line names, and write its outcome to the file named next."""
     name, verdict = sys.argv[1:3]
+    faulthandler.register(SHOW_STACKS)
     try:
         _CASES[name]()
         outcome = "ok"

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support import hung
 from tests.support.cases import SKIPPED
 
 ROOT = Path(__file__).parents[2]
@@ -84,6 +85,7 @@ class CaseItem(pytest.Item):
         environment["PYTHONPATH"] = str(ROOT)
         # A case sees the library as a user does. Poison would also touch the pages that it counts.
         del environment["SKERRY_POISON"]
+        stalls = hung.stalls()
         with (folder / "output").open("ab") as output:
             child = subprocess.Popen(
                 [sys.executable, self.path, self.name, verdict],
@@ -97,7 +99,7 @@ class CaseItem(pytest.Item):
         try:
             child.wait(self.case.seconds)
         except subprocess.TimeoutExpired:
-            return f"no end in {self.case.seconds} s"
+            return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
         finally:
             if child.returncode is None:  # It is not yet reaped, so its number is still its own.
                 with contextlib.suppress(ProcessLookupError):
