@@ -236,3 +236,19 @@ def test_a_huge_variable_outlives_the_name_of_an_open_netcdf_file(mesh, tmp_path
     kept = short_variable_beside_the_mesh(tmp_path / "grid.nc", 6000).persist()
     os.remove(tmp_path / "grid.nc")
     assert kept.area[1, 0] == 3
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_other_files_may_come_into_the_folders_above_a_large_one(sst, tmp_path, engine):
+    (folder := tmp_path / "data").mkdir()
+    climate(5, LONG).to_netcdf(folder / "clim.nc")
+
+    def beside_other_work(block):
+        result = minus(block, ref)
+        for above in folder, tmp_path:
+            os.mknod(above / os.urandom(8).hex())  # unreported, like another program's file
+        return result
+
+    with xr.open_dataset(folder / "clim.nc", engine=engine) as ref:
+        result = xr.apply_ufunc(beside_other_work, sst, dask="parallelized", output_dtypes=[float])
+        assert [float(result.mean()), float(result.max())] == [15, 15]

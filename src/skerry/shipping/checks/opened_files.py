@@ -22,7 +22,6 @@ import time
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -33,6 +32,7 @@ from skerry.io.formats.versions import of_path
 from skerry.net import values
 from skerry.shipping.importing import is_importing
 from skerry.shipping.pickling.owners import attributes_of, is_installed, users_modules
+from skerry.system.nfs import is_looking
 from skerry.system.opens import Trace, count_of_calls, traced
 from skerry.units import MiB
 
@@ -49,7 +49,6 @@ _STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"
 _EVENTS = frozenset(("open", "socket.connect", *_LISTINGS, *_CHANGES, *_STARTS))
 _WRITES = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
-_is_looking = ContextVar("is_looking", default=False)  # To take a version opens the file too.
 
 
 @values.record
@@ -358,14 +357,14 @@ def _have_arrow_report_maps() -> None:
 
 def _on_event(event: str, arguments: Sequence[Any]) -> None:
     """A thread that is not one of the worker's own may be working for any running block."""
-    if event not in _EVENTS or _is_looking.get() or not (running := _running.copy()):
+    if event not in _EVENTS or is_looking.get() or not (running := _running.copy()):
         return
     if (us := threading.get_ident()) in running:
         running = {us: running[us]}
     elif threading.current_thread().name.startswith("skerry"):
         return
     try:
-        _is_looking.set(True)
+        is_looking.set(True)  # To take a version opens the file too.
         for block in running.values():
             block.has_connected |= event == "socket.connect"
             block.has_started |= event in _STARTS
@@ -373,7 +372,7 @@ def _on_event(event: str, arguments: Sequence[Any]) -> None:
                 with contextlib.suppress(TypeError, ValueError, OSError):  # It may be a descriptor.
                     block.note(str(Path(os.fsdecode(name)).absolute()), flags)
     finally:
-        _is_looking.set(False)
+        is_looking.set(False)
 
 
 def _names_in(event: str, arguments: Sequence[Any]) -> list[tuple[Any, int]]:
