@@ -54,7 +54,7 @@ class CaseItem(pytest.Item):
         super().__init__(**arguments)
         self.case = case
         self.extra_keyword_matches.add(case.kind)
-        self.add_marker(pytest.mark.timeout(case.seconds + 120))
+        self.add_marker(pytest.mark.timeout(case.seconds + hung.MOST_EXCUSED + 120))
         if case.measured:
             self.add_marker("measured")
         if case.long:
@@ -97,9 +97,8 @@ class CaseItem(pytest.Item):
                 start_new_session=True,
             )
         try:
-            child.wait(self.case.seconds)
-        except subprocess.TimeoutExpired:
-            return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
+            if not hung.ends_within(child, self.case.seconds, self.case.kind != "hang"):
+                return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
         finally:
             if child.returncode is None:  # It is not yet reaped, so its number is still its own.
                 with contextlib.suppress(ProcessLookupError):

@@ -1,0 +1,33 @@
+# A case with twenty saves gave no sign for a minute in CI
+
+Kind: promise. State: fixed.
+
+Found by CI, on 03a429b9. **The cause is inferred, and not proved.**
+
+## How it showed
+
+`cancel_after_local_map_makes_the_next_save_fail_the_mesh` had "no end in 60 s", and printed nothing. It usually takes under 10 s.
+
+## Cause
+
+Probably a slow disk. The case syncs about 500 times.
+
+- In the same run, five other tests that save took 38 to 58 s longer than on a busy machine here. So did one that saves nothing.
+- With its folder on a throttled drive the case fails in the same words, and prints nothing. Given time, it passes there in 74 s.
+- A want of processors is not enough: with a load of over 100 on 32 cores, its twenty turns took 14 s at most.
+- No hang showed in about 12,000 turns on about 600 meshes, over a third of them with threads switched and garbage collected at random rates.
+
+## Fix
+
+The library is unchanged. A case's limit no longer counts a second in which the machine's disks kept processes waiting and one of the case's own threads was in such a wait, up to four minutes in all.
+Cases of the kind "hang" are excused nothing, as there the limit may be all that is asserted.
+
+A case whose time runs out now shows its threads' stacks, what each of its processes waits for, and how long the machine has stalled. If this was a hang after all, its next showing will say where.
+
+## Cost
+
+None to users.
+
+## Tests
+
+The case itself, by hand, on a loop drive that was held to four writes a second: it fails without the change, and passes with it.
