@@ -20,7 +20,7 @@ def _data(values):
 @case("promise")
 def packed_template_is_filled_a_day_at_a_time():
     """It was at 444eece. Cause: `assign` in zarr/filters.py checks the NaNs that stand for the days
-    yet to be written in the same chunk, and its error speaks as if the data had them."""
+    yet to be written in the same chunk."""
     values = 280 + np.random.default_rng(0).random((4, 6))
     packing = numcodecs.FixedScaleOffset(280, 100, "f8", "i2")
     how = {"v": {"filters": [packing], "chunks": (2 if TRIGGER else 1, 6)}}
@@ -31,11 +31,9 @@ def packed_template_is_filled_a_day_at_a_time():
     assert_allclose(xr.load_dataset("a.zarr").v, values, atol=0.01)
 
 
-@known_bug
 @case("lost")
 def gap_stays_one_through_a_filter_that_rounds():
-    """Or else the write is refused, as with Delta. xarray alone loses it too. Cause: `assign` does
-    not see that BitRound or Quantize changes `_FillValue`, so land is read back as 1e20."""
+    """Or else the write is refused, as with Delta. xarray alone loses it too."""
     values = np.array([[280, np.nan]], "f4")
     how = {"filters": [numcodecs.BitRound(14)], "_FillValue": 1e20 if TRIGGER else np.nan}
     with sk.Mesh(1), contextlib.suppress(ValueError):

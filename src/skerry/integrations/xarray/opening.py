@@ -39,6 +39,7 @@ _vouched: ContextVar[bool] = ContextVar("vouched", default=False)
 _unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
 # During an opening, this raises if the mesh that the file is for has failed.
 _look: ContextVar[foreign.Look | None] = ContextVar("look", default=None)
+_is_remote = ContextVar("is_remote", default=False)  # whether what a mesh is opening may be
 
 
 def is_for_a_mesh(options: Mapping[str, Any]) -> bool:
@@ -143,6 +144,18 @@ def _check_mesh() -> None:
         look()
 
 
+@wraps(
+    f"{_BACKENDS}.zarr:_get_open_params",
+    f"{_BACKENDS}.zarr:ZarrStore._fetch_members",
+    *(f"{_BACKENDS}.zarr:ZarrArrayWrapper.{x}" for x in ("_getitem", "_oindex", "_vindex")),
+    applies=lambda *_: _is_remote.get(),
+)
+def _ask_zarr(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """Only these parts of an opening have a limit. Others may wait for a mesh to start."""
+    call = partial(original, *args, **kwargs)
+    return unless_silent("the Zarr store", call, _check_mesh)
+
+
 @wraps(f"{_BACKENDS}.zarr:open_zarr", applies=lambda _, kwargs: "unchanging" in kwargs)
 def _open_zarr(original: Function, /, *args: Any, unchanging: bool, **kwargs: Any) -> Any:
     """It calls `open_dataset`, but passes on no keyword that it does not know."""
@@ -158,11 +171,12 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
     def for_a_mesh() -> Any:
         is_path = isinstance(filename_or_obj, os.PathLike)  # Its class may be the user's.
         source = os.fspath(filename_or_obj) if is_path else filename_or_obj
+        is_remote = not isinstance(source, str) or "://" in source
         note = partial(_noted, source, tries_coordinates=True)
         scope = records.Scope(unchanging, True, unless_silent("the file", note, _check_mesh))
         _check_mesh()
         with contextlib.ExitStack() as on_error:
-            with scope.checked(), web.heard(filename_or_obj):
+            with scope.checked(), web.heard(filename_or_obj), hooks.setting(_is_remote, is_remote):
                 for group in _groups_of(opened := call()):
                     on_error.callback(group.close)
                     keep_scalars(group)

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -21,6 +22,7 @@ from skerry.system.threads import attended
 from skerry.system.watchdog import Watchdog
 
 _WHOLE, _PART = 200, 206
+_BUSY = 408, 425, 429, 500, 502, 503, 504
 
 
 def is_client(fs: Any) -> bool:
@@ -30,19 +32,33 @@ def is_client(fs: Any) -> bool:
 
 def listening(options: Mapping[str, Any], note: Callable[[int], object]) -> dict[str, Any]:
     """These options for aiohttp, with others that check each answer and `note` its version."""
+    waits = WeakKeyDictionary[Any, float]()  # fsspec tries a request again within the same task.
 
     async def hear(answer: Any) -> None:
         if answer.status in (_WHOLE, _PART):
+            waits.pop(asyncio.current_task(), None)
             if (size := await _size_of_file(answer)) is not None:
                 marks = {name: answer.headers.get(name) for name in versions.HEADERS}
                 with contextlib.suppress(versions.NoVersion):
                     note(versions.in_entry({"size": size, **marks}))
         elif answer.ok:
             raise StoreError(f"{_name(answer)} was answered with status {answer.status}")
+        elif answer.status in _BUSY and (wait := _wait_asked_by(answer)):
+            task = asyncio.current_task()
+            waits[task] = waits.get(task, 0) + wait
+            if waits[task] > timeouts.PATIENCE:
+                raise StoreError(f"the server of {_name(answer)} is busy; try again in {wait:g} s")
 
     # fsspec asks about a file in this encoding, and a cache has another version for each.
     headers = {**options.get("headers", {}), "Accept-Encoding": "identity"}
     return {**options, "headers": headers, "raise_for_status": hear}
+
+
+def _wait_asked_by(answer: Any) -> float:
+    """Newer releases of fsspec wait for as many seconds as they are told to, and ignore a date."""
+    with contextlib.suppress(ValueError):
+        return max(0, float(answer.headers.get("Retry-After", 0)))
+    return 0
 
 
 async def _size_of_file(answer: Any) -> int | None:

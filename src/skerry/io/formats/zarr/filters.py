@@ -11,6 +11,11 @@ import numpy as np
 from skerry.io.formats.writing.narrowing import RangeCheck, check_fits, pieces_of
 
 _SLACK = 1e-3  # of the largest value, by which those beside a gap may be rounded
+_ROUNDING = "astype", "bitround", "fixedscaleoffset", "quantize"  # Each takes elements one by one.
+_PART_OF_A_CHUNK = (
+    "{!r} cannot be written in parts of a chunk, as its filters cannot store the fill value, {}, "
+    "that stands for the rest. Write whole chunks, or give it a _FillValue that they keep"
+)
 
 
 @dataclass(frozen=True)
@@ -45,7 +50,13 @@ def assign(array: Any, key: Any, values: Any) -> None:
             _check_all(np.array(array.fill_value or 0, array.dtype), narrowing)
         except ValueError:  # The unwritten part of a chunk goes through the filters too.
             if array.ndim and (around := _with_rest_of_chunks(array, key, values)):
-                _check_all(around[1], narrowing)
+                try:
+                    _check_all(around[1], narrowing)
+                except ValueError as error:
+                    message = _PART_OF_A_CHUNK.format(array.name, array.fill_value)
+                    raise ValueError(message) from error
+    if has_filters(array):
+        _check_gaps(array, key, values)
     if may_not_add_up and array.ndim:
         _assign_differences(array, key, values)
     else:
@@ -98,6 +109,40 @@ def _fills_of(array: Any) -> list[float]:
 
 
 @np.errstate(all="ignore")
+def _check_gaps(array: Any, key: Any, values: Any) -> None:
+    """A filter may round values, but not the number that stands for a gap."""
+    rounding = [x for (name, _), x in zip(_filters_of(array), array.filters) if name in _ROUNDING]
+    if not (rounding and (fills := np.array(_fills_of(array)).astype(array.dtype)).size):
+        return
+    meant, chunks = np.atleast_1d(np.asarray(values, array.dtype)), None
+    changed = fills[np.isfinite(fills)]
+    if (changed := changed[_through(rounding, array, changed) != changed]).size and array.ndim:
+        if not (around := _with_rest_of_chunks(array, key, values)):
+            return
+        meant, chunks = around[1], array.chunks
+    if (is_gap := np.isin(meant, changed)).any():
+        found = _through(rounding, array, meant, chunks or meant.shape)
+        for lost in meant[is_gap & (found != meant)]:
+            raise ValueError(
+                f"a filter of {array.name!r} changes its fill value, {lost}, so gaps, and any part "
+                f"of a chunk that is not written, would be read back as numbers. Give it a "
+                f"_FillValue that the filter keeps, as NaN is by one that stores floats"
+            )
+
+
+def _through(filters: list[Any], array: Any, values: np.ndarray, chunks: Any = None) -> np.ndarray:
+    """What is read back. Any of the `chunks` that holds only the fill value is not stored."""
+    import zarr
+
+    if not values.size:
+        return values
+    how = {"filters": filters, "compressors": None, "zarr_format": array.metadata.zarr_format}
+    how["config"] = {"write_empty_chunks": not chunks or array.config.write_empty_chunks}
+    how |= {"fill_value": array.fill_value, "chunks": chunks or values.shape}
+    return np.asarray(zarr.create_array({}, data=values, **how)[...])
+
+
+@np.errstate(all="ignore")
 def _spoilt(found: np.ndarray, meant: np.ndarray, fills: list[float]) -> np.ndarray:
     """Differences of floats may round, but a gap must stay one, and not swamp what follows it."""
     spoilt = np.isfinite(found) != (is_finite := np.isfinite(meant))
@@ -117,15 +162,12 @@ def _filters_of(array: Any) -> Iterator[tuple[str, Any]]:
 def _assign_differences(array: Any, key: Any, values: Any) -> None:
     """A `Delta` filter makes each element depend on all before it in its chunk, even on padding. So
     whole chunks are read back, and compared with what the other filters alone would give."""
-    import zarr
-
     if not (around := _with_rest_of_chunks(array, key, values)):
         return
     box, meant = around
     named = list(_filters_of(array))
     if others := [x for x, (name, _) in zip(array.filters, named, strict=True) if name != "delta"]:
-        how = {"filters": others, "compressors": None, "zarr_format": array.metadata.zarr_format}
-        meant = zarr.create_array({}, data=meant, fill_value=array.fill_value, **how)[...]
+        meant = _through(others, array, meant, array.chunks)
     array[key] = values
     types = (x.get("astype") or x.get("dtype") for name, x in named if name == "delta")
     is_rounded = all(np.dtype(x or array.dtype).kind == "f" for x in types)
