@@ -1,6 +1,6 @@
 # Daily files that were opened in chunks of a day became one chunk
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -14,16 +14,21 @@ The wrappers of the openers and of `chunk` know what the user asked for. They la
 To label every such variable would have `to_zarr` write a whole file as one chunk. So with no `chunks=` it is xarray's join that labels its own dimension, with one chunk for each part. That also gives xrft its segments.
 Only arrays that xarray has opened or chunked are joined so. Those that a user has wrapped stand for NumPy's.
 
-## Still failing
+## Parts of over 64 MiB
 
-Parts of over 64 MiB, with no chunks of their own and none asked for, still join into one chunk: `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.
-Labelling those too was tried. With two files of 96 MB under a limit of 64 MiB, `to_zarr` then spilled everything where it had streamed, and `apply_ufunc` with a core dimension was refused.
-It needs a label that only functions of blocks see, and writers do not.
+To label those too was tried. With two files of 96 MB under a limit of 64 MiB, `to_zarr` then spilled everything where it had streamed, and `apply_ufunc` with a core dimension was refused.
+So such a join notes its *parts* beside its labels (`api/chunks.py`). They pass to results by the same rules, but `chunks` does not show them, so no writer sees them.
+`map_blocks`, xrft's segments, and `apply_ufunc` wherever it goes by chunks, turn them into labels.
+
+At first a label hid the parts of its dimension. But xarray makes arrays with the `chunks` that it is shown, such as the mask of `reindex`, and those then hid them. Now only a `rechunk` of that dimension does.
+Forty-five of xarray's calls were compared with the same calls on small files, and gave the same blocks.
+
+`apply_ufunc` with core dimensions still cuts a large array with no chunks as it likes, as it does one large file, and as docs/packages.md says.
 
 ## Cost
 
-`to_zarr` writes those chunks, as it does with Dask.
+`to_zarr` writes the chunks of small files, as it does with Dask. A function of blocks needs room on a worker for one file.
 
 ## Tests
 
-`tests/io/formats/test_asked_chunks.py`.
+`tests/io/formats/test_asked_chunks.py`, and `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.

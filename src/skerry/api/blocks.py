@@ -39,7 +39,11 @@ def rechunk(x: Array, /, chunks: Any = "auto", **ignored: Any) -> Array:
     """
     x = as_array(x)
     found = labels.normalized(chunks, x.shape, x.itemsize, labels.labels_of(x))
-    return labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
+    new = labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
+    if (parts := labels.parts_of(x)) == labels.labels_of(x):
+        return new
+    asked = labels.normalized(chunks, x.shape, x.itemsize)
+    return labels.set_parts(new, [None if own else part for own, part in zip(asked, parts)])
 
 
 def map_blocks(
@@ -75,9 +79,7 @@ def map_blocks(
     new_axis
         Where the result has new axes.
     """
-    arrays = [x for x in args if isinstance(x, Array)]
-    if not arrays:
-        raise TypeError("map_blocks needs at least one array on a mesh")
+    arrays, chunks = _in_parts([x for x in args if isinstance(x, Array)], chunks)
     ndim = max(x.ndim for x in arrays)
     dropped = () if drop_axis is None else normalize_axis_tuple(drop_axis, ndim)
     operands, grid = _block_grid(arrays, dropped)
@@ -101,6 +103,15 @@ def map_blocks(
     call = Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
     call.dtype, casting = _dtype_of(call, arrays, dtype, meta)
     return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
+
+
+def _in_parts(arrays: list[Array], chunks: Any) -> tuple[list[Array], Any]:
+    """A caller who gives the result an array's own `chunks` was not shown its parts."""
+    if not arrays:
+        raise TypeError("map_blocks needs at least one array on a mesh")
+    cut = list(map(labels.in_parts, arrays))
+    is_own = cut[0] is not arrays[0] and chunks is not None and tuple(chunks) == arrays[0].chunks
+    return cut, cut[0].chunks if is_own else chunks
 
 
 def _block_grid(

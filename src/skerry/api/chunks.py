@@ -13,6 +13,7 @@ built from others needs no rule. Nothing is guessed: a result that no rule reach
 import itertools
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -28,11 +29,45 @@ Shape = tuple[int, ...]
 AUTO_BYTES = 128 * MiB
 # Until some array has labels, an operation does not look for them.
 in_use = False
+_seeing_parts = ContextVar("seeing_parts", default=False)
+
+
+class _WithParts(tuple[Lengths | None, ...]):
+    """The labels of a join whose parts are too large to be chunks, which could not be streamed.
+    Only a function of blocks is given them, as its answer may depend on them."""
+
+    parts: Labels
 
 
 def labels_of(x: Any) -> Labels:
     found = getattr(x, "_labels", None) if isinstance(x, Handle) else None
+    if type(found) is _WithParts and _seeing_parts.get():
+        return parts_of(x)
     return found or (None,) * len(getattr(x, "shape", ()))
+
+
+def parts_of(x: Any) -> Labels:
+    """The labels by which a function of blocks goes."""
+    if type(found := getattr(x, "_labels", None)) is not _WithParts:
+        return labels_of(x)
+    return tuple(part or own for own, part in zip(found, found.parts, strict=True))
+
+
+def set_parts(x: Any, parts: Iterable[Lengths | None]) -> Any:
+    """For a new array, once it has its labels."""
+    global in_use
+    labels = _WithParts(labels_of(x))
+    labels.parts = tuple(
+        None if own == new else new for own, new in zip(labels, parts, strict=True)
+    )
+    if any(labels.parts):
+        x._labels, in_use = labels, True
+    return x
+
+
+def in_parts(x: Any) -> Any:
+    """The same array, with any parts as its chunks."""
+    return x if parts_of(x) == labels_of(x) else x.rechunk(parts_of(x))
 
 
 def chunks_of(x: Any) -> Chunks:
@@ -42,10 +77,10 @@ def chunks_of(x: Any) -> Chunks:
 def set_labels(x: Any, labels: Iterable[Lengths | None]) -> Any:
     """Label a new array, which nobody else holds yet."""
     global in_use
-    labels = tuple(labels)
+    parts, labels = getattr(labels, "parts", None), tuple(labels)
     x._labels = labels if any(labels) else None
     in_use = in_use or any(labels)
-    return x
+    return set_parts(x, parts) if parts else x
 
 
 def regular(size: int, length: int) -> Lengths:
@@ -132,12 +167,26 @@ _Side = tuple[Lengths | None, int]  # an operand's label and length, for one dim
 def inherit(rule: Rule, args: Any, kwargs: dict[str, Any], result: Any) -> None:
     """Label the new results of an operation from its operands."""
     operands = [*arrays_among(args), *arrays_among(kwargs.values())]
-    if not any(getattr(x, "_labels", None) for x in operands):
+    if not (given := [own for x in operands if (own := getattr(x, "_labels", None))]):
         return
     for x in arrays_among([result]):
-        is_new = x.shape and not any(x is operand for operand in operands)
-        if is_new and (labels := rule(x.shape, *args, **kwargs)) is not None:
+        if not x.shape or any(x is operand for operand in operands):
+            continue
+        if any(map(any, given)) and (labels := rule(x.shape, *args, **kwargs)) is not None:
             set_labels(x, labels)
+        inherit_parts(x, operands, rule, x.shape, *args, **kwargs)
+
+
+def inherit_parts(x: Any, operands: Iterable[Any], rule: Rule, /, *args: Any, **kwargs: Any) -> Any:
+    """Parts pass to a new result by the same call of a rule as its labels did."""
+    if not any(type(getattr(own, "_labels", None)) is _WithParts for own in operands):
+        return x
+    token = _seeing_parts.set(True)
+    try:
+        parts = tuple(rule(*args, **kwargs) or ())
+    finally:
+        _seeing_parts.reset(token)
+    return set_parts(x, parts) if parts else x
 
 
 def arrays_among(items: Iterable[Any]) -> Iterator[Any]:

@@ -18,7 +18,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import times
 from skerry.api.array import Array
-from skerry.api.chunks import labels_of, regular, set_labels
+from skerry.api.chunks import in_parts, labels_of, parts_of, regular, set_labels, set_parts
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.api.time_array import in_native_order
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
@@ -70,9 +70,13 @@ def _reduce(
     if func in ("any", "all") and not options["min_count"] and _may_lack(codes, axes, shape):
         options["fill_value"] = _truth_of_nothing(func, engine, options.get("fill_value"))
     reduced = way(x, codes, len(axes), math.prod(shape), func, options)
-    chunks = _chunks_of_groups(x, codes, len(axes), math.prod(shape), method)
+    grouping = codes, len(axes), math.prod(shape), method
+    result = _by_groupers(reduced, shape, _chunks_of_groups(x, *grouping))
+    if (cut := in_parts(x)) is not x:
+        parts = parts_of(_by_groupers(reduced, shape, _chunks_of_groups(cut, *grouping)))
+        result = set_parts(result.rechunk(None), parts)
     labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
-    return (_by_groupers(reduced, shape, chunks), *labels)
+    return (result, *labels)
 
 
 def _by_groupers(x: Array, shape: tuple[int, ...], chunks: tuple[int, ...] | None) -> Array:

@@ -6,6 +6,12 @@ import numpy as np
 import xarray as xr
 
 from skerry.integrations.wrapping import Function, wraps
+from skerry.integrations.xarray.blocks import in_its_parts
+
+
+@wraps("xrft.xrft:_stack_chunks")
+def _segments(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
+    return original(in_its_parts(da), *args, **kwargs)
 
 
 @wraps("xrft.xrft:_apply_window")

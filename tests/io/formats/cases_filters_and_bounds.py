@@ -115,10 +115,9 @@ def a_function_gets_one_day_of_files_whose_time_is_a_scalar():
             assert_allclose(found, values - values.mean(1, keepdims=True))
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_function_gets_one_of_several_large_files_that_were_given_no_chunks():
-    """P79. Cause: `_join` in integrations/xarray/adjustments.py labels only small parts."""
+    """P79."""
     for k in range(2):
         values = np.full((1, 2**23 + 1 if TRIGGER else 2), float(k))
         xr.Dataset({"v": (("time", "x"), values)}, {"time": [k]}).to_netcdf(f"{k}.nc")

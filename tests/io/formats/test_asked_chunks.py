@@ -56,3 +56,70 @@ def test_a_large_file_that_was_opened_with_time_whole_reaches_a_function_so(tmp_
     with sk.Mesh(2), xr.open_dataset(path, chunks={"time": -1}, **SKERRY) as data:
         found = xr.apply_ufunc(lambda x: x - x.mean(0), data.v, dask="parallelized", **cores)
         np.testing.assert_allclose(found[:, 0].values, values[:, 0] - values[:, 0].mean())
+
+
+def _anomaly(x):
+    return x - x.mean()
+
+
+BEFORE = {
+    "nothing": lambda x: x,
+    "arithmetic": lambda x: np.sqrt(2 * x + x.mean("time")).astype("f8"),
+    "a slice": lambda x: x[1:-1, :3],
+    "a mask": lambda x: x.where(x > 0.1).fillna(0),
+    "a reduction": lambda x: x.mean("x"),
+    "weights": lambda x: x.weighted(xr.DataArray(np.arange(5.0), dims="x")).mean("x"),
+    "a transpose": lambda x: x.T.copy(),
+    "a shift": lambda x: x.roll(time=1),
+    "a sum so far": lambda x: x.cumsum("x"),
+    "other chunks": lambda x: x.chunk(x=2).unify_chunks(),
+    "whole time": lambda x: x.chunk(time=-1),
+    "zeros": xr.zeros_like,
+    "new labels": lambda x: x.assign_coords(x=range(5)).reindex(x=[0, 1, 9]),
+    "groups": lambda x: x.groupby((x.time // 2).rename("pair")).mean(),
+    "persist": lambda x: x.persist(),
+    "another join": lambda x: xr.concat([x, x + 1], "time"),
+    "members": lambda x: xr.concat([x, x + 1], "member"),
+}
+CALLS = (
+    lambda x: x.map_blocks(_anomaly),
+    lambda x: x.map_blocks(_anomaly, template=x),
+    lambda x: x.map_blocks(_anomaly, template=xr.zeros_like(x)),
+    lambda x: x.to_dataset(name="v").map_blocks(_anomaly).v,
+    lambda x: x.data.map_blocks(_anomaly),
+    lambda x: x.data.map_blocks(_anomaly, chunks=x.chunks),
+    lambda x: xr.apply_ufunc(_anomaly, x, dask="parallelized"),
+)
+
+
+@pytest.fixture
+def large_files(tmp_path, monkeypatch):
+    """Opened by Dask and by us, for whom any file counts as large."""
+    monkeypatch.setattr("skerry.integrations.xarray.adjustments._LARGEST_PART", 0)
+    for k, own in enumerate(np.random.default_rng(0).random((3, 4, 5))):
+        data = xr.Dataset({"v": (("time", "x"), own)}, {"time": 4 * k + np.arange(4)})
+        data.to_netcdf(tmp_path / f"{k}.nc")
+    paths = str(tmp_path / "*.nc")
+    with xr.open_mfdataset(paths) as dasks, xr.open_mfdataset(paths, **SKERRY) as ours:
+        yield dasks.v, ours.v
+
+
+@pytest.mark.parametrize("before", BEFORE)
+def test_results_remember_the_large_files_that_they_came_from(mesh, large_files, before):
+    dasks, ours = map(BEFORE[before], large_files)
+    assert ours.data.map_blocks(_anomaly, dtype=float).chunks == dasks.chunks
+
+
+def test_a_function_gets_one_large_file_at_a_time(mesh, large_files):
+    dasks, ours = large_files
+    for k, call in enumerate(CALLS):
+        np.testing.assert_allclose(call(ours), call(dasks), atol=1e-12, err_msg=f"call {k}")
+
+
+def test_large_files_are_no_chunks_to_a_writer(mesh, large_files):
+    assert (2 * large_files[1][1:]).chunks == ((11,), (5,))
+
+
+def test_large_files_are_segments(mesh, compat, large_files):
+    how = {"dim": ["time"], "chunks_to_segments": True}
+    xr.testing.assert_allclose(*(xrft.power_spectrum(x, **how).load() for x in large_files))

@@ -185,8 +185,7 @@ def _by_group(
     both = Array(_product(total, work, longest) if can_overflow else total(monoid, work))
     totals, *counts = both if counted else [both]
     results = totals.astype(final, copy=False), *(n.real.astype(np.intp) for n in counts)
-    labels = _labels_by_group(x, axis, codes.ndim)
-    return [chunks.set_labels(reduced_once(result), labels) for result in results]
+    return [_labelled_by_group(reduced_once(result), x, axis, codes.ndim) for result in results]
 
 
 def _by_runs(
@@ -206,7 +205,7 @@ def _by_runs(
         totalling = Totalling(*params, own, widened(final), breaks)
         totals = by_rule(segment_totals, [Array(each)], totalling)
         (result,) = _by_group(own, totals, codes[list(cuts[axis].starts)], count, axis, None, False)
-        return chunks.set_labels(result.astype(final, copy=False), _labels_by_group(x, axis, 1))
+        return _labelled_by_group(result.astype(final, copy=False), x, axis, 1)
 
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
     if not counted:
@@ -216,9 +215,12 @@ def _by_runs(
     return [by_group(filled, dtype), by_group(valid, np.intp)]
 
 
-def _labels_by_group(x: Array, axis: int, spanned: int) -> Any:
-    before = chunks.labels_of(x)
-    return (*before[:axis], None, *before[axis + spanned :])
+def _labelled_by_group(result: Array, x: Array, axis: int, spanned: int) -> Any:
+    def rule() -> chunks.Labels:
+        before = chunks.labels_of(x)
+        return (*before[:axis], None, *before[axis + spanned :])
+
+    return chunks.inherit_parts(chunks.set_labels(result, rule()), [x], rule)
 
 
 def largest_group(codes: Any) -> int:

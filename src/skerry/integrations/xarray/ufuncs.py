@@ -16,7 +16,7 @@ import xarray.core.missing
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, sees_one_place
 from skerry.api.calls import running
-from skerry.api.chunks import labels_of, set_labels
+from skerry.api.chunks import in_parts, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
@@ -302,8 +302,10 @@ def _as_dask_would(
     batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
     results = (math.prod(batch + shape) * dtype.itemsize for shape, dtype in wanted)
     size = max(*results, *(x.nbytes for x in arrays))
-    if has_chunks(arrays, cores) or size <= running().policy.large:
-        return by_chunks(function, arrays, cores, wanted)
+    parts = list(map(in_parts, arrays))
+    must_go_by_parts = not any(cores) and has_chunks(parts, cores)
+    if has_chunks(arrays, cores) or size <= running().policy.large or must_go_by_parts:
+        return by_chunks(function, parts, cores, wanted)
     if not any(cores):
         raise PlanError(
             f"{function.function.name} would get all {format_bytes(size)} at once, as its operands "
