@@ -12,7 +12,7 @@ They open the file in C, and their methods cannot be replaced.
 
 From the first dry run on, each name stands for a subclass whose call reports the opening and then makes the original (`_made_by` in integrations/patching.py). `isinstance` answers as for the original.
 
-Cost: `type(file) is pa.OSFile` is then false. A class that was imported by name earlier, and Arrow's file systems, are still not stopped, as docs/explain.md says.
+Cost: `type(file) is pa.OSFile` is then false. A class that was imported by name earlier is still not stopped, as docs/explain.md says.
 
 ## Tests
 

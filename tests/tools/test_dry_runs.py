@@ -230,6 +230,20 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
         "pa.orc.write_table(table, where=old)",
         "pa.output_stream(old).close()",
         "pa.create_memory_map(str(old), 1).close()",
+        "pa.MemoryMappedFile.create(str(old), 1).close()",
+        "pa.memory_map(str(old), 'r+').write(b'.')",
+        "pa.CompressedOutputStream(old, 'gzip').close()",
+        "pa.ipc.read_message(table.schema.serialize()).serialize_to(old)",
+        "(q := pa.parquet).write_table(table, 'a'); q.read_metadata('a').write_metadata_file(old)",
+        "pa.fs.LocalFileSystem().open_output_stream(str(old)).close()",
+        "pa.fs.LocalFileSystem().delete_dir('old')",
+        "pa.fs.LocalFileSystem().delete_dir_contents('old')",
+        "pa.fs.LocalFileSystem().move(str(old), 'new')",
+        "pa.fs.LocalFileSystem().copy_file(os.__file__, dest=str(old))",
+        "pa.fs.FileSystem.from_uri(old)[0].delete_file(str(old))",
+        "pa.fs.SubTreeFileSystem('old', pa.fs.LocalFileSystem()).delete_file(old.name)",
+        "pa.fs.copy_files(os.__file__, old.as_uri())",
+        "os.mkdir('a'); open(f'a/{old.name}', 'x').close(); pa.fs.copy_files('a', 'old')",
         "pa.feather.write_feather(table, old)",
         "pa.ipc.new_file(str(old), table.schema).close()",
         "pa.dataset.write_dataset(table, 'old', format='parquet', existing_data_behavior=over)",
@@ -267,6 +281,29 @@ def test_arrows_files_work_as_ever_in_and_after_a_dry_run(mesh, tmp_path):
         lambda x: x + int(held(path).read()),
     ):
         assert sk.map_blocks(add, sk.zeros(4)).max() == 12
+
+
+def test_arrows_file_system_may_read_older_files_and_change_its_own(tmp_path):
+    import pyarrow as pa
+    import pyarrow.fs
+
+    (old := tmp_path / "old").write_text("1")
+    files = pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())
+    with sk.Mesh(2, dry_run=True):
+        assert pa.memory_map(str(old)).read() == b"1"
+        files.create_dir("new/deep")
+        files.copy_file("old", "new/deep/copy")
+        pa.fs.copy_files(str(tmp_path / "new/deep"), str(tmp_path))
+        files.move("copy", "moved")
+        for name in "old", "log":
+            with files.open_append_stream(name) as file:
+                file.write(b"2")
+        pa.CompressedOutputStream(files.open_output_stream("moved"), "gzip").close()
+        files.delete_file("moved"), files.delete_file("log")
+        files.delete_dir_contents("new"), files.delete_dir("new")
+    assert old.read_text() == "12"
+    files.delete_file("old")
+    assert not os.listdir(tmp_path)
 
 
 def test_a_package_may_still_ask_about_the_machine():

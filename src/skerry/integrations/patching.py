@@ -5,7 +5,9 @@ turned on. `patches.toml` has each patch, the source that it was tested against,
 that package which would retire it.
 """
 
+import ctypes
 import functools
+import gc
 import hashlib
 import importlib
 import inspect
@@ -77,7 +79,7 @@ class Switch:
     def _restore(self, kept: int) -> None:
         """Take out all but the first `kept` replacements."""
         while len(self._replaced) > kept:
-            setattr(*self._replaced.pop())
+            _assign(*self._replaced.pop())
 
     def rebind_in(self, module: ModuleType) -> None:
         """Patch what `module` has already imported by name."""
@@ -144,7 +146,7 @@ class Switch:
             if type(inner := getattr(owner, step)) is ModuleType:
                 self._replace(owner, step, _overlay(inner))
             owner = getattr(owner, step)
-        if isinstance(owner, type) and owner.__flags__ & _IMMUTABLE:
+        if _is_immutable(owner) and name.startswith("__"):
             return None  # Some builds of a compiled package have such classes.
         fits, found = _fits(patch.wrapper, original), original
         # A script may have imported a public function by name, before anything was patched.
@@ -189,6 +191,19 @@ class Switch:
 
     def _replace(self, owner: Any, name: str, new: Any) -> None:
         self._replaced.append((owner, name, getattr(owner, name)))
+        _assign(owner, name, new)
+
+
+def _is_immutable(owner: Any) -> bool:
+    return isinstance(owner, type) and bool(owner.__flags__ & _IMMUTABLE)
+
+
+def _assign(owner: Any, name: str, new: Any) -> None:
+    """A compiled class is changed as its own extension would, which special methods do not heed."""
+    if _is_immutable(owner):
+        gc.get_referents(vars(owner))[0][name] = new
+        ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
+    else:
         setattr(owner, name, new)
 
 
