@@ -376,7 +376,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A successor crashed on a checkpoint of long doubles](bugs/successor-and-long-doubles.md)
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
-- [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md). **Open.**
+- [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
 - [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
@@ -513,6 +513,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md)
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
+- [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
 - [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
 - [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)

@@ -17,16 +17,21 @@ The kernel does not tell an ordinary account who has changed a file. A worker se
 Any write call used to make a new file the function's own. Now, unless it has started a program, its thread must have written as many bytes as the file has.
 The cost is a refusal if C makes a scratch file and later edits only a part of it, and Python reads it.
 
-## A failed attempt
+Since Linux 5.13, `fanotify` does tell any account whether a change was its own process's (system/own_changes.py). Once a file looks like scratch, the worker watches its folder, and must itself have made each later version.
+That refuses a file which is rewritten by a program that an earlier block started. It costs one more read of `/proc` for each block, which was not timed.
+
+## Failed attempts
 
 A file was also to be an input if a trace showed the function opening nothing to write but what Python had reported. That changed nothing, as a stored result is never traced, and was taken out.
 
+A program's bytes are added to the worker's when it ends, so I let those decide for programs too. The case passed, but a function that fetches its day by `mv` or `ln` was refused, as a `cp` that shares extents would be.
+
 ## Still failing
 
-A function that starts a program, or writes more bytes elsewhere than the file has. Only tracing every write of the worker and its children could tell.
+A function that starts a program, since `fanotify` does not tell a child from a stranger. Without `fanotify`, so does one that writes more bytes elsewhere than the file has. Only tracing every write of the worker and its children could tell.
 Without any rule for scratch, every function that unpacks its input to one file is refused, which was [a regression](function-that-unpacks-each-day-to-one-scratch-file-is-refused.md).
 
 ## Tests
 
 In `tests/shipping/cases_side_effects.py`: `file_that_is_rewritten_during_every_block_of_one_worker_has_one_version` and `function_may_rewrite_its_scratch_file_in_c`.
-These fail: `file_that_is_rewritten_beside_a_long_log_has_one_version` and `file_that_is_rewritten_beside_a_program_has_one_version`.
+`file_that_is_rewritten_beside_a_long_log_has_one_version` passes too. This fails: `file_that_is_rewritten_beside_a_program_has_one_version`.

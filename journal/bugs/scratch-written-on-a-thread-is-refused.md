@@ -1,16 +1,21 @@
 # A function that writes its scratch file on a thread is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
 ## How it showed, and why
 
 A function whose own thread wrote a NetCDF scratch file was told that the file had changed. 444eece ran it, so this is a regression.
-`may_have_made` in shipping/checks/opened_files.py counts only the bytes that the block's own thread wrote.
+`may_have_made` in shipping/checks/opened_files.py counted only the bytes that the block's own thread wrote.
 
-No fix has been tried. To count the whole process's bytes would count the worker's own writes too, and so let [a rewritten input pass for scratch](file-rewritten-during-every-block.md), which gives a wrong answer.
+## Fix
 
-## Still failing
+To count the whole process's bytes would count the worker's own writes too, and so let [a rewritten input pass for scratch](file-rewritten-during-every-block.md).
+So they count only while `fanotify` tells who makes each later version. Where the kernel lacks that, the function is still refused.
+
+My first forms began to watch only after a block, and so allowed it one version. But one call can be of many small chunks, so they still refused it. The watch now begins at the first opening.
+
+## Tests
 
 `function_may_write_its_scratch_file_on_a_thread`, in `tests/shipping/cases_scratch.py`.

@@ -729,16 +729,23 @@ def interpolation_by_scipy_keeps_to_the_limit():
     assert_within_limit(work)
 
 
-@known_bug
 @case("crash", seconds=90)
 def the_default_limit_ignores_a_cap_on_data():
-    """The limit, under `ulimit -d`. The array is not spilled or refused, and a worker fails."""
+    """The limit, under `ulimit -d`. The array was not spilled or refused, and a worker failed."""
     resource.setrlimit(resource.RLIMIT_DATA, (2**33, resource.getrlimit(resource.RLIMIT_DATA)[1]))
-    with sk.Mesh(1) as mesh:
-        if mesh.memory_limit < 2**34:
-            raise Skipped("the default limit is too near the cap")
-        with contextlib.suppress(sk.PlanError):
-            sk.arange(2.0**30).persist()
+    with sk.Mesh(1), contextlib.suppress(sk.PlanError):
+        sk.arange(2.0**30).persist()
+
+
+@case("crash")
+def a_cap_on_data_lowers_any_limit_that_it_leaves_no_room_for():
+    resource.setrlimit(resource.RLIMIT_DATA, (2**30, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    for asked, given in (None, 768), ("2 GiB", 768), ("800 MiB", 800):
+        with sk.Mesh(1, memory_limit=asked, spill=False) as mesh:
+            assert mesh.memory_limit == given * MiB
+            with contextlib.suppress(sk.PlanError):
+                sk.arange(2.0**27).persist()
+            assert sk.ones(4).sum() == 4
 
 
 @known_bug

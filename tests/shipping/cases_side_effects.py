@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
+from tests.shipping.cases_scratch import need_fanotify
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
@@ -203,7 +204,7 @@ def run_abandons_its_work_when_the_script_exits_with_success():
     ends_on_sigterm_with(0)
 
 
-def read_while_rewritten(aside):
+def read_while_rewritten(aside, blocks=blocks):
     """The script rewrites a table whenever a block asks it to."""
 
     def add(block):
@@ -227,11 +228,17 @@ def read_while_rewritten(aside):
         assert len(found) == 1, f"one array has several versions: {found}"
 
 
-@known_bug
 @case("wrong")
 def file_that_is_rewritten_beside_a_long_log_has_one_version():
-    """P145. Cause: the bytes of the log might have been the table's."""
+    """P145. The bytes of the log might have been the table's."""
+    need_fanotify()
     read_while_rewritten(lambda: Path("log").write_text("One more block. " * 1000))
+
+
+@case("wrong")
+def file_that_is_rewritten_between_small_chunks_has_one_version():
+    need_fanotify()
+    read_while_rewritten(lambda: os.write(1, b" " * 200), lambda: sk.zeros(8).rechunk(1))
 
 
 @known_bug

@@ -11,6 +11,7 @@ CONSTANTS = """
 import enum, functools
 import numpy as np
 G, WEIGHTS, seen, registry = 2, np.full(1, 2.0), [], {}
+OPTIONS = {"eos": {"gain": 1}}
 Kind = enum.Enum("Kind", "SALT")
 def twice(x): return 2 * x
 @functools.lru_cache(4)
@@ -67,6 +68,28 @@ def test_it_may_add_to_a_registry(mesh, function):
     f = function(
         "from . import eos; return constants.registry[constants.Kind.SALT](b)",
         "from .constants import *\nregistry[Kind.SALT] = twice",
+    )
+    assert sk.map_blocks(f, sk.full(8, 5.0)).max() == 10
+
+
+@pytest.mark.parametrize(
+    "change", ["c.G = 0", "c.WEIGHTS[0] = 0", "c.OPTIONS['eos']['gain'] = 0", "c.twice = abs"]
+)
+def test_it_is_refused_if_it_changes_a_constant(mesh, function, change):
+    """The real data would never have led to that import."""
+    f = function(
+        "if b.max() < 5: from . import eos\n c = constants\n"
+        " return c.twice(b) * c.G * c.WEIGHTS * c.OPTIONS['eos']['gain']",
+        f"from . import constants as c\n{change}",
+    )
+    with pytest.raises(sk.PlanError, match="has now changed another"):
+        sk.map_blocks(f, sk.full(8, 5.0))
+
+
+def test_it_may_add_to_any_collection(mesh, function):
+    f = function(
+        "from . import eos; return b * constants.settings()['gain'] * constants.seen[0]",
+        "from .constants import *\nseen.append(2); OPTIONS['eos']['name'] = settings()['gain']",
     )
     assert sk.map_blocks(f, sk.full(8, 5.0)).max() == 10
 

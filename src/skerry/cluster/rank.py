@@ -56,6 +56,7 @@ from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
+from skerry.worker.shields import cap_on_data
 from skerry.worker.spill import default_folder, spill
 
 Listeners = Sequence[socket.socket]
@@ -159,7 +160,7 @@ def _serve(
                 if message.setup:
                     _run_setup(message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
-                room = free // len(settings.ranks), mappable
+                room = free // len(settings.ranks), mappable, cap_on_data()
                 channel.send(frame(Done(message.number, {rank: values.encode(room)})))
             elif isinstance(message, Promote | Handover) and standby:
                 standby.hear(message)

@@ -217,6 +217,9 @@ class _Copy(Snapshot):
         is_beside_threads.set(True)
 
 
+_OVERWRITTEN = "which has now changed another of yours, perhaps only because of made-up data"
+
+
 class Trial(_Copy):
     """A copy that is called on made-up data, which must reach none of the script's modules."""
 
@@ -271,15 +274,20 @@ class Trial(_Copy):
     def _loading(self, module: str) -> Iterator[None]:
         """The script keeps what is loaded, so that must meet the real modules."""
         loads, was_changed = trial_imports.Loads([module]), True
+        has_overwritten: Callable[[], bool] = bool
         try:
             _switch_to(None)
             was_changed = self.has_changed()
+            if not self._declared.allows(module):
+                has_overwritten = trial_imports.watch(dict(self._stand_ins), may_grow=True)
             with loads.noting(self._declared):
                 yield
         finally:
             try:
                 if loads.new:
                     self._adopt(loads)
+                    if has_overwritten():
+                        self._refuse(module, _OVERWRITTEN)
                     if not was_changed:  # An import may add to another module's tables.
                         self._watch()
             finally:

@@ -9,10 +9,10 @@ import contextlib
 import sys
 import threading
 from collections import ChainMap
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from importlib.util import resolve_name
-from types import ModuleType
+from types import MappingProxyType, ModuleType
 from typing import Any
 
 from skerry.shipping.importing import wrap
@@ -151,6 +151,26 @@ class _WithCaches(Digester):
         return super()._code(x)
 
 
+class _ButForAdditions(Digester):
+    """Of each collection and cache, it takes only the entries that it first met."""
+
+    def __init__(self, users: Mapping[str, ModuleType]) -> None:
+        super().__init__(users)
+        self._first: dict[int, tuple[Any, list[Any]]] = {}
+
+    def _parts(self, x: Any) -> Any:
+        if (kind := type(x)) is memos.CACHED:
+            return self._each(x.__wrapped__, *self._first_of(x, memos.all_entries_of(x)))
+        if issubclass(kind, (dict, MappingProxyType)):
+            return self._each(*((key, x[key]) for key in self._first_of(x, x) if key in x))
+        if kind is set:
+            return [key in x for key in self._first_of(x, x)]
+        return super()._parts(x[: len(self._first_of(x, x))] if kind is list else x)
+
+    def _first_of(self, x: Any, entries: Iterable[Any]) -> list[Any]:
+        return self._first.setdefault(id(x), (x, list(entries)))[1]
+
+
 def _is_constant(x: Any) -> bool:
     """It cannot have been changed since it was cached, so a new call would give it too."""
     if type(x) is tuple:
@@ -164,7 +184,7 @@ def digest_of(stand_ins: Mapping[str, ModuleType], function: Any) -> bytes:
     return _WithCaches(stand_ins).digest([sent, function])
 
 
-def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
+def watch(stand_ins: Mapping[str, ModuleType], may_grow: bool = False) -> Callable[[], bool]:
     """Gives a test of whether what was sent of the real modules has changed since now."""
     sent = [
         (module, name)
@@ -172,9 +192,10 @@ def watch(stand_ins: Mapping[str, ModuleType]) -> Callable[[], bool]:
         for name, x in vars(stand_in).items()
         if is_ordinary(name) and type(x) is not Unsent
     ]
+    digester = (_ButForAdditions if may_grow else _WithCaches)(stand_ins)
 
     def digest() -> bytes:
-        return _WithCaches(stand_ins).digest([attributes_of(x).get(name) for x, name in sent])
+        return digester.digest([attributes_of(x).get(name) for x, name in sent])
 
     before = digest()
     return lambda: digest() != before

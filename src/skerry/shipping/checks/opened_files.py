@@ -8,7 +8,8 @@ is *unversioned*: only one read may depend on it.
 What the function itself writes is no input. Python reports its own writes. Nobody reports those of
 C or another program, so such a file counts as *scratch* only if a single worker has opened it, and
 every version that it met had come about during one of its own blocks. Unless that started a
-program, it must have written as many bytes as the file has.
+program, it must have written as many bytes as the file has, and the kernel must not have said that
+another process made a version.
 """
 
 import contextlib
@@ -34,6 +35,7 @@ from skerry.net import values
 from skerry.shipping.importing import is_importing
 from skerry.shipping.pickling.owners import attributes_of, is_installed, users_modules
 from skerry.system.opens import Trace, count_of_calls, traced
+from skerry.system.own_changes import OwnChanges
 from skerry.units import MiB
 
 Blocks = Sequence[np.ndarray]
@@ -112,19 +114,24 @@ class _Block:
     """What one call of the function has done."""
 
     versions: dict[str, _Version]  # They are shared by all of an application's blocks.
+    own_changes: OwnChanges  # So are these.
+    since: int
     opened: dict[str, int] = field(default_factory=dict)  # with the flags of all its opens
     stamps: dict[str, _Stamp] = field(default_factory=dict)  # at the first open that found each
     reopened: set[str] = field(default_factory=set)  # in another version
     updated: set[str] = field(default_factory=set)  # read, and then written
+    by_others: set[str] = field(default_factory=set)  # that another process has changed
     has_connected: bool = False
     has_started: bool = False  # another process
     written: int = 0  # bytes, by its own thread
+    written_by_all: int = 0  # by all threads, the worker's own among them
 
     def may_have_made(self, path: str) -> bool:
         size = 0
         with contextlib.suppress(OSError):  # It may have holes.
             size = min((status := os.stat(path)).st_size, 512 * status.st_blocks)
-        return self.has_started or self.written >= max(1, size)
+        written = self.written_by_all if path in self.own_changes else self.written
+        return self.has_started or (written >= max(1, size) and path not in self.by_others)
 
     def note(self, path: str, flags: int) -> None:
         was_read = not self.opened.get(path, _WRITES) & _WRITES
@@ -133,8 +140,11 @@ class _Block:
         self.opened[path] = flags = flags | self.opened.get(path, 0)
         if flags & _WRITES or not _may_be_data(path):
             return
-        if path not in self.stamps and ((stamp := _Stamp.of(path)).changed or flags & os.O_CREAT):
-            self.stamps[path] = stamp
+        if (stamp := _Stamp.of(path)).changed or flags & os.O_CREAT:
+            self.stamps.setdefault(path, stamp)
+        may_be_scratch = stamp.is_since(self.since) and os.path.isfile(path)
+        if may_be_scratch and not self.has_started and self.own_changes.is_anothers(path, stamp):
+            self.by_others.add(path)
         if path not in self.versions:
             self.versions[path] = _Version.of(path, len(self.versions) < _MOST_CHECKSUMMED)
         elif path not in self.reopened and not self.versions[path].holds_for(path):
@@ -157,7 +167,7 @@ class Opener:
         self._written, self._updated, self._reopened = set[str](), set[str](), set[str]()
         self._made: dict[str, _Stamp] = {}  # as a block has left each
         self._found, self._inodes = set[str](), dict[str, int]()
-        self._has_unnamed = False
+        self._has_unnamed, self._own_changes = False, OwnChanges()
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
     def inputs(self) -> Inputs:
@@ -183,20 +193,20 @@ class Opener:
         if "memory_map" in attributes_of("pyarrow"):
             _have_arrow_report_maps()
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
-        by_all = count_of_calls("self").reads if may_trace else 0
-        before = count_of_calls("thread-self")
-        _running[threading.get_ident()] = block = _Block(self._versions)
+        all_before, before = count_of_calls("self"), count_of_calls("thread-self")
+        _running[threading.get_ident()] = block = _Block(self._versions, self._own_changes, since)
         try:
             results = function(*operands)
         finally:
             _running.pop(threading.get_ident(), None)
         if not (may_trace or block.opened):
             return results
-        after = count_of_calls("thread-self")
-        by_us, by_all = after.reads - before.reads, count_of_calls("self").reads - by_all
+        after, all_after = count_of_calls("thread-self"), count_of_calls("self")
+        by_us, by_all = after.reads - before.reads, all_after.reads - all_before.reads
         counts = len(block.opened), max(0, by_us - 1), by_all > by_us + 2
         self._has_unnamed |= block.has_connected
         block.written = after.written - before.written
+        block.written_by_all = all_after.written - all_before.written
         if may_trace and any(counts[1:]) and not (counts in self._in_python or self._has_unnamed):
             again = functools.partial(_repeats_afresh, function, operands, results)
             trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
@@ -210,10 +220,10 @@ class Opener:
                 if not os.path.isdir(path):  # Imports list folders too.
                     block.note(path, flags)
             block.stamps = stamps
-        self._take(block, since)
+        self._take(block)
         return results
 
-    def _take(self, block: _Block, since: int) -> None:
+    def _take(self, block: _Block) -> None:
         self._updated |= block.updated
         for path, flags in block.opened.copy().items():
             if not _is_data(path):
@@ -221,11 +231,11 @@ class Opener:
             met = block.stamps.get(path, left := _Stamp.of(path))
             # SQLite and `np.memmap` ask to write whether they will or not, but replace no file.
             is_same_file = self._inodes.setdefault(path, met.inode or left.inode) == left.inode
-            has_changed = left.is_since(since) and left != block.stamps.get(path)
+            has_changed = left.is_since(block.since) and left != block.stamps.get(path)
             is_edited = flags & os.O_RDWR and is_same_file and has_changed
             if is_written := flags & _WRITES or is_edited:
                 self._written.add(path)
-            elif met.is_since(since) and block.may_have_made(path):
+            elif met.is_since(block.since) and block.may_have_made(path):
                 self._made[path] = left
             elif self._made.get(path) != met:
                 self._found.add(path)

@@ -1,0 +1,60 @@
+"""Which files this process has changed, on any thread and in any language.
+
+Since Linux 5.13, fanotify(7) tells an ordinary account that much, but not who changed the rest.
+"""
+
+import contextlib
+import ctypes
+import os
+import struct
+import weakref
+
+_WITH_NAMES, _NEVER_WAITS, _NOT_INHERITED, _ADD = 0xC00, 2, 1, 1
+_CHANGES = 0x800018E  # A folder's file is written, touched, closed after writing, moved in or made.
+_OVERFLOW = 0x4000
+_EVENT = struct.Struct("=I4xQ4xi")  # its length, its kinds and its process
+_HANDLE = struct.Struct("=36xI4x")  # the length of the folder's, which the name follows
+_libc = ctypes.CDLL(None)
+
+
+class OwnChanges:
+    def __init__(self) -> None:
+        self._descriptor, self._count = -1, 0  # of this process's changes in the watched folders
+        self._latest: dict[str, int] = {}  # the count after the last, by a file's own name
+        self._met: dict[str, tuple[object, str, int]] = {}  # a path's version, folder and count
+
+    def __contains__(self, path: str) -> bool:
+        """Whether the kernel will tell who makes its next version."""
+        return path in self._met
+
+    def is_anothers(self, path: str, version: object) -> bool:
+        """Whether another process is known to have changed it since this was last asked."""
+        folder, name = os.path.split(os.path.realpath(path))
+        is_watched = self._watch(folder)
+        self._read()
+        earlier, where, count = self._met.pop(path, (version, folder, 0))
+        if is_watched:
+            self._met[path] = version, folder, self._count
+        return version != earlier and folder == where and self._latest.get(name, 0) <= count
+
+    def _watch(self, folder: str) -> bool:
+        if self._descriptor < 0:
+            self._descriptor = _libc.fanotify_init(_WITH_NAMES | _NEVER_WAITS | _NOT_INHERITED, 0)
+            if self._descriptor < 0:
+                return False
+            weakref.finalize(self, os.close, self._descriptor)
+        kinds = ctypes.c_uint64(_CHANGES)
+        return not _libc.fanotify_mark(self._descriptor, _ADD, kinds, -1, os.fsencode(folder))
+
+    def _read(self) -> None:
+        with contextlib.suppress(OSError):
+            while events := os.read(self._descriptor, 4096):
+                while events:
+                    length, kinds, process = _EVENT.unpack_from(events)
+                    if kinds & _OVERFLOW:
+                        self._met.clear()
+                    elif process == os.getpid():
+                        start = _HANDLE.size + _HANDLE.unpack_from(events)[0]
+                        name = os.fsdecode(events[start:length].partition(b"\0")[0])
+                        self._latest[name] = self._count = self._count + 1
+                    events = events[length:]
