@@ -40,7 +40,7 @@ class StoreError(OSError):
 
 
 class DiskAwayError(StoreError):
-    """A disk that may have the data did not answer. Reading the array again asks it again."""
+    """A disk did not answer, or had no room for spill. Reading the array again tries it again."""
 
 
 class DamagedFileError(StoreError):

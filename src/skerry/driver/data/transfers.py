@@ -24,7 +24,7 @@ from skerry.driver.program import sites
 from skerry.driver.program.deferred import Formula
 from skerry.driver.program.graph import Value, ancestors
 from skerry.driver.program.program import Program
-from skerry.errors import MeshError, PlanError, UpperBoundWarning
+from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.net.mailbox import Mailbox
@@ -241,7 +241,24 @@ def read_or_assume(value: Value, assumed: Any, is_bound: bool = False) -> np.nda
 
 def download(value: Value) -> np.ndarray:
     job = value.program.job
-    return job.read(value, _from_workers) if job else _from_workers(value)
+    return job.read(value, _past_a_full_disk) if job else _past_a_full_disk(value)
+
+
+def _past_a_full_disk(value: Value) -> np.ndarray:
+    """What found no room to spill is computed once more, since that may have been long ago."""
+    program, cancellations = value.program, value.program.cancellations
+    try:
+        return _from_workers(value)
+    except DiskAwayError as error:
+        # Restartable work holds half-made values, which cannot be computed again.
+        if not error.is_of_spill or getattr(program.session, "is_in_restartable", True):
+            raise
+    program.cancel()  # The workers are idle, and only drop what has this error.
+    if settle := program.settle:
+        settle()
+    if program.cancellations > cancellations:
+        raise Cancelled
+    return _from_workers(value)
 
 
 def _from_workers(value: Value) -> np.ndarray:

@@ -1,0 +1,17 @@
+# Closing a mesh at exit removed a failed script's checkpoint
+
+Kind: promise. State: fixed.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+With `atexit.register(mesh.close)`, a script that failed had to start again from nothing. `Mesh._end` asked `sys.exc_info()`, which is empty by then.
+
+## Fix
+
+Python does not tell such a handler the script's status, so a close at exit keeps the checkpoint, as leaving the mesh open does. The cost is that it stays after a success too.
+
+## Tests
+
+`tests/driver/recovery/cases_closing_at_exit.py`.
