@@ -364,9 +364,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A masked result that was cast to big-endian was little-endian](bugs/masked-cast-lost-its-byte-order.md)
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
-- [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md). **Open.**
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Open.**
-- [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md). **Open.**
+- [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
+- [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)

@@ -1,6 +1,6 @@
 # `x.byteswap().view(x.dtype.newbyteorder())` raises
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester of the latest fixes.
 
@@ -14,8 +14,12 @@ Arrays now [say that they are big-endian](cast-to-big-endian-is-ignored.md), but
 
 ## Fix
 
-None has been tried. Swapped floats can be NaN, and every bit of those would have to be kept. The earlier fix stays, as it ended a wrong answer.
+Arrays have `byteswap`, and a view may have either byte order. Workers still hold native numbers, and swap them on the way.
 
-## Still failing
+## Cost
 
-In `tests/api/cases_masks_and_byte_order.py`: `the_usual_recipe_makes_big_endian_data_native`.
+Such a view is computed.
+
+## Tests
+
+In `tests/api/cases_masks_and_byte_order.py`: `the_usual_recipe_makes_big_endian_data_native`. `tests/api/test_byte_order.py` swaps random bits, many of which are NaN.

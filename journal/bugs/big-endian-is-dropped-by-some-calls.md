@@ -1,6 +1,6 @@
 # Some calls drop a big-endian byte order
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester of the latest fixes.
 
@@ -14,8 +14,15 @@ Found by a model tester of the latest fixes.
 
 ## Fix
 
-None has been tried. Each call needs one of those two.
+Each has one of those two. Every function that NumPy also has was then called in fifteen ways, which found `nan_to_num`, `round`, `unique`, `insert`, `diag` and a few more.
+xarray holds NumPy's scalars as arrays, so ours become arrays where it indexes big-endian data or casts to it.
 
-## Still failing
+Some of NumPy's computed results also happen to be big-endian, such as those of `gradient`, `choose` and `linspace` between arrays. Ours are native, as accuracy.md says.
 
-In `tests/api/cases_masks_and_byte_order.py`: `every_way_to_make_or_cast_an_array_as_big_endian_gives_such_bytes`.
+## Cost
+
+None.
+
+## Tests
+
+In `tests/api/cases_masks_and_byte_order.py`: `every_way_to_make_or_cast_an_array_as_big_endian_gives_such_bytes`. Also `tests/api/test_byte_order.py`.

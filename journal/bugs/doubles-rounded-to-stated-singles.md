@@ -1,6 +1,6 @@
 # Doubles were rounded to the singles that were stated for Dask's sake
 
-Kind: wrong. State: open.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -22,12 +22,27 @@ But people state a dtype or a template just when their function cannot take made
 | Fails on empty arrays and returns doubles, as `filtfilt` does | Was refused with `TypeError` |
 
 Those are worse than rounding to the precision that was stated, so both the trial and the refusal were taken out.
-To widen every such result would change the dtype of those that are right, and to go by the operands' dtypes misses gsw. Taking the dtype from a real block, on a worker, has not been tried.
+To widen every such result would change the dtype of those that are right, and to go by the operands' dtypes misses gsw.
+
+## A second attempt, which was not kept
+
+`apply_ufunc` first computed the result's first element on a worker, and took doubles if the function gave them. That found the right dtype, with no made-up data. But:
+
+| A program | With the first block tried |
+|---|---|
+| Selects a region of sea, and its function iterates until it converges | The function got the first block too, which was land, and did not converge |
+| Applies a function to an anomaly, four times over | Each call waited, and the function ran 141 times instead of 80 |
+| Has a dry run | That said `float32`, where the real run had `float64` |
+
+## What is fixed
+
+Some functions' dtypes are known with no trial: those of ufuncs, of gsw's compiled routines, and of xgcm's two interpolations. `_known_dtype` widens what is stated for them.
+Their results then take twice the room. A function of the user's, even one that only calls gsw, is still rounded.
 
 ## Tests
 
-`tests/integrations/test_stated_dtypes.py`, and the first four of `tests/integrations/cases_stated_dtypes.py`, which any fix must pass.
+`tests/integrations/test_stated_dtypes.py`, and the first four of `tests/integrations/cases_stated_dtypes.py`, which any fix must pass. `doubles_of_xgcms_transform_are_not_rounded` is there too.
 
 ## Still failing
 
-`doubles_are_not_rounded_to_output_dtypes`, `doubles_are_not_rounded_to_a_template` and `doubles_of_xgcms_transform_are_not_rounded`.
+`doubles_are_not_rounded_to_output_dtypes` and `doubles_are_not_rounded_to_a_template`.

@@ -1,6 +1,6 @@
 # `np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester of the latest fixes.
 
@@ -14,8 +14,13 @@ NumPy converts our array to a plain one, with NaN beneath the mask.
 
 ## Fix
 
-None has been tried.
+`Masked.__array__` gives one of NumPy's masked arrays, which NumPy keeps wherever it keeps subclasses. `np.ma` also looks for `mask`, `_data` and `_baseclass`, so those exist.
+Every function of `np.ma` was called in four ways before and after. None became worse, and `np.ma.sort` was mended too.
 
-## Still failing
+## Cost
 
-In `tests/api/cases_masks_and_byte_order.py`: `numpys_own_functions_skip_what_a_quotient_masks`.
+Such a read also fetches the mask.
+
+## Tests
+
+In `tests/api/cases_masks_and_byte_order.py`: `numpys_own_functions_skip_what_a_quotient_masks`. Also `tests/api/test_masked.py`.

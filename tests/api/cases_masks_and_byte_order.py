@@ -38,7 +38,6 @@ def a_quotient_by_netcdf4s_area_that_is_cast_last_to_big_endian_is_written_so():
     assert not wrong, wrong
 
 
-@known_bug
 @case("wrong")
 def every_way_to_make_or_cast_an_array_as_big_endian_gives_such_bytes():
     """P1, and accuracy.md: "An array that you make or cast as big-endian is read into the script
@@ -150,7 +149,6 @@ def a_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persis
         assert np.isclose(float(early.sum()), (data[: len(early)] - 1).sum())
 
 
-@known_bug
 @case("promise")
 def the_usual_recipe_makes_big_endian_data_native():
     """P1. It is pandas's and Astropy's for FITS, and was right at 444eece, where its test was
@@ -180,7 +178,6 @@ def an_opened_file_whose_save_a_rerun_skipped_outlives_that_file():
             assert np.array_equal(x.to_numpy(), data)
 
 
-@known_bug
 @case("wrong")
 def numpys_own_functions_skip_what_a_quotient_masks():
     """P1. They read the elements without their mask, and so give NaN."""

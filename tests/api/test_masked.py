@@ -103,3 +103,17 @@ def test_masked_floats_are_shown_and_written_as_nan(mesh, tmp_path):
     sk.to_zarr(z.persist(), tmp_path / "z")
     np.testing.assert_allclose(sk.open_zarr(tmp_path / "z").to_numpy(), expected)
     assert (str(z), repr(z)) == (str(expected), repr(sk.asarray(z)))
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *("np.ma.median(y, 0)", "np.ma.sort(y)", "np.array(y, subok=True)", "np.require(y)"),
+        *("np.ma.array(y).mean(0)", "np.ma.masked_less(y, 1)", "np.asarray(y.mask)"),
+        *("np.ma.getdata(y)[:, 0]", "np.asarray(y)[:, 0]"),
+    ],
+)
+def test_numpy_reads_the_mask_where_it_keeps_subclasses(mesh, line):
+    data, area = np.arange(1.0, 13).reshape(4, 3), np.ma.array([2.0, 0, 8])
+    found, expected = (eval(line, {"np": np, "y": x / area}) for x in (sk.asarray(data), data))
+    assert (type(found), found.tolist()) == (type(expected), expected.tolist())

@@ -106,10 +106,9 @@ def doubles_are_not_rounded_to_a_template():
     _has_numpys_values(lambda x: x.map_blocks(_density, template=x))
 
 
-@known_bug
 @case("wrong", seconds=240, long=True)
 def doubles_of_xgcms_transform_are_not_rounded():
-    """Likewise. It states its input's dtype, though levels that are doubles give doubles."""
+    """It states its input's dtype, though levels that are doubles give doubles."""
     import xgcm
 
     def transform(x):

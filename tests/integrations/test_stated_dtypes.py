@@ -1,5 +1,6 @@
 """Singles that are stated and returned stay singles. For doubles, see cases_stated_dtypes.py."""
 
+import gsw
 import numpy as np
 import pytest
 import xarray as xr
@@ -41,9 +42,30 @@ def test_a_trial_makes_nothing_narrower(mesh):
     np.testing.assert_array_equal(found.values, SINGLES.values, strict=True)
 
 
+@pytest.mark.parametrize(
+    ("function", "more"),
+    [
+        (gsw.rho, [SINGLES, 0]),
+        (gsw.rho_alpha_beta, [SINGLES, SINGLES]),
+        (np.add, [SINGLES.astype("f8") / 3]),
+        (np.add, [0.1]),
+        (np.sqrt, []),
+    ],
+)
+def test_a_librarys_function_has_its_own_precision(mesh, function, more):
+    count = 3 if function is gsw.rho_alpha_beta else 1
+    options = {"output_core_dims": [()] * count, "output_dtypes": ["f4"] * count}
+    found, expected = (
+        np.array(xr.apply_ufunc(function, x, *more, dask="parallelized", **options))
+        for x in (on_mesh(SINGLES), SINGLES)
+    )
+    np.testing.assert_array_equal(found, expected, strict=True)
+
+
 @pytest.mark.long
-def test_xgcms_transform_has_numpys_dtype(mesh, compat):
-    heat, levels = SINGLES.assign_coords(z=np.arange(6)), np.arange(1, 2, 0.03, dtype="f4")
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
+def test_xgcms_transform_has_numpys_dtype(mesh, compat, dtype):
+    heat, levels = SINGLES.assign_coords(z=np.arange(6)), np.arange(1, 2, 0.03).astype(dtype)
     grid = xgcm.Grid(heat.to_dataset(), coords={"Z": {"center": "z"}}, autoparse_metadata=False)
     found, expected = (
         grid.transform(x**2, "Z", levels, target_data=x) for x in (on_mesh(heat), heat)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from skerry.api import chunks
+from skerry.api import chunks, dtype_metadata
 from skerry.api.array import Array
 from skerry.api.calls import operation, running
 from skerry.api.placing import Placements, layout_for
@@ -27,7 +27,7 @@ def carried(device: Mesh | None, x: Array, placements: Placements, copy: bool | 
         return source[(*box, ...)].to_numpy()
 
     value = transfers.upload_by_tiles(running(), read, x.dtype, layout)
-    return chunks.alike(Array(value), x)._as_scalar(False)
+    return dtype_metadata.like(chunks.alike(Array(value), x)._as_scalar(False), x)
 
 
 @operation

@@ -4,6 +4,7 @@ Plans and values have neither. An array keeps its own, and passes them on throug
 that only select or move its elements. Bytes are swapped only as they are read into the script.
 """
 
+from itertools import cycle
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -16,41 +17,17 @@ if TYPE_CHECKING:
 # Until some array has any, an operation does not look for it.
 in_use = False
 # The operations whose results are made of their first operand's elements.
-PASSED_ON_BY = frozenset(
-    [
-        "array_split",
-        "broadcast_to",
-        "compress",
-        "copy",
-        "delete",
-        "diagonal",
-        "expand_dims",
-        "flip",
-        "fliplr",
-        "flipud",
-        "get_item",
-        "matrix_transpose",
-        "moveaxis",
-        "pad",
-        "permute_dims",
-        "ravel",
-        "rechunk",
-        "redistribute",
-        "repeat",
-        "reshape",
-        "roll",
-        "rot90",
-        "sort",
-        "split",
-        "squeeze",
-        "swapaxes",
-        "take",
-        "take_along_axis",
-        "tile",
-        "transpose",
-        "unstack",
-    ]
-)
+_OF_FIRST = {"array_split", "broadcast_to", "copy", "delete", "diag", "diagflat", "diagonal"}
+_OF_FIRST |= {"expand_dims", "flip", "fliplr", "flipud", "get_item", "imag", "insert"}
+_OF_FIRST |= {"matrix_transpose", "moveaxis", "nan_to_num", "pad", "permute_dims", "ravel"}
+_OF_FIRST |= {"real", "rechunk", "redistribute", "repeat", "reshape", "roll", "rollaxis", "rot90"}
+_OF_FIRST |= {"setdiff1d", "sliding_window_view", "sort", "split", "squeeze", "swapaxes", "take"}
+_OF_FIRST |= {"take_along_axis", "tile", "transpose", "unstack"}
+_OF_SECOND = {"compress", "extract"}
+# Each of these results is made of the operand in its own place.
+_IN_PAIRS = {"atleast_1d", "atleast_2d", "atleast_3d", "broadcast_arrays", "meshgrid"}
+_IN_PAIRS |= {"unique", "unique_all", "unique_counts", "unique_inverse", "unique_values"}
+PASSED_ON_BY = frozenset(_OF_FIRST | _OF_SECOND | _IN_PAIRS)
 
 
 def given(new: "Array", dtype: np.dtype) -> "Array":
@@ -70,9 +47,14 @@ def declared(x: Any) -> np.dtype:
     return getattr(x, "_annotated", x.dtype)
 
 
-def inherit(arguments: tuple[Any, ...], result: Any, is_outermost: bool) -> None:
+def like(new: "Array", old: Any) -> "Array":
+    """A new array that is made of the elements of `old`, with the same order and metadata."""
+    return given(new, declared(old))
+
+
+def inherit(name: str, arguments: tuple[Any, ...], result: Any, is_outermost: bool) -> None:
     """An operation that is built from these need not keep the byte order, as a join does not."""
-    if arguments and (dtype := getattr(arguments[0], "_annotated", None)) is not None:
-        for x in arrays_among([result]):
-            if x is not arguments[0]:
-                given(x, dtype if is_outermost else arguments[0].dtype)
+    sources = arguments if name in _IN_PAIRS else cycle(arguments[name in _OF_SECOND :][:1])
+    for x, source in zip(arrays_among([result]), sources):
+        if x is not source and hasattr(source, "_annotated"):
+            given(x, declared(source) if is_outermost else source.dtype)

@@ -13,6 +13,7 @@ from functools import partial, reduce
 from typing import Any, cast
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from skerry.api import dtype_metadata, lazy, wrappers
 from skerry.api.arguments import Function
@@ -49,6 +50,27 @@ class Masked(Array):
     """NumPy's array would be a masked one. `_hidden` is its mask, or None for `nomask`."""
 
     __slots__ = ()
+    _baseclass = np.ndarray  # as `np.ma` calls the type of `_data`
+
+    @property
+    def mask(self) -> Any:
+        """True for what is masked. It cannot be written to."""
+        if self._hidden is None:
+            return np.ma.nomask
+        _refuse([self] if type(self) is _Unsure else [])
+        return np.broadcast_to(self._hidden, self.shape)
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
+        """`np.asanyarray` keeps the mask, and `np.asarray` drops it."""
+        elements = super().__array__(dtype, copy)
+        if type(self) is _Unsure or _is_taken.get() or elements.shape != self.shape:
+            return elements
+        return np.ma.MaskedArray(elements, self._mask)
+
+    @property
+    def _data(self) -> np.ndarray:
+        """For `np.ma.getdata`."""
+        return super().__array__()
 
     @property
     def _mask(self) -> Any:

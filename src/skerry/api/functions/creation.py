@@ -52,7 +52,7 @@ def asarray(
         return asarray(carried(device, obj, placements, copy), dtype, order)
     _check_device(device)
     if is_dasks(obj) and copy is not False and obj.dtype.kind in "biufc" and obj.size > 0:
-        obj = files.from_dask(obj, placements, device, unchanging)
+        obj = dtype_metadata.like(files.from_dask(obj, placements, device, unchanging), obj)
     if order is not None:
         array = asarray(obj, dtype, copy=copy, placements=placements)
         if array is not obj and checked_order(order) in "CF":
@@ -61,9 +61,7 @@ def asarray(
             raise ValueError("a new order needs a copy; leave out copy=False")
         return array
     if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
-        for item in obj if dtype is not None else ():
-            refuse_overflow(item, np.dtype(dtype))
-        obj = stack([asarray(item, dtype) for item in obj])
+        obj = _stacked(obj, dtype)
     if not isinstance(obj, Array):
         if copy is False:
             raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")
@@ -75,10 +73,17 @@ def asarray(
         obj = Array(obj._get())._as_scalar(False)
     array = astype(obj, dtype_metadata.declared(obj) if dtype is None else dtype, copy=bool(copy))
     if placements is not None and array.placements != tuple(placements):
-        array = array.redistribute(placements)
+        array = dtype_metadata.like(array.redistribute(placements), array)
     if copy is False and array is not obj:
         raise ValueError("a new dtype or new placements need a copy; leave out copy=False")
     return array
+
+
+def _stacked(items: Sequence[Any], dtype: DType) -> Array:
+    for item in items if dtype is not None else ():
+        refuse_overflow(item, np.dtype(dtype))
+    arrays = [asarray(item, dtype) for item in items]
+    return stack(arrays) if arrays[1:] else dtype_metadata.like(stack(arrays), arrays[0])
 
 
 @operation
@@ -119,7 +124,7 @@ def astype(
         checked = Captured.of(
             operator.methodcaller("astype", dtype, casting=casting), "astype", "ours"
         )
-        return _like(x, operations.elementwise(checked, [value]))
+        return dtype_metadata.given(_like(x, operations.elementwise(checked, [value])), asked)
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     cast = _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
@@ -153,7 +158,8 @@ def full(
 ) -> Array:
     shape = checked_shape(shape)
     if isinstance(fill_value, Array) or np.ndim(fill_value):
-        filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
+        part = asarray(fill_value, dtype)
+        filled = dtype_metadata.like(broadcast_to(part, shape).copy(), part)
         return asarray(filled, device=device, placements=placements)
     fill = np.full((), fill_value, dtype)
     made = generated(shape, fill.dtype, device, placements, creation.constant, fill)

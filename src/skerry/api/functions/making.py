@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api import memory_order
+from skerry.api import dtype_metadata, memory_order
 from skerry.api.arguments import DType
 from skerry.api.array import Array, as_array, read_number
 from skerry.api.calls import operation, operation_with, publish
@@ -34,7 +34,7 @@ def array(
     **place: Any,
 ) -> Array:
     result = asarray(obj, dtype, order, copy=copy, **place)
-    return with_ndim(result, ndmin) if ndmin > result.ndim else result
+    return dtype_metadata.like(with_ndim(result, ndmin), result) if ndmin > result.ndim else result
 
 
 asanyarray = asarray
@@ -52,7 +52,10 @@ def asfortranarray(a: Any, /, dtype: DType = None) -> Array:
 
 @operation
 def indices(dimensions: Sequence[int], dtype: DType = int, sparse: bool = False) -> Array | Any:
-    return _crossed([arange(size).astype(dtype, copy=False) for size in dimensions], sparse)
+    grids = _crossed([arange(size).astype(dtype, copy=False) for size in dimensions], sparse)
+    for grid in grids if sparse else [grids]:
+        dtype_metadata.given(grid, np.dtype(dtype))
+    return grids
 
 
 def fromfunction(

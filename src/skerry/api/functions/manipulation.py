@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from skerry.api import chunks, memory_order
+from skerry.api import chunks, dtype_metadata, memory_order
 from skerry.api.arguments import DType, axes_in, integers, one_or_all
 from skerry.api.array import Array, as_array
 from skerry.api.calls import is_weak, operation, operation_with, publish, value_of
@@ -209,11 +209,11 @@ def concat(
             f"arrays to concatenate must match in every dimension but {axis}; got shapes "
             f"{', '.join(dict.fromkeys(str(x.shape) for x in values))}"
         )
-    if unread := sources.joined(values, axis):
-        return Array(unread)
-    dtype = np.result_type(*{x.dtype for x in values})
-    values = [operations.cast(x, dtype) for x in values]
-    return Array(operations.rearrange(views.concatenation, values, axis))
+    if not (joined := sources.joined(values, axis)):
+        common = np.result_type(*{x.dtype for x in values})
+        values = [operations.cast(x, common) for x in values]
+        joined = operations.rearrange(views.concatenation, values, axis)
+    return dtype_metadata.given(Array(joined), np.dtype(dtype))
 
 
 concatenate = concat
@@ -227,7 +227,8 @@ def stack(
     layers = list(map(chunks.alike, map(Array, _all_as(arrays, dtype, casting)), arrays))
     if len(shapes := dict.fromkeys(x.shape for x in layers)) != 1:
         raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
-    return concat([expand_dims(x, axis) for x in layers], axis=axis)
+    joined = concat([expand_dims(x, axis) for x in layers], axis=axis)
+    return dtype_metadata.given(joined, np.dtype(dtype))
 
 
 @operation

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 import xarray
-from xarray.core import indexing
+from xarray.core import duck_array_ops, indexing
 
 from skerry.api import masked, times, trends
 from skerry.api.array import Array, caller
@@ -153,12 +153,22 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
     """A function gets its core dimensions whole, however they are chunked. And an array that a
     package has chunked for itself, and so made Dask's, joins ours, unless it is sparse weights."""
     args = tuple(_from_dask(x, mesh_of(args)) for x in args)
+    if getattr(func, "func", func) is duck_array_ops.astype:
+        args = _ready_to_cast(*args)
     if mode := dask_mode.get():
         kwargs["dask"] = mode
     if kwargs.get("dask") == "parallelized":
         given = kwargs.get("dask_gufunc_kwargs") or {}
         kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
     return original(func, *args, **kwargs)
+
+
+def _ready_to_cast(x: Any, *dtype: Any) -> tuple[Any, ...]:
+    """A scalar cannot be big-endian, but xarray holds NumPy's scalars as arrays, which can."""
+    is_scalar = isinstance(x._data, Array) and not x.ndim
+    if is_scalar and not all(np.dtype(own).isnative for own in dtype):
+        x = x.copy(deep=False, data=x._data[...])
+    return x, *dtype
 
 
 # Unless Dask is installed, it would have NumPy's function applied as a user's, line by line.
@@ -222,8 +232,8 @@ def _select(original: Function, indexable: Any, indexer: Any) -> Any:
     if isinstance(x := getattr(indexable, "array", None), Array):
         if isinstance(indexer, indexing.OuterIndexer):
             return _without_counting(original, x, indexer.tuple)
-        if not isinstance(indexer, indexing.VectorizedIndexer):
-            return original(indexable, indexer)
+        if not isinstance(indexer, indexing.VectorizedIndexer):  # A scalar has no byte order.
+            return original(indexable, indexer) if x.dtype.isnative else x[*indexer.tuple, ...]
         return _at_points(x, indexer.tuple)
     ours = [side for side in indexer.tuple if isinstance(side, Array)]
     if not ours or mesh_of(indexable):

@@ -32,6 +32,7 @@ _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 # Other packages' functions that treat each line by itself, whatever block they are given.
 _OF_LINES = [("xclim.core.utils", "calc_perc")]
+_XGCMS = [("xgcm.transform", "interp_1d_linear"), ("xgcm.transform", "interp_1d_conservative")]
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
@@ -50,6 +51,8 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
         func = OnPythonNumbers(func, is_real)
     if not options.get("vectorize") and _spreads_gaps(func, *args):
         return _spline_with_gaps(func, signature, args, options)
+    if not options.get("vectorize") and (stated := options.get("output_dtypes")) is not None:
+        options["output_dtypes"] = _widened(stated, _known_dtype(func, args))
     return _applied(func, signature, args, options)
 
 
@@ -99,6 +102,36 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     return _with_true_dtypes(apply, stated)
 
 
+def _known_dtype(func: Any, args: Sequence[Any]) -> np.dtype | None:
+    """The floats that a library's function returns. A user's cannot safely be tried, once they
+    have stated a dtype (journal/bugs/doubles-rounded-to-stated-singles.md)."""
+    bare, dtypes = _without_keywords(func), [getattr(x, "dtype", type(x)) for x in args]
+    if _is_among(bare, _XGCMS):
+        return np.dtype("f4" if all(x == "f4" for x in dtypes) else "f8")
+    name = str(getattr(bare, "__name__", ""))
+    if _is_among(bare, [("gsw", name)]) and hasattr(sys.modules.get("gsw._gsw_ufuncs"), name):
+        return np.dtype("f8")  # Its compiled routines have no other loops.
+    if isinstance(func, np.ufunc):
+        with contextlib.suppress(TypeError):  # The real call will say what is wrong.
+            return func.resolve_dtypes((*dtypes, *[None] * func.nout))[func.nin]
+    return None
+
+
+def _widened(stated: Any, known: np.dtype | None) -> Any:
+    if known is None or known.kind not in "fc":
+        return stated
+    dtypes = map(np.dtype, stated if isinstance(stated, (list, tuple)) else [stated])
+    return [np.promote_types(x, known) if x.kind == known.kind else x for x in dtypes]
+
+
+def _without_keywords(func: Any) -> Any:
+    return func.func if type(func) is functools.partial and not func.args else func
+
+
+def _is_among(func: Any, places: Sequence[tuple[str, str]]) -> bool:
+    return any(func is getattr(sys.modules.get(module), name, None) for module, name in places)
+
+
 def _with_true_dtypes(apply: Function, stated: Any) -> Any:
     """Apply a function whose results' dtypes have been `stated`."""
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
@@ -128,8 +161,7 @@ def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
     """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
     if sees_one_place(functools.partial(func, **kwargs), signature):
         return True
-    bare = func.func if type(func) is functools.partial and not func.args else func
-    if any(bare is getattr(sys.modules.get(module), name, None) for module, name in _OF_LINES):
+    if _is_among(_without_keywords(func), _OF_LINES):
         return True
     return _is_interpolation(func) and isinstance(x, Array)
 
