@@ -302,6 +302,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
 - [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
 - [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
+- [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md)
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
@@ -455,6 +456,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
+- [A save made a half-restored store pass for whole](bugs/save-made-a-partial-copy-pass-for-whole.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
 - [An error's advice made a pair of disks give an older version](bugs/advice-emptied-the-newer-of-a-pair.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
@@ -809,6 +811,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
+- [One slow disk made a save and a repair change the roster in turns](bugs/slow-disk-changed-the-roster-for-ever.md)
 - [`skerry up` took another's cluster for its own](bugs/up-took-anothers-cluster-for-its-own.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)

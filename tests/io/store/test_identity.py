@@ -572,3 +572,14 @@ def test_a_disk_of_a_backup_that_was_only_served_is_brought_up_to_date(tmp_path,
     assert load(cluster(own, "ABC")) == 2
     mend(cluster(own, "ABC"))
     assert load(cluster(own, "BC")) == 2
+
+
+def test_disks_that_answered_before_anothers_change_cause_no_further_one(tmp_path):
+    save(cluster(tmp_path, "AB"), 1)
+    early = {(x, "seat"): Disk(str(tmp_path / x)).call("seat") for x in "AB"}
+    with cluster(tmp_path, "ABC").catalog() as other:
+        roster = other.ready()
+    with cluster(tmp_path, "ABC").catalog() as catalog:
+        call = catalog.fleet.call
+        catalog.fleet.call = lambda *request: early.pop(request[:2], None) or call(*request)
+        assert catalog.ready() == roster and not early

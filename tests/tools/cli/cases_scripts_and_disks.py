@@ -16,6 +16,8 @@ from tests.support.scenes.stores import (
     Servers,
     as_root,
     at_home,
+    comes,
+    drive_at,
     free_ports,
     gives,
     loaded,
@@ -376,6 +378,72 @@ def up_is_not_ready_if_another_has_its_ports():
             stack.callback(up.terminate)
             if "Ready" in (said := up.stdout.readline()):
                 assert voters(f"{data}/machine-0"), f"{data} has no store, but it said: {said}"
+
+
+@case("wrong", seconds=120)
+def half_restored_store_still_refuses_a_missing_name_after_another_is_saved():
+    """Yesterday's backup is restored, but for all the files of one name. A job saves over another.
+
+    saving.md: such a copy "fails the check. It refuses the names that it does not have, until it is
+    whole or you run `repair`." Got: after that save, the load says that nothing was ever saved, so
+    a job starts afresh, and `verify` passes. The control saves nothing.
+
+    Cause: a commit rewrites a roster that is an hour old, and `StoredDocuments.put` in
+    disks/documents.py then calls `mark_as_original`, after which `lacking` gives 0.
+    """
+    at_home()
+    with sk.Mesh(1, store="saves"):
+        assert saves(noise(9), "state")
+        others = set(Path("saves").rglob("*"))
+        assert saves(noise(9), "thesis")
+    for path in Path("saves").rglob("*"):
+        os.utime(path, (time.time() - 86400,) * 2, follow_symlinks=False)
+    shutil.copytree(
+        "saves",
+        "restored",
+        symlinks=True,
+        ignore=lambda folder, names: [x for x in names if Path(folder, x) not in others],
+    )
+    assert store("verify", "./restored")[0]
+    with sk.Mesh(1, store="restored"):
+        assert not isinstance(loaded("thesis"), FileNotFoundError)
+        if TRIGGER:
+            saves(noise(9), "state")
+        error = loaded("thesis")
+    status = store("verify", "./restored")[0]
+    assert status and not isinstance(error, FileNotFoundError), f"{error!r}; verify gave {status}"
+
+
+@case("lost", seconds=200)
+def running_server_is_not_refilled_under_a_mount_that_has_gone():
+    """Each of two machines' drives drops off in turn under its running server. `verify` says ok in
+    between and afterwards. A save returns. Both machines are restarted, which mounts the drives.
+
+    P4, P49; own-disks.md: a server refuses "a blank folder whose mount has changed". Got: the load
+    gives the older version, with no error. The control keeps the mounts.
+
+    Cause: only `claim_all` in node/config.py looks at the mount, as the server starts. Later
+    `Tree._at_root` makes the folder again under the mount point, and repair fills it.
+    """
+    new = noise(300, 300, seed=1)
+    with Servers("ab") as servers:
+        servers.drives = {x: [f"scratch-{x}/skerry"] for x in "ab"}
+        with drive_at("scratch-a", "drive-a"), drive_at("scratch-b", "drive-b"):
+            servers.begin()
+            save_to(servers, "thesis")
+            for x in "ab" * TRIGGER:
+                as_root("umount", "-l", f"scratch-{x}")
+                if not comes(lambda: not store("verify", servers.url)[0]):
+                    return  # The operator has been told.
+            with sk.Mesh(1, store=servers.url):
+                if not saves(new, "thesis"):
+                    return
+            servers.stop(*"ab")
+        with drive_at("scratch-a", "drive-a"), drive_at("scratch-b", "drive-b"):
+            servers.start(*"ab")
+            with sk.Mesh(1, store=servers.url):
+                assert not gives("thesis", noise(300, 300)), "it gives the version before the save"
+            servers.stop(*"ab")
 
 
 if __name__ == "__main__":

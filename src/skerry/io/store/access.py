@@ -311,7 +311,7 @@ class Access:
                     unfit[disk] = now + _UNFIT_FOR
             left_out = [disk for disk, until in unfit.copy().items() if now < until]
             members = view.wanted([*without, *dead], left_out, self.fleet.machine_of)
-            if view.is_ready(members):
+            if (view := self._with_late_news(view)).is_ready(members):
                 self._enrol(view)
                 self._note_company(view)
                 return view.roster
@@ -329,6 +329,16 @@ class Access:
                 self._need_no_doubts(view.roster, dead)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
+
+    def _with_late_news(self, view: View) -> View:
+        """A voter may only have answered before another's change. If that led to a change too, two
+        operations with one slow disk would take turns at it for ever."""
+        behind = [x for x in view.roster.members if x in view.seats and not view.can_vote(x)]
+        again = View(view.roster, self.fleet.ask(behind, "seat") if behind else {})
+        for disk, seat in again.seats.items():
+            if again.can_vote(disk) and seat.get("at") == view.seats[disk].get("at"):
+                self._view = view = view._replace(seats=view.seats | {disk: seat})
+        return view
 
     def note_unfit(self) -> None:
         """Find the voters that answer, but have missed records since they can write none."""

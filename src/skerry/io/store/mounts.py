@@ -5,11 +5,13 @@ mount then hides. Only a note on another file system can tell. Each is a small f
 """
 
 import contextlib
+import errno
 import hashlib
 import json
 import os
 import random
 import socket
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -34,8 +36,7 @@ class Sighting(NamedTuple):
     @classmethod
     def of(cls, root: str) -> "Sighting":
         point = _mount_point(root)
-        depth = sum(x[4].replace(r"\040", " ") == point for x in _mounts())
-        return cls(socket.gethostname(), fingerprint(root), fingerprint(point), depth)
+        return cls(socket.gethostname(), fingerprint(root), fingerprint(point), _depth(point))
 
     def is_apart_from(self, other: "Sighting") -> bool:
         """A restore changes only the folder, and a container's view only the mount."""
@@ -49,6 +50,19 @@ def fingerprint(folder: str) -> str:
     if not has_lasting_inodes(folder):
         return " ".join(_mount(folder))
     return f"{number * (number != status.st_dev):x}-{status.st_ino:x}-{birth_of(folder):x}"
+
+
+def guard(folder: str) -> Callable[[], None]:
+    """What raises while a folder's present mount is missing. Another may take its place."""
+    point = _mount_point(folder)
+    first = Sighting.of(point)
+
+    def check() -> None:
+        is_same = os.path.exists(point) and fingerprint(point) == first.drive
+        if not is_same and _depth(point) < first.depth:
+            raise OSError(errno.ENODEV, f"{point} is no longer mounted")
+
+    return check
 
 
 def _has_gone_back(root: str, noted: list[Any], is_a_disk: bool) -> bool:
@@ -210,6 +224,10 @@ def _mount(root: str) -> list[str]:
     """Its mount point, and the type of what is mounted there."""
     number = str(mount_of(Path(point := _mount_point(root))))
     return [point, next((x[x.index("-") + 1] for x in _mounts() if x[0] == number), "unknown")]
+
+
+def _depth(point: str) -> int:
+    return sum(x[4].replace(r"\040", " ") == point for x in _mounts())
 
 
 def _mounts() -> list[list[str]]:

@@ -20,7 +20,7 @@ import itertools
 import math
 import os
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -66,7 +66,10 @@ class Disk:
         | {"uncache", "note_readers", "readers", "recount"}
     )
 
-    def __init__(self, where: str, is_private: bool = False) -> None:
+    def __init__(
+        self, where: str, is_private: bool = False, need_mount: Callable[[], object] = bool
+    ) -> None:
+        self._need_mount = need_mount
         self._where, self._volume = where, _volume_at(where, is_private)
         self._documents = StoredDocuments(self._volume, is_private)
         self._voter = Voter(self._documents, arrivals.noted)
@@ -80,7 +83,16 @@ class Disk:
             with contextlib.suppress(IndexError):
                 raise self._timeouts.pop()
         is_piece = method == "append" or (method == "get" and len(arguments) > 2)
-        return unless_hung(lambda: self._call(method, arguments, into), is_piece)
+
+        def work() -> Any:
+            if method in ("get", "append"):  # They make no folder, and `finish` counts the files.
+                return self._call(method, arguments, into)
+            self._need_mount()
+            answer = self._call(method, arguments, into)
+            self._need_mount()
+            return answer
+
+        return unless_hung(work, is_piece)
 
     def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":

@@ -55,9 +55,9 @@ class StoredDocuments:
 
     def put(self, key: str, document: Document, forgives: bool = False) -> None:
         """A seat that `forgives` counts only the entries that are here."""
+        lacking = self.lacking() if key == SEAT and not forgives else 0
         if key == SEAT and self.counted:
-            count = len(list(self.names())) + (0 if forgives else self.lacking())
-            document = document | {"names": count}
+            document = document | {"names": len(list(self.names())) + lacking}
         text = json.dumps(document, separators=(",", ":")).encode()
         if isinstance(self._volume, Folder):
             text = self._outgrowing(self._volume, key, text)
@@ -65,7 +65,7 @@ class StoredDocuments:
         self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
         if key == SEAT:
             if self.counted:
-                self.counted.mark_as_original(_path(SEAT))
+                self.counted.mark(_path(SEAT), is_original=not lacking)
             self._volume.sync_folder("")
 
     def lacking(self) -> int:

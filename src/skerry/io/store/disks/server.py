@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from skerry.cluster import helpers
+from skerry.io.store import mounts
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.guard import Guard
@@ -69,7 +70,8 @@ class DiskServer:
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._labels["kernel"] = boot_id()
-        self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
+        self._disk = Disk(folder, is_private, mounts.guard(folder) if is_private else bool)
+        self._secret, self._stalls = secret, Stalls(folder)
         self._links, self._peers = Links(), {peer.name: peer.server for peer in peers}
         self._learn_readers, self._learnt = learn_readers, set[str]()
         credentials = tls.issue(secret, link_name(name))

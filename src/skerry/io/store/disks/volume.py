@@ -268,9 +268,11 @@ class Folder(Tree):
                 pass
             return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
-    def mark_as_original(self, key: str) -> None:
+    def mark(self, key: str, is_original: bool) -> None:
         with contextlib.suppress(OSError), self._entry(key) as (folder, name):
-            os.utime(name, dir_fd=folder, follow_symlinks=False)
+            earlier = os.lstat(name, dir_fd=folder).st_mtime - 2
+            times = None if is_original else (earlier, earlier)
+            os.utime(name, times, dir_fd=folder, follow_symlinks=False)
 
     def is_original(self, key: str) -> bool:
         """A copy may keep a file's date, but has another time of change."""

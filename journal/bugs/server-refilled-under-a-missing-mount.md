@@ -1,0 +1,21 @@
+# A running server was refilled under a mount that had gone
+
+Kind: lost. State: fixed.
+
+Found by a model tester.
+
+## How it showed
+
+Two machines' drives dropped off in turn, and `verify` said ok. A later save was hidden once the drives were mounted again.
+
+## Cause
+
+A server looked at its mount only as it started. Repair took the bare mount point for an emptied disk.
+
+## Fix
+
+A server looks before and after each request, except those for pieces of chunks, and refuses while its mount is missing. So it counts as absent. Another drive may be mounted in that one's place. It costs a few system calls in each request.
+
+## Tests
+
+`tests/tools/cli/cases_scripts_and_disks.py`: `running_server_is_not_refilled_under_a_mount_that_has_gone`.
