@@ -6,11 +6,11 @@ Found by a model tester.
 
 ## How it showed
 
-It gave no operations and no memory, for a job that passes its limit.
+It gave no operations and no memory, for a job that passes its limit. It also exits with 0 if a thread's operation is refused, or the script catches the refusal.
 
 ## Cause
 
-It stops counting at the script's last line.
+It stops counting at the script's last line, and notes only an error that ends the script.
 
 ## Fix
 
@@ -18,4 +18,4 @@ No code was tried. To join every thread would wait for ever on those of an idle 
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `explain_counts_a_thread_that_run_would_wait_for`.
+`tests/tools/cli/cases_scripts_and_disks.py`: `explain_counts_a_thread_that_run_would_wait_for` and `explain_exits_with_1_for_what_is_refused_in_a_thread`.

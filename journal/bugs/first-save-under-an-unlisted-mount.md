@@ -21,6 +21,7 @@ A save begins no store in an empty folder, or just inside one, unless something 
 A folder that its group may write to was trusted at first, as the manual told a group to make one. But that is how most mount points for scratch look, so a group now runs `init` too.
 
 A private mount point has the same owner, rights and contents as a folder from `mkdtemp`. To trust only those under the system's temporary folder would refuse `TemporaryDirectory(dir=scratch)`, which our own benchmarks use.
+That trust was taken out, as a trial. The case passed, and a save in a `TemporaryDirectory` was refused. The job has no note, the mount is in no table, and the two folders differ only in name, so no rule can refuse one and take the other.
 
 A mount point that has files in it before the mesh opens cannot be told from any other folder.
 

@@ -285,10 +285,9 @@ def pair_gives_no_older_version_once_the_errors_advice_is_followed():
 
 
 LATE = """
-import threading, time, skerry as sk
+import threading, skerry as sk
 
 def job():
-    time.sleep(2)
     x = sk.random.default_rng(0).random((100_000, 100_000))
     sk.to_zarr(x + x.T, "result.zarr")
 
@@ -296,20 +295,39 @@ def job():
 """
 
 
+def explain(text, limit):
+    Path("job.py").write_text(text)
+    command = [*SKERRY, "explain", "job.py", "--mesh=4x4", f"--memory-limit={limit}"]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
 @known_bug
 @case("promise", seconds=90)
 def explain_counts_a_thread_that_run_would_wait_for():
     """P231; explain.md: "The job's threads are counted". Python and `skerry run` wait for them.
 
-    Got: "0 operations", a peak of 0 B, and an exit with 0, for a job that passes the limit.
+    Got: "0 operations", a peak of 0 B, and an exit with 0, for a job that moves 56 GiB.
 
     Cause: `run_to_its_exit` in tools/cli/explain.py joins no thread. Nor does `_run` in _scripts.py
     wait for a pool's work if the script ends with `sys.exit(0)`.
     """
-    Path("job.py").write_text(LATE + "thread.join()" * (not TRIGGER))
-    command = [*SKERRY, "explain", "job.py", "--mesh=4x4", "--memory-limit=16M"]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 1 and "job.py:6" in done.stdout, done.stdout
+    late = LATE.replace("def job():", "def job():\n    threading.main_thread().join()")
+    done = explain(late if TRIGGER else LATE + "thread.join()", "1G")
+    assert "55.9 GiB moved" in done.stdout, done.stdout
+
+
+@known_bug
+@case("promise", seconds=90)
+def explain_exits_with_1_for_what_is_refused_in_a_thread():
+    """P231: it exits with 1 if an operation would be refused. The control uses no thread.
+
+    Got: "a peak of 0 B", no "Refused", and an exit with 0, for a job that needs 300 times the
+    limit. A script that logs each year's errors and goes on gets an exit with 0 too.
+
+    Cause: tools/explaining/running.py notes only a `PlanError` that ends the job's own call.
+    """
+    text = LATE + "thread.join()" if TRIGGER else LATE.replace(".start()", ".run()")
+    assert (done := explain(text, "16M")).returncode == 1, done.stdout
 
 
 @case("lost", seconds=200)
@@ -389,7 +407,7 @@ def half_restored_store_still_refuses_a_missing_name_after_another_is_saved():
     a job starts afresh, and `verify` passes. The control saves nothing.
 
     Cause: a commit rewrites a roster that is an hour old, and `StoredDocuments.put` in
-    disks/documents.py then calls `mark_as_original`, after which `lacking` gives 0.
+    disks/documents.py marked it as an original, after which `lacking` gives 0.
     """
     at_home()
     with sk.Mesh(1, store="saves"):
