@@ -14,7 +14,8 @@ Python drops a package whose import is cut short, and keeps its finished modules
 
 ## Fix
 
-A write through xarray first binds Dask's modules to it, if they are missing. Other packages that Ctrl-C catches in their import are left as Python leaves them.
+A write through xarray first binds Dask's modules to it, if they are missing. It imports Dask again itself: at first it relied on that having been done, and with no pins it had not.
+Other packages that Ctrl-C catches in their import are left as Python leaves them.
 
 ## Cost
 

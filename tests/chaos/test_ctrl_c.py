@@ -13,6 +13,7 @@ import pytest
 import skerry as sk
 from skerry.cluster.local import LocalLauncher
 from skerry.net.mailbox import Mailbox
+from skerry.system import signals
 
 
 @contextlib.contextmanager
@@ -74,10 +75,33 @@ def test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held():
             assert int(x.sum()) == 45, point
 
 
-def test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed():
+def test_a_second_ctrl_c_within_the_firsts_handler_leaves_no_lock_held():
+    """It is given that handler's frame, as it is given the profiler's here."""
+    lock = threading.Lock()
+
+    def press(frame, event, called):
+        if event == "c_return" and lock.locked():
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGINT)
+
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt), signals.held_back_at_locks():
+            sys.setprofile(press)
+            with lock:
+                while True:
+                    time.sleep(0.01)
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGINT, before)
+    assert not lock.locked()
+
+
+@pytest.mark.parametrize("further_wrapper", [contextlib.nullcontext, signals.held_back_at_locks])
+def test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed(further_wrapper):
     def model(rows):
         lock, main = threading.Lock(), threading.get_ident()
-        with lock:
+        with further_wrapper(), lock:
             threading.Timer(0.1, signal.pthread_kill, (main, signal.SIGINT)).start()
             with lock:
                 return rows

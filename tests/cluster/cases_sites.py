@@ -229,11 +229,12 @@ def pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store():
     """
     code = f"""
         from concurrent.futures import ProcessPoolExecutor
+        from multiprocessing import get_context
         mesh = sk.Mesh(2, store="file://" + os.path.abspath("store"))
         x = sk.random.default_rng(0).random((2000, 2000)).persist()
         assert mesh.release()
         if {TRIGGER}:
-            pool = ProcessPoolExecutor(2)
+            pool = ProcessPoolExecutor(2, get_context("fork"))
             list(pool.map(abs, range(4)))
         print("ready")
         time.sleep(100)

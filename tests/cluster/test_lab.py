@@ -93,6 +93,7 @@ INJECTION = """
     def write_to_drivers(comm):
         import contextlib, ctypes, pathlib, pickle, socket
         from skerry.net.wire import header_for
+        from skerry.system import syscalls
 
         class Mark:
             def __reduce__(self):
@@ -102,7 +103,7 @@ INJECTION = """
         for fd in pathlib.Path("/proc").glob("[0-9]*/fd/*"):
             with contextlib.suppress(OSError, ValueError):
                 if "socket" in os.readlink(fd):
-                    owner = os.pidfd_open(int(fd.parts[2]))
+                    owner = syscalls.pidfd_open(int(fd.parts[2]))
                     copy = ctypes.CDLL(None).syscall(438, owner, int(fd.name), 0)
                     os.close(owner)
                     with socket.socket(fileno=copy) as link:

@@ -49,6 +49,34 @@ def test_dasks_functions_keep_our_arrays_on_the_mesh(mesh, downloads, text):
     np.testing.assert_allclose(found.compute(), expected.compute())
 
 
+@pytest.mark.skipif(not hasattr(da, "permute_dims"), reason="Dask has these from 2027.1")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "da.argsort(x.round(), axis=0, descending=True)",
+        "da.sort(x, axis=0, descending=True)",
+        "da.astype(x, 'i4', copy=False)",
+        "da.clip(x, -1, 0.5) + da.clip(x, max=0) + da.clip(x, a_min=0, a_max=1)",
+        "da.concat([x, x], 1)",
+        "da.cumulative_sum(x, axis=0, include_initial=True)",
+        "da.cumulative_prod(x, axis=1)",
+        "da.matrix_transpose(x) + da.permute_dims(x, (1, 0)) + da.linalg.matrix_transpose(x)",
+        "da.reshape(x, (3, 4, 4), copy=True)",
+        "da.unique_values(x.round())",
+        "da.unique_counts(x.round()).counts",
+        "da.unique_inverse(x.round()).inverse_indices",
+        "da.unique_all(x.round()).indices",
+        "da.unstack(x, axis=1)[2]",
+        "da.linalg.diagonal(x, offset=1) + da.linalg.trace(x, offset=-1)",
+        "da.linalg.matmul(x, x.T) + da.linalg.outer(x[:, 0], x[:, 1])",
+        "da.linalg.tensordot(x, x.T, 1)",
+    ],
+)
+def test_dasks_functions_of_the_array_api_do_too(mesh, downloads, text):
+    counted = [] if "unique" in text else downloads  # Those read the lengths of their results.
+    test_dasks_functions_keep_our_arrays_on_the_mesh(mesh, counted, text)
+
+
 def test_apply_along_axis_reads_one_line(mesh, downloads):
     found = da.apply_along_axis(np.sort, 0, sk.asarray(DATA), dtype=float, shape=(12,))
     assert downloads == [12]

@@ -70,7 +70,9 @@ def main():
     compare(stats.ttest_rel, A, B[:, :1], nan_policy="omit")
     single = A.astype("f4"), (A + B / 1000).astype("f4")
     trend = compare(stats.linregress, *single, axis=0, nan_policy="omit")
-    assert 0 < trend.pvalue[0] < 1e-50
+    tiny = stats.linregress(*single, axis=0, nan_policy="omit").pvalue  # singles, from SciPy 1.18
+    np.testing.assert_allclose(np.asarray(trend.pvalue), tiny, strict=True)
+    assert tiny[0].item() < 1e-50
     compare(stats.ks_1samp, A, np.tanh, mode="asymp", nan_policy="omit")  # an older name
     with pytest.raises(ValueError, match="must be one of"):
         stats.skew(sk.asarray(A), nan_policy="skip")

@@ -60,11 +60,11 @@ def error_of(a, left, values, right):
     return np.max([abs(left[:, :k] * values @ right[:k] - a).max() / norm, *skews])
 
 
-def assert_factors(a, ours, lapacks):
+def assert_factors(a, ours, lapacks, values):
     """Within 40 roundings, or else twice LAPACK's own error on the same matrix, up to 64."""
     assert [(x.dtype, x.shape) for x in ours] == [(x.dtype, x.shape) for x in lapacks]
     bound = 40 * np.finfo(a.dtype).eps
-    assert abs(ours[1].to_numpy() - lapacks[1]).max() <= bound * abs(lapacks[1]).max()
+    assert abs(ours[1].to_numpy() - values).max() <= bound * abs(values).max()
     assert error_of(a, *ours) <= np.clip(2 * error_of(a, *lapacks), bound, 1.6 * bound)
 
 
@@ -72,13 +72,14 @@ def check_eigh(a, placements=None):
     a = a / 2 + a.conj().T / 2
     values, vectors = np.linalg.eigh(x := sk.asarray(a, placements=placements))
     w, v = np.linalg.eigh(a)
-    assert_factors(a, (vectors, values, vectors.conj().T), (v, w, v.conj().T))
+    assert_factors(a, (vectors, values, vectors.conj().T), (v, w, v.conj().T), w)
     return x, values
 
 
 def check_svd(a, placements=None, full=False):
     u, s, vh = np.linalg.svd(x := sk.asarray(a, placements=placements), full)
-    assert_factors(a, (u, s, vh), np.linalg.svd(a, full))
+    # The values that come with LAPACK's vectors can themselves be off by 65 roundings.
+    assert_factors(a, (u, s, vh), np.linalg.svd(a, full), np.linalg.svdvals(a))
     return x, s
 
 

@@ -8,6 +8,7 @@ Any further arguments go to pytest, in the place of the sample, and every extra 
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -38,6 +39,7 @@ SAMPLE = """
     tests/io/formats/test_hdf5_layouts.py
     tests/io/formats/test_stale.py::test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked
     tests/chaos/test_ctrl_c.py::test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held
+    tests/chaos/test_ctrl_c.py::test_a_second_ctrl_c_within_the_firsts_handler_leaves_no_lock_held
     tests/chaos/test_ctrl_c.py::test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed
 """
 WITH_NO_EXTRAS = """
@@ -94,6 +96,8 @@ def lowest_versions():
         for bound in requirement.specifier:
             if bound.operator == ">=":
                 yield f"{requirement.name}=={bound.version}"
+    # s3fs and moto must agree on these, and an old pip searches for many minutes if they are free.
+    yield from re.findall(r"^\w*boto\w*==.*", (ROOT / "constraints.txt").read_text(), re.M)
 
 
 def main(age, *tests):
@@ -109,6 +113,8 @@ def main(age, *tests):
         run(programs / "skerry", "--help", cwd=folder)
         run(programs / "python", "-c", WITH_NO_EXTRAS, cwd=folder)
         run(*install, f"{wheel}[{','.join(EVERY_EXTRA if tests else EXTRAS)}]", *TOOLS.split())
+        for theirs in folder.glob("venv/lib/*/site-packages/tests"):
+            shutil.rmtree(theirs)  # GCM-Filters installs its own, which would hide ours.
         shown = re.findall(r"^(?:numpy|zarr|xarray)==.*", run(programs / "pip", "freeze"), re.M)
         print(f"Testing {wheel.name} on Python {version}, with {', '.join(shown)}", flush=True)
         run(programs / "pytest", "-q", "-n", "3", *(tests or SAMPLE.split()), quiet=False)

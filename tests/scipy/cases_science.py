@@ -6,9 +6,10 @@ import re
 from pathlib import Path
 
 import numpy as np
+from packaging.version import Version
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 
 
 def refusal_allowed():
@@ -645,6 +646,8 @@ def interp_at_times_in_another_unit_gives_values_where_xarray_has_nan():
     points = np.array(["2001-01-05T12"], "M8[ns]" if TRIGGER else "M8[s]")
     x = xr.DataArray(temperatures(10, 3), {"time": times}, ["time", "x"])
     compare_on_a_mesh(lambda x: x.interp(time=points), x)
+    if Version(xr.__version__) >= Version("2026.12"):
+        raise Skipped("this xarray agrees with us")
 
 
 @known_bug

@@ -101,8 +101,7 @@ def _diverted(
                 threading.Thread(target=keep_trying, name="skerry signals", daemon=True).start()
         else:  # as it also must be if another handler raised before this one had been put back
             try:
-                # `refuse_handlers` knows it by that frame.
-                diversions[number].handler(number, sys._getframe())
+                _hand_on(diversions[number].handler, number)
             except BaseException as error:
                 if on_error:
                     on_error(error, frame)
@@ -125,6 +124,10 @@ def _diverted(
                     stack.callback(signal.raise_signal, number)
 
 
+def _hand_on(handler: Callable[[int, FrameType | None], object], number: int) -> None:
+    handler(number, sys._getframe())  # `refuse_handlers` knows it by that frame.
+
+
 def _may_interrupt(handler: Any) -> bool:
     """asyncio's does nothing. Its loop hears of each signal by a pipe, and would hear twice."""
     return callable(handler) and getattr(handler, "__module__", "") != "asyncio.unix_events"
@@ -139,7 +142,7 @@ class _Carrier(NamedTuple):
             return send_again(number)
         token = exits.caller.set(0)  # The script's own handler may end it, even in an audit.
         try:
-            self.handler(number, sys._getframe())  # `refuse_handlers` knows it by that.
+            _hand_on(self.handler, number)
         except BaseException as error:
             is_carried = isinstance(error, Exception) and self.lock._is_owned()
             vars(raised := Unwinding(error) if is_carried else error)["_skerry_signal"] = number
@@ -207,11 +210,22 @@ def is_at_a_lock(frame: FrameType | None) -> bool:
 def _has_just_entered(frame: FrameType | None) -> bool:
     """An exception here would leave a `with` statement, but not call its `__exit__`.
 
-    A thread that is found there again and again is still waiting for the lock, and may be stopped.
+    So would one from another signal's handler, or a profiler, that is running there. A thread that
+    is found there again and again is still waiting for the lock, and may be stopped.
     """
     global _times_found
-    done = frame.f_code.co_code[: frame.f_lasti + 2] if frame else b""
-    is_there = _ENTERING and done.endswith(_ENTERING)
+    if not _ENTERING:
+        return False
+    is_there, callee = False, ""
+    for caller, _ in traceback.walk_stack(frame):
+        if (code := caller.f_code) is _hand_on.__code__:  # Another wrapper has judged the rest.
+            if not is_there:
+                return False
+            break
+        is_there |= callee != "__enter__" and code.co_code.endswith(
+            _ENTERING, 0, caller.f_lasti + 2
+        )
+        callee = code.co_name
     _times_found = (_times_found + 1) % _MOST_TIMES if is_there else 0
     return _times_found > 0
 

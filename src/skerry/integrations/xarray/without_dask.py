@@ -39,7 +39,8 @@ def delayed(write: Callable[[], None], close: Callable[[], None] | None = None) 
 def _finish_dasks_import() -> None:
     """xarray imports Dask when it first needs it, where Ctrl-C may land. Python then keeps Dask's
     finished modules, but does not give them to the package as it imports that again."""
-    if (dask := sys.modules.get("dask")) and "utils" not in vars(dask):
+    is_begun = HAS_DASK and "dask.utils" in sys.modules
+    if is_begun and "utils" not in vars(dask := importlib.import_module("dask")):
         for name, module in sys.modules.copy().items():
             if name.rpartition(".")[0] == "dask":
                 vars(dask).setdefault(name.removeprefix("dask."), module)
