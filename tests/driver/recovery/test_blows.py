@@ -2,6 +2,8 @@
 
 import contextlib
 import hashlib
+import itertools
+import math
 import os
 import random
 import signal
@@ -15,7 +17,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
-from skerry.driver.recovery import intervals
+from skerry.driver.recovery import intervals, policy
 from skerry.system.watchdog import comes_true
 from tests.support import network
 
@@ -24,12 +26,15 @@ ROWS = (sk.Shard(0),)
 
 @pytest.fixture(autouse=True)
 def successors(monkeypatch, request):
-    """They are tried first. `test_successors` has the blows that are not dealt `both_ways` here."""
+    """They are tried first. `test_successors` steers like blows, to see that they do take over."""
     monkeypatch.setattr(session, "HAS_SUCCESSORS", getattr(request, "param", False))
     return session.HAS_SUCCESSORS
 
 
 both_ways = pytest.mark.parametrize("successors", [False, True], indirect=True)
+both_ways_if_thorough = pytest.mark.parametrize(
+    "successors", [False, pytest.param(True, marks=pytest.mark.long)], indirect=True
+)
 
 
 def start():
@@ -64,11 +69,18 @@ def restarted(before, mesh):
     return sorted({old.machine for old, new in zip(before, mesh.workers) if old.pid != new.pid})
 
 
+def assert_replaced(before, mesh, *lost):
+    """Every machine, or with successors perhaps only those that were `lost`."""
+    every = sorted({worker.machine for worker in before})
+    assert restarted(before, mesh) in (every, list(lost) if session.HAS_SUCCESSORS else every)
+
+
 def recovering(ranks=4, machines=4, **options):
     return sk.Mesh(ranks, machines=machines, on_failure="recover", **options)
 
 
 @pytest.mark.parametrize(("ranks", "machines"), [(4, 4), (6, 3)])
+@both_ways_if_thorough
 def test_machines_are_lost_one_after_another(ranks, machines):
     with recovering(ranks, machines) as mesh:
         x = stir(start(), 2)
@@ -76,26 +88,30 @@ def test_machines_are_lost_one_after_another(ranks, machines):
             before = mesh.workers
             lose(mesh, machine)
             x = stir(x, 2)
-            assert restarted(before, mesh) == list(range(machines)) and mesh.recoveries == count
+            assert_replaced(before, mesh, machine)
+            assert mesh.recoveries == count
         found = bits(x)
     assert found == calm(8, ranks)
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+@both_ways_if_thorough
 def test_a_machine_below_another_is_lost_and_then_one_above_others(monkeypatch, number):
     monkeypatch.setattr(session, "FAN_OUT", 2)
     with recovering(deadline=3) as mesh:
         x, before = stir(start()), mesh.workers
         lose(mesh, 3, number)
         x = stir(x)
-        assert restarted(before, mesh) == [0, 1, 2, 3]
+        assert_replaced(before, mesh, 3)
         lose(mesh, 0)
         found = bits(stir(x))
-        assert restarted(before, mesh) == [0, 1, 2, 3] and mesh.recoveries == 2
+        assert_replaced(before, mesh, 0, 3)
+        assert mesh.recoveries == 2
     assert found == calm(3)
 
 
 @pytest.mark.parametrize("seed", range(3))
+@both_ways_if_thorough
 def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough):
     import reanalysis  # which a process in a network of its own would not find
 
@@ -123,15 +139,18 @@ def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough
             assert victim not in mesh.workers and mesh.recoveries == 1
 
 
+@both_ways_if_thorough
 def test_a_save_that_loses_a_machine_is_written_afresh(tmp_path):
     with recovering(store=tmp_path) as mesh:
         x, before = stir(start()), mesh.workers
         os.kill(before[2].pid, signal.SIGSTOP)
         threading.Timer(1, lose, (mesh, 2)).start()
         sk.save(x, "x")
-        assert restarted(before, mesh) == [0, 1, 2, 3] and bits(sk.load("x")) == bits(x)
+        assert_replaced(before, mesh, 2)
+        assert bits(sk.load("x")) == bits(x)
 
 
+@both_ways_if_thorough
 def test_a_finished_write_is_not_repeated(tmp_path):
     with recovering() as mesh:
         x, before = stir(start()), mesh.workers
@@ -139,9 +158,11 @@ def test_a_finished_write_is_not_repeated(tmp_path):
         (chunk := tmp_path / "x.zarr/c/1/0").write_bytes(b"since changed")
         lose(mesh, 1)
         sk.to_zarr(stir(x), tmp_path / "y.zarr")
-        assert restarted(before, mesh) == [0, 1, 2, 3] and chunk.read_bytes() == b"since changed"
+        assert_replaced(before, mesh, 1)
+        assert chunk.read_bytes() == b"since changed"
 
 
+@both_ways_if_thorough
 def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path):
     """Only the lost worker knew of the error, and the next read succeeds."""
     data = np.arange(1.0, 1 + 240 * 500).reshape(240, 500)
@@ -199,6 +220,7 @@ def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals, successors)
     network.run_isolated(cut_link, heals, successors)
 
 
+@both_ways_if_thorough
 def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(intervals, "MEAN_UPTIME", 1.0)
     caplog.set_level("INFO", "skerry")
@@ -215,6 +237,27 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
     assert mesh.recoveries == 1 and steps < 30 < turns * 10
 
 
+@pytest.mark.long
+@both_ways
+def test_checkpoints_come_no_oftener_than_their_cost_allows(tmp_path, monkeypatch):
+    """By the mesh's own count of its work, and the cost that it logged, so load does not matter."""
+
+    def note(text, *figures):
+        if "were checkpointed in" in text:
+            made.append((mesh._supervisor.current.worked, *figures))
+
+    made = []
+    monkeypatch.setattr(intervals, "MEAN_UPTIME", 100.0)
+    monkeypatch.setattr(policy._log, "info", note)
+    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+        x = sk.ones((1500, 1500), placements=ROWS)
+        while len(made) < 3:
+            x = sk.cumsum(x, axis=0) * 0 + x + 1
+            float(x[0, 0])
+    for (earlier, cost), (later, _) in itertools.pairwise(made):
+        assert later - earlier > 0.9 * min(math.sqrt(2 * cost * 100), 100 / 3), made
+
+
 def test_work_before_a_move_counts_towards_the_uptime():
     moved, stayed = intervals.Uptimes(), intervals.Uptimes()
     for uptimes in moved, stayed, moved, stayed:
@@ -223,6 +266,7 @@ def test_work_before_a_move_counts_towards_the_uptime():
     assert moved.interval(1, 10) == stayed.interval(1, 60) > stayed.interval(1, 10)
 
 
+@both_ways_if_thorough
 def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
     """The first workers do 5 s of work. All later ones are killed after 3 s."""
 
@@ -289,6 +333,7 @@ def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
         blows.result()
 
 
+@both_ways_if_thorough
 def test_a_loop_that_persists_a_function_keeps_only_its_last_copies(tmp_path):
     with sk.Mesh(1, store=f"file://{tmp_path}"):
         x = sk.zeros((800, 800))
