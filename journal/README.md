@@ -736,6 +736,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
 - [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
+- [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
+- [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)

@@ -117,12 +117,15 @@ def test_a_file_that_comes_or_goes_is_a_change(tmp_path, monkeypatch, is_there, 
             y[777].to_numpy()
 
 
-def test_a_function_may_make_what_it_looks_for(tmp_path, monkeypatch):
+@pytest.mark.parametrize("plus_one", [lambda x: x + 1, lambda x: np.add(x, 1)], ids=["+", "numpy"])
+def test_a_function_may_make_what_it_looks_for(tmp_path, monkeypatch, plus_one):
+    """A worker reads NumPy's metadata to check its version. That is not the function's reading."""
+
     def noted(line):
         if not os.path.exists(name := f"{os.getpid()}.txt"):
             Path(name).touch()
         shutil.copystat(name, name, follow_symlinks=False)
-        return line + 1
+        return plus_one(line)
 
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(2):

@@ -210,9 +210,7 @@ class Spilling(World):
 
 
 class Resuming(World):
-    """The same, but each mesh has a name. Their checkpoints need room for all that was read."""
-
-    disk_size = "1G"
+    """The same, but each mesh has a name."""
 
     def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
         super().add_driver(name, mesh | {"resume": name}, *words)

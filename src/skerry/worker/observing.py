@@ -12,6 +12,7 @@ import numpy as np
 from skerry.shipping.capture import Looped
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.checksums import Grid, Labels
+from skerry.shipping.pickling.owners import read_metadata
 from skerry.worker.evidence import Evidence, docket
 
 Blocks = Sequence[np.ndarray]
@@ -54,6 +55,7 @@ class Observer:
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
+        read_metadata()  # now, or it would pass for the function's own reading
         evidence, began = docket.running(self.application), time.monotonic()
         results = evidence.opener.call(self.function, blocks, may_trace=_grid is not None)
         evidence.seconds += (seconds := time.monotonic() - began)

@@ -61,6 +61,16 @@ def installed_version(name: str, file: str) -> str | None:
     return _installed_in(root).get(package_of(name))
 
 
+@functools.cache
+def read_metadata() -> None:
+    """What `installed_version` may need for the modules that this process already has."""
+    for name in list(sys.modules):
+        if name == package_of(name) and isinstance(
+            file := attributes_of(name).get("__file__"), str
+        ):
+            installed_version(name, file)
+
+
 def users_modules() -> list[str]:
     """All but the script itself."""
     modules = dict(sys.modules)
