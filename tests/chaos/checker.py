@@ -460,8 +460,7 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
-    # MPI has no successors, and a Slurm job with no spare has no room for one.
-    logged = [x for name, x in lanes.items() if "mpi" not in name and "slurm" not in name]
+    logged = [x for name, x in lanes.items() if "mpi" not in name]  # MPI has no successors.
     paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
     paths |= {"resumed" for name in lanes if "resume" in name}
     for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():

@@ -15,6 +15,7 @@ import signal
 import threading
 import time
 import traceback
+from collections import defaultdict
 
 import psutil
 
@@ -365,8 +366,9 @@ class Nemesis:
 
         world = self.world
         with self.fault(kind, machine=world.name(k), touches_store=True, files=pattern):
+            saves = committed(disks := world.disk(k).parent)  # A lease may outlast its commit.
             damaged = spoil(k, pattern)
-            drafts = {x.name for x in world.disk(k).parent.glob("*/leases/*")}  # not yet saves
+            drafts = {x.name for x in disks.glob("*/leases/*")} - saves
             damaged = {path: x for path, x in damaged.items() if drafts.isdisjoint(path.parts)}
             time.sleep(rng.choice([0, 5]))
             is_whole = world.tool("verify")
@@ -530,6 +532,15 @@ class Nemesis:
                     world.power_on(x) if world.has_network else self.repair()
                 if unit:
                     self.wait_until_whole()
+
+
+def committed(disks):
+    """The folders' names of the versions that every disk with an entry for their name agrees on."""
+    stamps = defaultdict(set)
+    for path in disks.glob("*/records/*"):
+        found = re.search(rb'"version": ?"([\w-]+)"', contents(path) or b"")
+        stamps[path.name].add(found and found[1].decode())
+    return {f"{key}-{x.pop()}" for key, x in stamps.items() if len(x) == 1 and None not in x}
 
 
 def contents(path):
