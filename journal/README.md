@@ -364,9 +364,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A masked result that was cast to big-endian was little-endian](bugs/masked-cast-lost-its-byte-order.md)
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
-- [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md). **Open.**
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Open.**
-- [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md). **Open.**
+- [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
+- [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
@@ -376,7 +376,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A successor crashed on a checkpoint of long doubles](bugs/successor-and-long-doubles.md)
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
-- [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md). **Open.**
+- [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
+- [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
 - [A computed result that replaced its source had no copy](bugs/computed-result-over-its-source.md)
@@ -447,6 +449,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
+- [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
@@ -512,6 +515,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md)
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
+- [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
 - [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
 - [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
@@ -852,6 +856,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A division that skips a masked array's zeros is refused](bugs/division-that-skips-a-masked-arrays-zeros.md).
 - [A join of two interleaved views holds more than its plan](bugs/join-of-views-passes-its-plan.md).
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
+- [A function was refused because other files came into the folders above its dataset](bugs/folders-above-a-held-file.md)
+- [A case with twenty saves gave no sign for a minute in CI](bugs/case-outlasted-its-minute.md)
 - [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support import hung
 from tests.support.cases import SKIPPED
 
 ROOT = Path(__file__).parents[2]
@@ -53,7 +54,7 @@ class CaseItem(pytest.Item):
         super().__init__(**arguments)
         self.case = case
         self.extra_keyword_matches.add(case.kind)
-        self.add_marker(pytest.mark.timeout(case.seconds + 120))
+        self.add_marker(pytest.mark.timeout(case.seconds + hung.MOST_EXCUSED + 120))
         if case.measured:
             self.add_marker("measured")
         if case.long:
@@ -84,6 +85,7 @@ class CaseItem(pytest.Item):
         environment["PYTHONPATH"] = str(ROOT)
         # A case sees the library as a user does. Poison would also touch the pages that it counts.
         del environment["SKERRY_POISON"]
+        stalls = hung.stalls()
         with (folder / "output").open("ab") as output:
             child = subprocess.Popen(
                 [sys.executable, self.path, self.name, verdict],
@@ -95,9 +97,8 @@ class CaseItem(pytest.Item):
                 start_new_session=True,
             )
         try:
-            child.wait(self.case.seconds)
-        except subprocess.TimeoutExpired:
-            return f"no end in {self.case.seconds} s"
+            if not hung.ends_within(child, self.case.seconds, self.case.kind != "hang"):
+                return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
         finally:
             if child.returncode is None:  # It is not yet reaped, so its number is still its own.
                 with contextlib.suppress(ProcessLookupError):
