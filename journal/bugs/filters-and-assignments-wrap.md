@@ -23,3 +23,5 @@ Chunks with a narrowing or floating `Delta` are read before and after they are w
 ## Tests
 
 `tests/io/formats/test_filters.py`.
+
+A NumPy array or a mapped file as the target of `store` was at first left out. See `test_store_does_not_wrap_values_in_a_mapped_file` in `tests/compat/test_dask_calls.py`.

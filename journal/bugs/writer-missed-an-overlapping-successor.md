@@ -14,7 +14,7 @@ Writers compared `mesh.recoveries`, which counts successions that overlap once, 
 
 ## Fix
 
-Each writer compares `Mesh._turnover`, which changes as each successor takes over. Only that of a whole Zarr store has a test of this.
+Each writer compares `Mesh._turnover`, which changes as each successor takes over. `tests/io/formats/test_strays.py` tests that of NetCDF, and of an array that is added to a store. The chunks of a region are always moved one by one.
 
 ## Cost
 

@@ -17,4 +17,7 @@ A model followed these. "By reading" means that nothing was run.
 | A HEAD with `Content-Length: 0` | By reading: it raises that the chunk is cut short. Such a server cannot be told from one with an empty file |
 | Unfiltered edge chunks | By reading: `pipeline_of` now leaves them to the library |
 | An unconsolidated group on the web gives `{}` | Not run again. A tester found that zarr gives the same, as nothing can list it |
+| `dask.array.store` wraps values into an int16 NumPy array | [Fixed](../bugs/filters-and-assignments-wrap.md). 444eece wrapped them too |
+| Big-endian coordinates meet pandas's error on byte order | Reproduced, and kept. `sel`, `swap_dims` and `groupby` raise just the same for NumPy's big-endian coordinates. 444eece escaped by dropping the byte order |
+| Dask's dates with NaT, as int32 with no `_FillValue`, are refused for NetCDF 3 | Reproduced, and kept: int32 cannot hold that gap, and the error asks for a `_FillValue`. 444eece stored doubles instead, and in NetCDF 4 turned the gap into a date |
 | SFTP's times count whole seconds; a virtual source that only a worker cannot open; headers of over 2 GiB; one stalled GET through obstore | Not tried |

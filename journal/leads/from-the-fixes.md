@@ -6,10 +6,7 @@ Model testers saw each once, or only read it. None has a case.
 |---|---|
 | A mask may not outlive its source after `sk.save`, or a writer other than `to_zarr` | No masks |
 | `DataArray(integers * masked)` stays integer. `std` of a column of NaN with `mask=False` is NaN, where NumPy has 0 | Not tried |
-| Big-endian coordinates meet pandas's error on byte order | Worked |
 | SciPy's `RegularGridInterpolator` objects are not instances of `skerry.scipy`'s class | They were |
-| Dask's dates with NaT, as int32 with no `_FillValue`, are refused for NetCDF 3 | Worked |
-| `dask.array.store` wraps values into an int16 NumPy array | Not tried |
 | In a dry run, Arrow's `CompressedOutputStream` and `memory_map` overwrite files | Not tried |
 | An import that only made-up data reaches can change a real module's constant | The same |
 | A queueing mesh was passed by a younger one of its size. `turns.py` orders them by the calendar | Not tried |

@@ -136,3 +136,11 @@ def test_our_functions_take_what_a_data_array_holds(mesh, downloads):
     found = sk.fft.fftshift(xr.DataArray(sk.asarray(DATA)))
     assert not downloads
     np.testing.assert_array_equal(found.to_numpy(), np.fft.fftshift(DATA))
+
+
+def test_store_does_not_wrap_values_in_a_mapped_file(mesh, compat, tmp_path):
+    target = np.memmap(tmp_path / "counts", "i2", "w+", shape=2)
+    da.store(sk.asarray([1, 7000]), target)
+    with pytest.raises(ValueError, match="cannot hold"):
+        da.store(sk.asarray([1, 70000]), target)
+    assert target.tolist() == [1, 7000]

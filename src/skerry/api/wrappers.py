@@ -5,12 +5,12 @@ whose protocols hand it to the wrapper, which in turn calls us with what it hold
 """
 
 import functools
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 import numpy as np
 
+from skerry.api.at_once import computed
 from skerry.api.handle import Handle
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -85,11 +85,19 @@ def refuse(items: Iterable[Any]) -> None:
 def unmasked(x: Any) -> Any:
     """`x`, unless making a NumPy array of it would lose something. Dask's is computed."""
     if any(map(is_dasks, parts := list(unusual([x])))):  # Only its chunks can show a mask.
-        parts = list(unusual([x := sys.modules["dask"].compute(x)[0]]))
+        parts = list(unusual([x := _computed(x)]))
     refuse(parts)
     if any(np.ma.is_masked(part) for part in parts if not isinstance(part, Handle)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
     return x
+
+
+def _computed(x: Any) -> Any:
+    if not any(map(is_dasks, unusual([x]))):
+        return x
+    if isinstance(x, (list, tuple)):
+        return list(map(_computed, x))
+    return computed(x if is_dasks(x) else x.data)
 
 
 def namesake_of(function: Callable[..., Any]) -> Any:

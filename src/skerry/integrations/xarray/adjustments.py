@@ -16,7 +16,7 @@ import numpy as np
 import xarray
 from xarray.core import indexing
 
-from skerry.api import masked, times, trends
+from skerry.api import at_once, masked, times, trends
 from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
@@ -176,7 +176,9 @@ wraps("xarray.core.variable:Variable.quantile")(setting(dask_mode, "allowed"))
 def _from_dask(x: Any, mesh: Any) -> Any:
     if mesh is None or not is_dasks(getattr(x, "_data", None)):
         return x
-    computed = x.compute()
+    if mesh.dry_run and type(x._data._meta) is np.ndarray and x.dtype.kind in "biufc":
+        return x.chunk(x.chunks, **_on(mesh))
+    computed = x.copy(deep=False, data=at_once.computed(x._data))
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
 
 

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from xarray.core import indexing
 
-from skerry.api import files
+from skerry.api.at_once import check_fits_driver
 from skerry.integrations.xarray import files as xarray_files
 from skerry.integrations.xarray import records
 from skerry.integrations.xarray.layers import (
@@ -44,7 +44,7 @@ class OnDriver(Guarded):
         try:
             self._file = xarray_files.Wrapped(data, data.shape, source, unchanging)
         except NoVersion:
-            files.check_fits_driver(name_of(innermost(data)), data)
+            check_fits_driver(name_of(innermost(data)), data)
             with records.loading():
                 self._load()
 

@@ -59,13 +59,26 @@ def _unmasked(elements: Any) -> np.ndarray:
     return np.asarray(elements)
 
 
-def read_whole(array: Any) -> np.ndarray:
+def read_whole(array: Any, compute: Callable[[Any], Any]) -> np.ndarray:
+    """`compute` is for one of Dask's."""
+    if _is_dasks(array):
+        return _as_numbers(_unmasked(compute(array)), array.dtype)
+    with _checked(array):
+        return _as_numbers(_unmasked(array), array.dtype)
+
+
+def computed(array: Any, scheduler: str) -> Any:
     """A Dask graph runs in this process, where its reads of files can be seen."""
+    with _checked(array) as array:
+        return array.compute(scheduler=scheduler)
+
+
+@contextmanager
+def _checked(array: Any) -> Iterator[Any]:
     with watched(array) as (array, held), ExitStack() as stack:
         for check in checks:
             stack.enter_context(check(held))
-        elements = _unmasked(array.compute(scheduler="threads") if _is_dasks(array) else array)
-    return _as_numbers(elements, array.dtype)
+        yield array
 
 
 @contextmanager

@@ -1,0 +1,29 @@
+# A Dask array that met one of ours was computed with no checks
+
+Kind: wrong. State: fixed.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+`ours - obs`, for one of Dask's, gave a replaced store's counts with the old scale. It gathered 1.4 TiB into the script, and computed everything in a dry run.
+`sk.asarray(obs)` did none of these. Operands and `apply_ufunc` called Dask's `compute` themselves.
+
+Both ways hung if a task used one of our arrays, as Dask's threads waited for the lock that the operation held.
+
+## Fix
+
+All go through `api/at_once.py`, which checks the size and the files' versions. A task that uses a mesh on one of Dask's threads is refused, and the graph is then computed again on the caller's.
+To hand its operations to the caller, as for a trial, was rejected: after Ctrl-C or another task's error, Dask's threads would wait for ever, and so would the script's exit.
+
+A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
+A dry run still computes Dask's arrays within lists, its dates, and one that is assigned to a part of ours.
+
+## Cost
+
+Such an operand is computed by the script's threads, even under a `Client`, and a Zarr array behind it is listed twice. Neither was timed.
+As for any move from Dask, a file that is newer than the script, and was opened before any mesh, is refused.
+
+## Tests
+
+`tests/integrations/cases_dask_operands.py`.

@@ -1,0 +1,118 @@
+"""Dask's arrays beside ours."""
+
+import contextlib
+import itertools
+import warnings
+
+import dask.array as da
+import numpy as np
+import xarray as xr
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, main
+
+warnings.simplefilter("ignore")
+SKERRY = {"chunked_array_type": "skerry"}
+
+
+@case("hang", seconds=60)
+def dask_operand_whose_tasks_read_a_mesh_scalar_does_not_deadlock():
+    """P7, P183. A function of Dask's blocks uses `model.max()`, and its result meets our array."""
+    with sk.Mesh(2):
+        model = sk.arange(6.0)
+        peak = model.max()
+        obs = da.ones(6, chunks=3).map_blocks(lambda block: block * float(peak), dtype="f8")
+        error = model - (obs if TRIGGER else obs.compute())
+        assert np.array_equal(error.to_numpy(), np.arange(6.0) - 5)
+
+
+@case("wrong")
+def dask_operand_from_a_replaced_store_is_not_decoded_with_the_old_scale():
+    """P53, and data.md: a dataset that moves from Dask raises if its file has been replaced."""
+
+    def publish(value, scale, start):
+        sst = xr.DataArray(np.full(6, value), {"time": xr.date_range(start, periods=6)}, name="sst")
+        packing = {"dtype": "i2", "scale_factor": scale, "_FillValue": -999, "chunks": (3,)}
+        sst.to_zarr("obs.zarr", mode="w", encoding={"sst": packing})
+
+    with sk.Mesh(2):
+        publish(10.0, 0.01, "2001")
+        obs = xr.open_zarr("obs.zarr").sst
+        model = obs.copy(data=sk.zeros(6))
+        if TRIGGER:
+            publish(20.0, 0.1, "2002")
+        ways = {
+            "asarray": lambda: model + sk.asarray(obs.data),
+            "+": lambda: model + obs,
+            "where": lambda: model.where(model > 0, obs),
+            "concat": lambda: xr.concat([model, obs], "source").sum("source"),
+            "apply_ufunc": lambda: xr.apply_ufunc(np.add, model, obs, dask="parallelized"),
+        }
+        found = {}
+        for name, way in ways.items():
+            with contextlib.suppress(*[sk.StoreError] * TRIGGER):
+                found[name] = way().mean().item()
+    wrong = {name: x for name, x in found.items() if not np.isclose(x, 10)}
+    assert not wrong, f"the store held 10 for these dates: {wrong}"
+
+
+@case("crash")
+def dask_operand_that_is_too_large_for_the_script_is_refused():
+    """P19, and data.md: a Dask array of over 40% of the free memory gives `PlanError`."""
+    count, shape = itertools.count(1), (2000, 10**4, 10**4)
+
+    def read(block):
+        assert next(count) < 8, "the script is gathering 1.4 TiB"
+        return block  # It is a broadcast, and takes no memory.
+
+    level = da.from_array(np.ones(()), name=False) + 0  # which all the chunks share
+    obs = da.broadcast_to(level, shape, (1, *shape[1:])).map_blocks(read, meta=np.empty((0, 0, 0)))
+    with sk.Mesh(2), contextlib.suppress(sk.PlanError):
+        model = xr.DataArray(sk.zeros(shape[0]), dims="time")
+        model - xr.DataArray(obs if TRIGGER else sk.asarray(obs), dims=("time", "y", "x"))
+        raise AssertionError("it was not refused")
+
+
+@case("promise")
+def dry_run_does_not_compute_a_dask_operand():
+    """P42: a dry run computes nothing, and takes seconds for terabytes."""
+    calls = []
+
+    def read(block):
+        calls.append(block.size)
+        return block
+
+    obs = da.ones(6, chunks=3).map_blocks(read, meta=np.empty(0))
+    with sk.Mesh(2, dry_run=True):
+        sk.zeros(6) - (obs if TRIGGER else sk.asarray(obs))
+    assert not calls, f"{len(calls)} chunks were computed"
+
+
+@case("promise")
+def dask_operands_from_files_that_have_not_changed_are_read():
+    data = xr.Dataset({"v": ("x", np.arange(6.0))}, {"x": range(6)})
+    data.to_netcdf("a.nc")
+    data.to_zarr("a.zarr")
+    with sk.Mesh(1):
+        opened = [xr.open_dataset(name, chunks=4).v for name in ("a.nc", "a.zarr")]
+        ours = data.v.copy(data=sk.zeros(6))
+        for obs in opened:
+            assert (ours + obs).sum() == 15 == (ours + obs.mean()).sum()
+            assert (ours[1:3] + obs[1:3]).sum() == 3
+            assert (ours.data + [obs.data, obs]).sum() == 30
+
+
+@case("wrong")
+def task_that_catches_every_error_still_gets_a_mesh_scalar():
+    def scaled(block):
+        with contextlib.suppress(Exception):
+            return block * float(peak)
+        return block
+
+    with sk.Mesh(1):
+        peak = sk.arange(6.0).max()
+        assert sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8")).sum() == 30
+
+
+if __name__ == "__main__":
+    main()
