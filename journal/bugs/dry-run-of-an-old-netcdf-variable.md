@@ -1,6 +1,6 @@
 # A dry run plans some NetCDF variables otherwise than they are written
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -12,11 +12,14 @@ Found by a model tester who wrote none of the library.
 
 Dates are encoded and planned as numbers are, and rounded variables go through the driver. Where the real writer decides by the file, both ways are counted, as an upper bound.
 
-## Still failing
+A variable that `mode="a"` writes over keeps its old chunks. Those are taken from the same dry run's earlier plan, or else from the file.
+They stay unknown if the script would have made the variable from NumPy's data, in a write that the dry run has left out.
+The tester also saw too low a figure for h5netcdf's chunks that are longer than an unlimited dimension. Neither has a case.
 
-A variable that `mode="a"` writes over keeps its old chunks, but is planned as a new one. The file may not exist yet in a dry run, and no bound holds for every shape of chunk. Nothing was tried.
-The tester also saw too low a figure for h5netcdf's chunks that are longer than an unlimited dimension, which has no case.
+## Cost
+
+A dry run of an append reads the file's header, once for each variable.
 
 ## Tests
 
-`tests/io/formats/cases_filters_and_bounds.py`, in which `a_dry_run_has_the_figures_of_a_netcdf_variable_that_is_written_over` fails.
+`tests/io/formats/cases_filters_and_bounds.py`, as in `a_dry_run_has_the_figures_of_a_netcdf_variable_that_is_written_over`.

@@ -1,6 +1,6 @@
 # A delayed NetCDF write fills a file that another writer has put in its template's place
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a developer, in the course of fixing other bugs.
 
@@ -74,7 +74,8 @@ A fill is refused, and may be tried again, while another writer has the template
 
 Each fill, and each group that joins a template, copies the file. In return the workers can now fill it, where the driver had to. On one busy machine, a delayed write of 80 MB took 0.34 s against 0.20, as the best of three.
 
-Of the cases below, only `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` still fails, and it is a needless refusal. See also `tests/io/formats/test_netcdf_drafts.py`.
+An append that fills one of the template's coordinates no longer stops the write. The copy is filled, and takes the template's place only if the bytes of that coordinate are then what they were.
+A compressed one may be encoded otherwise by our workers, and is then still refused. See `tests/io/formats/test_netcdf_drafts.py`.
 
 ## Tests
 
@@ -82,5 +83,5 @@ Of the cases below, only `a_coordinate_that_an_append_has_filled_does_not_stop_a
 `test_a_template_that_is_packed_otherwise_is_not_taken_for_ours`, `test_nor_is_one_that_is_decoded_otherwise`,
 `test_a_template_may_be_given_attributes_that_leave_its_values_as_they_are`, `test_a_second_group_is_not_filled_once_it_has_been_written_over`, `test_a_netcdf_template_may_be_added_to_before_it_is_filled`.
 `tests/io/formats/cases_writes.py`: `a_delayed_write_does_not_fill_a_netcdf_file_that_was_written_over_its_template`, and
-`an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it`, which is expected to fail.
-So are `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` and `a_template_that_is_being_looked_at_can_be_filled_under_a_client`.
+`an_open_netcdf_4_template_does_not_damage_a_file_that_was_copied_over_it`.
+Also `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` and `a_template_that_is_being_looked_at_can_be_filled_under_a_client`.

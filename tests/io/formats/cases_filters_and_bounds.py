@@ -15,7 +15,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import skerry as sk
 from skerry import cli
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.remote_files import SKERRY
 
 warnings.simplefilter("ignore")
@@ -253,11 +253,12 @@ def huge_deflated_chunks_stay_within_the_limit():
         assert (growth := taken("VmHWM:") - base) <= 270 + 64, f"it grew by {growth} MiB"
 
 
-def _check_figures(dtype="f8", **way):
+def _check_figures(dtype="f8", before=(), **way):
     def stats(**options):
         with sk.Mesh(2, **options) as mesh:
             x = (2 * sk.random.default_rng(0).random((24, 200, 300))).astype(dtype)
-            xr.Dataset({"v": (("t", "y", "x"), x)}).to_netcdf("a.nc", engine="netcdf4", **way)
+            for own in *before, way:
+                xr.Dataset({"v": (("t", "y", "x"), x)}).to_netcdf("a.nc", engine="netcdf4", **own)
             return mesh.stats()
 
     said, real = stats(dry_run=True, past_writes=True), stats()
@@ -274,13 +275,14 @@ def a_dry_run_has_the_figures_of_rounded_and_enumerated_variables():
     _check_figures(np.dtype("u1", metadata=names))
 
 
-@known_bug
 @case("promise")
 def a_dry_run_has_the_figures_of_a_netcdf_variable_that_is_written_over():
-    """P42. Cause: `plan_workers_part` plans a new variable, but an old one keeps its chunks."""
+    """P42. It keeps its chunks, whether it was there or the same script has made it."""
     old = xr.Dataset({"v": (("t", "y", "x"), np.zeros((24, 200, 300)))})
     old.to_netcdf("a.nc", encoding={"v": {"chunksizes": (12, 100, 150)}} if TRIGGER else None)
     _check_figures(mode="a")
+    first = {"encoding": {"v": {"chunksizes": (12, 100, 150)}}, "group": "run"}
+    _check_figures(before=[first], mode="a", group="run")
 
 
 @case("lost", seconds=60)

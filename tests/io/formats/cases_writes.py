@@ -222,10 +222,8 @@ def a_delayed_netcdf_write_can_be_explained_and_then_made():
             assert (xr.load_dataset(engine, engine=engine).sst == 1).all()
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
-    """Cause: that cannot be told from a file that has been written over."""
     lat = noise(4, 5)
     with sk.Mesh(1):
         ours = dataset(sst=sk.ones((4, 5)), lat=sk.asarray(lat)).set_coords("lat")

@@ -6,6 +6,7 @@ import os
 
 import dask
 import netCDF4
+import numpy as np
 import pytest
 import xarray as xr
 
@@ -114,3 +115,22 @@ def test_one_delayed_call_may_put_our_group_and_numpys_in_one_file(mesh, tmp_pat
     xr.save_mfdataset(parts, [path, path], "a", groups=["a", "b"], compute=False).compute()
     for group in "ab":
         xr.testing.assert_equal(xr.load_dataset(path, group=group), dataset(OLD))
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize("theirs", [5.0, 6.0])
+def test_a_fill_never_changes_a_coordinate_that_an_append_has_filled(
+    mesh, tmp_path, engine, theirs
+):
+    path = tmp_path / "a.nc"
+    ours = xr.Dataset({"sst": ("x", sk.ones(3))}, {"lat": ("x", sk.full(3, 5.0))})
+    later = ours.to_netcdf(path, engine=engine, compute=False)
+    added = xr.Dataset({"mask": ("x", np.zeros(3))}, {"lat": ("x", np.full(3, theirs))})
+    added.to_netcdf(path, engine=engine, mode="a")
+    if theirs == 5:
+        later.compute()
+        assert (xr.load_dataset(path).sst == 1).all()
+    else:
+        with pytest.raises(sk.StoreError, match="written over"):
+            later.compute()
+    xr.testing.assert_equal(xr.load_dataset(path).mask, added.mask)

@@ -81,9 +81,18 @@ class PendingFill:
             blank = np.frombuffer(variable._get_encoded_fill_value(), variable.data.dtype)
             variable.data[...] = blank[0]
 
-    def _read(self, path: str) -> dict[str, Any]:
+    def _read(self, path: str, names: Iterable[str] = ()) -> dict[str, Any]:
         with self._store.lock:  # HDF5 allows one thread at a time
-            return contents.digests(path, self._names)
+            return contents.digests(path, names or self._names)
+
+    def _filled_by_others(self, now: dict[str, Any]) -> dict[str, Any]:
+        """An append may have filled a coordinate that it shares with us. That does no harm if we
+        then write the very same bytes there. Any other change raises."""
+        changed = {name for name, old in self._digests.items() if now.get(name) != old}
+        are_alike = all(name in now and now[name][0] == self._digests[name][0] for name in changed)
+        if not (are_alike and changed < self._names):
+            raise self._gone("written over")
+        return {name: now[name] for name in changed}
 
     @contextlib.contextmanager
     def filling(self) -> Iterator[None]:
@@ -96,11 +105,14 @@ class PendingFill:
                 if not (draft := drafts.drafts.get(copy)):
                     raise StoreError(f"the template at {self.path} has been made read-only")
                 self._check_is_in_place()  # as it was copied
-                if not self._digests.items() <= self._read(copy).items():
-                    raise self._gone("written over")
+                filled = self._filled_by_others(self._read(copy))
                 self._opener.move_to(draft)
                 draft.closers.append(self._store.close)
                 yield
+                if filled:
+                    self._store.close()
+                    if not filled.items() <= self._read(copy, filled).items():
+                        raise self._gone("written over")
         self._lineage.let_go()
         self._close_handles()
         for other in [x for x in list(_pending) if x.path == self.path]:  # The change is our own.

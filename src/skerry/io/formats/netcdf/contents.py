@@ -36,6 +36,16 @@ def digests(path: str, variables: Iterable[str]) -> dict[str, Any]:
         return {name: (form, _checksum(file, spans)) for name, form, spans in found}
 
 
+def chunks_of(path: str, variable: str) -> tuple[int, ...] | None:
+    """Those of a variable of NetCDF 4, which may have none. None if it cannot be read."""
+    with contextlib.suppress(*_UNREADABLE), open(path, "rb") as file:
+        import h5py
+
+        with h5py.File(file) as root:
+            return tuple(getattr(root[variable], "chunks", None) or ())
+    return None
+
+
 def is_classic(path: str) -> bool:
     with open(path, "rb") as file:
         return file.read(4) in classic.MAGICS
