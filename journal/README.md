@@ -294,6 +294,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
+- [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
+- [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)

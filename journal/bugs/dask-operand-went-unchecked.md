@@ -10,10 +10,12 @@ Found by a model tester who wrote none of the library.
 `sk.asarray(obs)` did none of these. Operands and `apply_ufunc` called Dask's `compute` themselves.
 
 Both ways hung if a task used one of our arrays, as Dask's threads waited for the lock that the operation held.
+Neither noticed a dead worker until Dask had finished. And a move used threads though the script had chosen Dask's synchronous scheduler, so a reader that cannot bear them gave other records.
 
 ## Fix
 
 All go through `api/at_once.py`, which checks the size and the files' versions. A task that uses a mesh on one of Dask's threads is refused, and the graph is then computed again on the caller's.
+Threads are used only if the script's own scheduler has them, and the mesh is watched meanwhile.
 To hand its operations to the caller, as for a trial, was rejected: after Ctrl-C or another task's error, Dask's threads would wait for ever, and so would the script's exit.
 
 A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
@@ -21,7 +23,7 @@ A dry run still computes Dask's arrays within lists, its dates, and one that is 
 
 ## Cost
 
-Such an operand is computed by the script's threads, even under a `Client`, and a Zarr array behind it is listed twice. Neither was timed.
+Such an operand is computed by the script, even under a `Client`, on one thread if the client's workers have one each, and a Zarr array behind it is listed twice. Neither was timed.
 As for any move from Dask, a file that is newer than the script, and was opened before any mesh, is refused.
 
 ## Tests

@@ -1,6 +1,6 @@
 # `z[...] = x` raises if `x` is exactly one chunk
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a tester of the connectors.
 
@@ -16,9 +16,12 @@ zarr copies a value into NumPy's buffers chunk by chunk, unless it is one whole 
 ## What was tried
 
 Five kinds of element and fill value were traced in both versions of the format, to see whether our arrays could give what the codecs ask. They ask for a view
-as void, a view as bytes, or in version 2 a `memoryview`, which no class written in Python can give before 3.12. The other way is to wrap `zarr.Array`,
-but Skerry [replaces no function of zarr's](../../docs/packages.md#what-skerry-changes-in-other-packages). Nothing was changed. Assign `x.to_numpy()`, which is only one chunk.
+as void, a view as bytes, or in version 2 a `memoryview`, which no class written in Python can give before 3.12.
+
+## Fix
+
+The other way is to wrap `zarr.Array`, which was at first rejected, as Skerry replaced no function of zarr's. [A loss](zarr-assigned-its-own-values.md) then needed that too. The wrapper reads a value that is no larger than a chunk.
 
 ## Tests
 
-`tests/io/formats/cases_writes.py`: `exactly_one_chunk_can_be_assigned_to_a_zarr_array`.
+`tests/io/formats/cases_writes.py`: `exactly_one_chunk_can_be_assigned_to_a_zarr_array`. `tests/io/formats/test_assigning_to_zarr.py`.

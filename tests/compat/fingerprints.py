@@ -17,6 +17,7 @@ from skerry.integrations import (
     for_pandas,
     for_scipy,
     for_xarray,
+    for_zarrs,
     patching,
 )
 
@@ -24,7 +25,8 @@ from skerry.integrations import (
 def installed():
     """The fingerprint of each patch that is declared. It needs a process with none in place."""
     fingerprints, os.environ["SCIPY_ARRAY_API"] = {}, "1"
-    for switch in (for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, compat._switch):
+    switches = for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, for_zarrs
+    for switch in (*switches, compat._switch):
         for library in switch.libraries:
             importlib.import_module(library)
             for name, patch in switch.patches(library).items():

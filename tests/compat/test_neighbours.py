@@ -54,11 +54,14 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.integrations import for_numpy, for_pandas, for_scipy, for_xarray
+        from skerry.integrations import for_numpy, for_pandas, for_scipy, for_xarray, for_zarrs
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
-        hooks[:0] = for_numpy, for_scipy, for_xarray, for_pandas
-        assert packages(changed()) == {"xarray", "flox"}
+        hooks[:0] = for_zarrs, for_numpy, for_scipy, for_xarray, for_pandas
+        assert packages(changed()) == {"xarray", "flox", "zarr"}
+        kinds = "basic", "block", "coordinate", "mask", "orthogonal"
+        writers = {(zarr.Array, x) for x in ("append", *(f"set_{x}_selection" for x in kinds))}
+        assert {x for x in changed() if packages([x]) == {"zarr"}} == writers
         before = snapshot()
         assert np.sum(sk.ones(4)).item() == 4 and sk.compat
         assert not changed() and sys.meta_path == hooks, changed()
@@ -100,7 +103,7 @@ def test_a_mesh_changes_only_these_functions_of_pandas_or_none_if_it_is_interrup
                 sk.Mesh(1)
         assert not changed(), changed()
         with sk.Mesh(1):
-            assert packages(changed()) == {"pandas", "xarray", "flox"}
+            assert packages(changed()) == {"pandas", "xarray", "flox", "zarr"}
             own = {x for place, x in changed().items() if packages([place]) == {"pandas"}}
             assert sorted(x.__name__ for x in own) == [
                 "apply", "array", "case_when", "comparison_op",

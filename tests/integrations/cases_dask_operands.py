@@ -2,11 +2,17 @@
 
 import contextlib
 import itertools
+import os
+import signal
+import threading
+import time
 import warnings
 
+import dask
 import dask.array as da
 import numpy as np
 import xarray as xr
+import zarr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
@@ -112,6 +118,89 @@ def task_that_catches_every_error_still_gets_a_mesh_scalar():
     with sk.Mesh(1):
         peak = sk.arange(6.0).max()
         assert sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8")).sum() == 30
+
+
+@case("lost")
+def template_spares_a_store_that_dask_reads_however_it_was_opened():
+    """P55. A template is refused if the data has yet to be read from what it replaces."""
+    ways = {
+        "inline": lambda path: xr.open_dataset(path, chunks={}, inline_array=True).sst.data,
+        "from_zarr": lambda path: da.from_zarr(path, "sst"),
+        "optimised": lambda path: dask.optimize(xr.open_zarr(path).sst.data + 0)[0],
+    }
+    usual, lost = {"usual": lambda path: xr.open_zarr(path).sst.data}, {}
+    with sk.Mesh(2):
+        for name, way in (ways if TRIGGER else usual).items():
+            xr.Dataset({"sst": ("x", np.arange(6.0))}).to_zarr(path := f"{name}.zarr")
+            both = xr.Dataset({"sst": ("x", way(path)), "model": ("x", sk.ones(6))})
+            with contextlib.suppress(ValueError):
+                both.to_zarr(path, mode="w", compute=False).compute()
+            if not np.array_equal(found := xr.load_dataset(path).sst.values, np.arange(6.0)):
+                lost[name] = found
+    assert not lost, lost
+
+
+@case("lost")
+def delayed_write_gives_dasks_variable_the_old_values_of_one_that_we_replace():
+    """P55, P183. One write corrects `sst`, and keeps its old values as `raw`, which Dask holds."""
+    xr.Dataset({"sst": ("x", np.arange(6.0))}).to_zarr("obs.zarr")
+    with sk.Mesh(2):
+        raw = xr.open_zarr("obs.zarr").sst
+        both = xr.Dataset({"sst": raw.clip(max=xr.DataArray(sk.ones(6), dims="x")), "raw": raw})
+        try:
+            write = both.to_zarr("obs.zarr", mode="a", compute=not TRIGGER)
+        except ValueError:
+            return
+        if TRIGGER:
+            write.compute()
+    np.testing.assert_array_equal(xr.load_dataset("obs.zarr").raw, np.arange(6.0))
+
+
+@case("wrong")
+def dask_array_moves_to_the_mesh_without_threads_if_the_script_has_ruled_them_out():
+    """P1. The script has set the synchronous scheduler, as its reader is not thread-safe."""
+    (values := np.arange(16.0).reshape(4, 4)).tofile("days.bin")
+    both = threading.Barrier(2)  # If the two reads can overlap, they do.
+
+    def read(day):
+        file.seek(32 * day)
+        with contextlib.suppress(threading.BrokenBarrierError):
+            both.wait(3)
+        return np.frombuffer(file.read(32))
+
+    settings = dask.config.set(scheduler="synchronous", num_workers=2)
+    with open("days.bin", "rb") as file, settings, sk.Mesh(2):
+        days = da.stack([da.from_delayed(dask.delayed(read)(k), (4,), "f8") for k in (0, 2)])
+        moved = sk.asarray(days if TRIGGER else days.compute())
+        np.testing.assert_array_equal(moved.to_numpy(), values[::2])
+
+
+@case("hang", seconds=120, long=True)
+def dead_worker_is_reported_while_a_dask_array_moves_to_the_mesh():
+    """P6. A worker dies during `sk.asarray(x)`, for a Dask array that is slow to compute."""
+    over = threading.Event()
+
+    def read():
+        os.kill(victim, signal.SIGKILL)
+        over.wait(40 * TRIGGER)
+        return np.ones(4)
+
+    with sk.Mesh(2) as mesh:
+        victim, start = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.asarray(da.from_delayed(dask.delayed(read)(), (4,), "f8")).sum().item()
+        over.set()
+        assert (waited := time.monotonic() - start) < 30, f"it took {waited:.0f} s"
+
+
+@case("lost")
+def template_spares_a_zarr_array_that_a_function_holds():
+    xr.Dataset({"sst": ("x", np.arange(6.0))}).to_zarr("obs.zarr")
+    held = zarr.open_array("obs.zarr/sst")
+    with sk.Mesh(1), contextlib.suppress(ValueError):
+        values = sk.zeros(6).map_blocks(lambda block: block + held[:], dtype="f8")
+        xr.Dataset({"sst": ("x", values)}).to_zarr("obs.zarr", mode="w", compute=False).compute()
+    np.testing.assert_array_equal(xr.load_dataset("obs.zarr").sst, np.arange(6.0))
 
 
 if __name__ == "__main__":

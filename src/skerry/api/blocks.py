@@ -79,7 +79,9 @@ def map_blocks(
     new_axis
         Where the result has new axes.
     """
-    arrays, chunks = _in_parts([x for x in args if isinstance(x, Array)], chunks)
+    arrays = [labels.in_parts(x) for x in args if isinstance(x, Array)]
+    if not arrays:
+        raise TypeError("map_blocks needs at least one array on a mesh")
     ndim = max(x.ndim for x in arrays)
     dropped = () if drop_axis is None else normalize_axis_tuple(drop_axis, ndim)
     operands, grid = _block_grid(arrays, dropped)
@@ -90,10 +92,7 @@ def map_blocks(
         dims.insert(axis, f"new {axis}")
     lengths = [grid.get(d, (1,)) for d in dims]
     if chunks is not None:
-        lengths = [
-            (own,) * len(old) if np.isscalar(own) else tuple(own)  # type: ignore[misc]
-            for own, old in zip(chunks, lengths, strict=True)
-        ]
+        lengths = [_lengths_of_result(own, old) for own, old in zip(chunks, lengths, strict=True)]
     constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
     sizes = dict(zip(dims, lengths, strict=True))
     places = [k for k in range(len(args)) if k not in constants]
@@ -105,13 +104,11 @@ def map_blocks(
     return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
 
 
-def _in_parts(arrays: list[Array], chunks: Any) -> tuple[list[Array], Any]:
-    """A caller who gives the result an array's own `chunks` was not shown its parts."""
-    if not arrays:
-        raise TypeError("map_blocks needs at least one array on a mesh")
-    cut = list(map(labels.in_parts, arrays))
-    is_own = cut[0] is not arrays[0] and chunks is not None and tuple(chunks) == arrays[0].chunks
-    return cut, cut[0].chunks if is_own else chunks
+def _lengths_of_result(asked: Any, blocks: Lengths) -> Lengths:
+    """A caller who gives the result an array's own `chunks` was not shown any parts that it has."""
+    if np.isscalar(asked):
+        return (asked,) * len(blocks)  # type: ignore[return-value]
+    return blocks if tuple(asked) == (sum(blocks),) else tuple(asked)
 
 
 def _block_grid(

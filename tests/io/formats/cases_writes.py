@@ -368,10 +368,9 @@ def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
             thaw.set()
 
 
-@known_bug
 @case("promise", seconds=60)
 def exactly_one_chunk_can_be_assigned_to_a_zarr_array():
-    """Cause: zarr 3.1 hands such a value to its codecs as it is, and they need NumPy's."""
+    """zarr 3.1 hands such a value to its codecs as it is, and they need NumPy's."""
     array = zarr.create_array("ocean.zarr", data=np.ones((4, 5)), chunks=(2, 5))
     with sk.Mesh(1), contextlib.suppress(TypeError):
         array[:2] = sk.full((2, 5), 2.0)
@@ -538,6 +537,17 @@ def a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_ag
             (failed := client.compute(later.persist())).result()
         later.compute()
         failed.release()
+
+
+@case("lost")
+def zarr_array_can_be_assigned_its_own_flipped_values():
+    """P55, and packages.md, which lists `z[...] = x` as a way to write."""
+    values = np.arange(4000.0).reshape(40, 100)
+    z = zarr.create_array("sst.zarr", data=values, chunks=(1, 100))
+    with sk.Mesh(2):
+        flipped = sk.open_zarr(z)[::-1]
+        z[...] = flipped
+    np.testing.assert_array_equal(z[...], values[::-1])
 
 
 if __name__ == "__main__":

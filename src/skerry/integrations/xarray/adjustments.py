@@ -178,7 +178,7 @@ def _from_dask(x: Any, mesh: Any) -> Any:
         return x
     if mesh.dry_run and type(x._data._meta) is np.ndarray and x.dtype.kind in "biufc":
         return x.chunk(x.chunks, **_on(mesh))
-    computed = x.copy(deep=False, data=at_once.computed(x._data))
+    computed = x.copy(deep=False, data=at_once.computed(x._data, mesh))
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
 
 

@@ -7,6 +7,7 @@ One that has no version to check is read at once too, or else refused.
 
 import copy
 import io
+import sys
 from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 from typing import Any
@@ -83,6 +84,8 @@ class Reducer:
     def __call__(self, x: Any) -> Any:
         if issubclass(type(x), (DataArray, Dataset, DataTree)):
             self._prove(x._to_temp_dataset() if isinstance(x, DataArray) else x)
+        if type(x) is getattr(sys.modules.get("zarr"), "Array", None):
+            files.held_by_functions.add(stores.location(x.store_path))
         if issubclass(type(x), xarray_files.Wrapped):
             backend = layers.innermost(x.array)
             self._watched[id(backend)] = backend

@@ -9,6 +9,7 @@ import contextlib
 import inspect
 import json
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Iterator
@@ -41,6 +42,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import drafts as file_drafts
 from skerry.io.formats.netcdf import openers
+from skerry.io.formats.reading import sliced
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
@@ -71,15 +73,13 @@ def _variables_of(datasets: Any) -> list[Any]:
 
 
 def _readers_of(variable: Any) -> Iterator[Any]:
-    """The objects of xarray's backends through which it, or Dask, has yet to read the values."""
-    layers = [variable._data]
-    if is_dasks(variable._data):
-        graph = variable._data.dask.layers
-        layers = [graph[name].get(name) for name in graph if name.startswith("original-")]
+    """The arrays of xarray's backends, or of zarr's, through which it, or Dask, has yet to read."""
+    layers = sliced.objects_in(variable._data) if is_dasks(variable._data) else [variable._data]
+    zarrs = getattr(sys.modules.get("zarr"), "Array", BackendArray)
     for layer in layers:
         while type(layer).__module__.startswith("xarray.") and hasattr(layer, "array"):
             layer = layer.array
-        if isinstance(layer, BackendArray):
+        if isinstance(layer, (BackendArray, zarrs)):
             yield layer
 
 
@@ -93,9 +93,9 @@ def _locks_of(datasets: Any) -> Iterator[Any]:
 def _sources_of(variable: Any) -> Iterator[str]:
     """The locations of the files and arrays that its readers have."""
     for reader in _readers_of(variable):
-        if path := path_behind(reader):
+        if isinstance(reader, BackendArray) and (path := path_behind(reader)):
             yield location_of_file(path)
-        elif place := getattr(getattr(reader, "_array", None), "store_path", None):
+        elif place := getattr(getattr(reader, "_array", reader), "store_path", None):
             yield stores.location(place)
 
 
@@ -186,6 +186,8 @@ def _write_at(
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
             _spare_sources([data], overwritten)
+        # Dask's variables are filled after ours, and would read our new values.
+        _spare_sources([data], *(stores.location(x.store_path) for x, _ in store.unfilled))
         store.commit()
     return result
 

@@ -100,6 +100,14 @@ def watched(array: Any) -> Iterator[tuple[Any, list[Any]]]:
         snapshot.check()
 
 
+def objects_in(array: Any) -> list[Any]:
+    """Those that the tasks of a Dask array hold, such as the arrays that they read."""
+    held = list[Any]()
+    for layer in array.dask.layers.values():
+        _without_objects(layer, held)
+    return list({id(x): x for x in held}.values())
+
+
 def has_separate_chunks(array: Any) -> bool:
     """Whether workers can share out a Dask array's chunks, and still run each task once."""
     from dask.core import flatten, get_dependencies, istask
@@ -129,10 +137,9 @@ def _futures_of(array: Any) -> list[Any]:
     return distributed.futures_of(array) if distributed else []
 
 
-def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot]) -> Any:
-    """A layer of a graph, with zarr's own arrays read beneath their caches. Its objects go into
-    `held`. Pickling finds them wherever Dask has put them, and copies only Dask's structure."""
-    start, zarr = len(held), sys.modules.get("zarr")
+def _without_objects(layer: Any, held: list[Any]) -> bytes:
+    """A pickle of a layer of a graph, whose objects go into `held`. Pickling finds them wherever
+    Dask has put them, and copies only Dask's structure."""
 
     class Pickler(pickle.Pickler):
         def persistent_id(self, x: Any) -> int | None:
@@ -141,14 +148,22 @@ def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot])
             held.append(x)
             return len(held) - 1
 
+    Pickler(pickled := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(layer)
+    return pickled.getvalue()
+
+
+def _with_snapshots(layer: Any, held: list[Any], snapshots: dict[int, Snapshot]) -> Any:
+    """A layer, with zarr's own arrays read beneath their caches. Its objects go into `held`."""
+    start, zarr = len(held), sys.modules.get("zarr")
+
     class Unpickler(pickle.Unpickler):
         def persistent_load(self, number: int) -> Any:
             return snapshots[id(x)].array if id(x := held[number]) in snapshots else x
 
-    Pickler(pickled := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(layer)
+    pickled = _without_objects(layer, held)
     found = {id(x): x for x in held[start:] if zarr and type(x) is zarr.Array}
     snapshots.update({key: Snapshot(x) for key, x in found.items() if key not in snapshots})
-    return Unpickler(io.BytesIO(pickled.getvalue())).load() if found else layer
+    return Unpickler(io.BytesIO(pickled)).load() if found else layer
 
 
 def _as_numbers(elements: np.ndarray, dtype: np.dtype) -> np.ndarray:
