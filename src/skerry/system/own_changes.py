@@ -11,7 +11,7 @@ import weakref
 
 _WITH_NAMES, _NEVER_WAITS, _NOT_INHERITED, _ADD = 0xC00, 2, 1, 1
 _CHANGES = 0x800018E  # A folder's file is written, touched, closed after writing, moved in or made.
-_OVERFLOW = 0x4000
+_WRITTEN, _OVERFLOW = 0x2, 0x4000
 _EVENT = struct.Struct("=I4xQ4xi")  # its length, its kinds and its process
 _HANDLE = struct.Struct("=36xI4x")  # the length of the folder's, which the name follows
 _libc = ctypes.CDLL(None)
@@ -21,6 +21,7 @@ class OwnChanges:
     def __init__(self) -> None:
         self._descriptor, self._count = -1, 0  # of this process's changes in the watched folders
         self._latest: dict[str, int] = {}  # the count after the last, by a file's own name
+        self._writers = set[tuple[str, bool]]()  # a file's own name, and if it was this process
         self._met: dict[str, tuple[object, str, int]] = {}  # a path's version, folder and count
 
     def __contains__(self, path: str) -> bool:
@@ -36,6 +37,12 @@ class OwnChanges:
         if is_watched:
             self._met[path] = version, folder, self._count
         return version != earlier and folder == where and self._latest.get(name, 0) <= count
+
+    def only_others_write(self, path: str) -> bool:
+        """Since it was first asked about. What is written through a map is not reported."""
+        self._read()
+        name = os.path.basename(os.path.realpath(path))
+        return path in self and (name, False) in self._writers and (name, True) not in self._writers
 
     def _watch(self, folder: str) -> bool:
         if self._descriptor < 0:
@@ -53,8 +60,14 @@ class OwnChanges:
                     length, kinds, process = _EVENT.unpack_from(events)
                     if kinds & _OVERFLOW:
                         self._met.clear()
-                    elif process == os.getpid():
+                    else:
                         start = _HANDLE.size + _HANDLE.unpack_from(events)[0]
                         name = os.fsdecode(events[start:length].partition(b"\0")[0])
-                        self._latest[name] = self._count = self._count + 1
+                        self._note(name, kinds, process == os.getpid())
                     events = events[length:]
+
+    def _note(self, name: str, kinds: int, is_own: bool) -> None:
+        if is_own:
+            self._latest[name] = self._count = self._count + 1
+        if kinds & _WRITTEN:
+            self._writers.add((name, is_own))

@@ -60,9 +60,9 @@ class Inputs(NamedTuple):
     paths: Paths
     present: list[str]  # the inputs that are files or folders there
     has_unnamed: bool  # It may have read more, as through another program or from a server.
-    written: list[str]  # what the function itself has changed
+    written: dict[str, int]  # what the function itself has changed, and when it last did
     made: dict[str, tuple[int, int]]  # what may be scratch, with its `_Stamp` at the end
-    found: list[str]  # what cannot be
+    found: dict[str, int]  # what cannot be, and when the last version that Python opened was made
     updated: list[str]  # what it has read and then written, as a cache that others add to as well
     versions: dict[str, int]  # of inputs, as they were first opened
     outdated: list[str]  # what has changed since then, or has come into a folder that was listed
@@ -132,6 +132,9 @@ class _Block:
         written = self.written_by_all if path in self.own_changes else self.written
         return self.has_started or (written >= max(1, size) and path not in self.by_others)
 
+    def may_have_edited(self, path: str) -> bool:
+        return self.has_started or not self.own_changes.only_others_write(path)
+
     def note(self, path: str, flags: int) -> None:
         was_read = not self.opened.get(path, _WRITES) & _WRITES
         if flags & _WRITES and was_read and self.versions.get(path, _Version(0)).mark:
@@ -141,8 +144,8 @@ class _Block:
             return
         if (stamp := _Stamp.of(path)).changed or flags & os.O_CREAT:
             self.stamps.setdefault(path, stamp)
-        may_be_scratch = stamp.is_since(self.since) and os.path.isfile(path)
-        if may_be_scratch and not self.has_started and self.own_changes.is_anothers(path, stamp):
+        may_be_own = (flags & os.O_RDWR or stamp.is_since(self.since)) and os.path.isfile(path)
+        if may_be_own and not self.has_started and self.own_changes.is_anothers(path, stamp):
             self.by_others.add(path)
         if path not in self.versions:
             self.versions[path] = _Version.of(path, len(self.versions) < _MOST_CHECKSUMMED)
@@ -163,9 +166,9 @@ class Opener:
     def __init__(self) -> None:
         self._paths: Paths = {}
         self._versions: dict[str, _Version] = {}
-        self._written, self._updated, self._reopened = set[str](), set[str](), set[str]()
+        self._written, self._updated, self._reopened = dict[str, int](), set[str](), set[str]()
         self._made: dict[str, _Stamp] = {}  # as a block has left each
-        self._found, self._inodes = set[str](), dict[str, int]()
+        self._found, self._inodes = dict[str, int](), dict[str, int]()
         self._has_unnamed, self._own_changes = False, OwnChanges()
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
 
@@ -178,9 +181,9 @@ class Opener:
             self._paths,
             [path for path, x in seen.items() if x.mark],
             self._has_unnamed,
-            sorted(self._written),
+            self._written,
             {path: _Stamp.of(path)[:] for path in self._made},
-            sorted(self._found),
+            self._found,
             sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
             outdated,
@@ -232,12 +235,12 @@ class Opener:
             is_same_file = self._inodes.setdefault(path, met.inode or left.inode) == left.inode
             has_changed = left.is_since(block.since) and left != block.stamps.get(path)
             is_edited = flags & os.O_RDWR and is_same_file and has_changed
-            if is_written := flags & _WRITES or is_edited:
-                self._written.add(path)
+            if is_written := flags & _WRITES or (is_edited and block.may_have_edited(path)):
+                self._written[path] = left.changed if os.path.isfile(path) else sys.maxsize
             elif met.is_since(block.since) and block.may_have_made(path):
                 self._made[path] = left
             elif self._made.get(path) != met:
-                self._found.add(path)
+                self._found[path] = met.changed if path in block.stamps else 0
             if path in block.reopened:
                 self._reopened.add(path)
             self._paths[path] = self._paths.get(path) or not is_written
@@ -250,10 +253,17 @@ def _scratch(of_workers: Sequence[Inputs]) -> set[str]:
     return {path for path, _ in made}.difference(shared, *(own.found for own in of_workers))
 
 
+def _last_written_by_it(of_workers: Sequence[Inputs]) -> set[str]:
+    """What the function has written, but for a cache that it has since met in a later version."""
+    written = dict(sorted(x for own in of_workers for x in own.written.items()))
+    found = (x for own in of_workers for x in own.found.items())
+    return written.keys() - {path for path, when in found if when > written.get(path, when)}
+
+
 def in_two_versions(of_workers: Sequence[Inputs]) -> str | None:
     """A file that has changed in the middle of one computation, and not by the function's doing.
     Machines may each have a copy of their own, so versions alone do not show that."""
-    written = {path for own in of_workers for path in own.written} | _scratch(of_workers)
+    written = _last_written_by_it(of_workers) | _scratch(of_workers)
     outdated = {path for own in of_workers for path in own.outdated} - written
     # A folder's other entries, such as the job's own output, do not matter.
     folders = set(map(os.path.dirname, outdated | written))

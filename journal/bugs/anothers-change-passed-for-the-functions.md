@@ -1,0 +1,27 @@
+# Another's change to a cache or a mapped file passed for the function's own
+
+Kind: wrong. State: partly fixed.
+
+Found by a model, as it followed up a tester's lead.
+
+## How it showed
+
+The script changed a table while a function ran, and one stored result had both versions. The function had either made that table itself, as a cache, or read it by `np.memmap`, which asks to write.
+
+## Cause
+
+A file that any block had written was not compared again. And a file that changed while it was open for writing counted as written.
+
+## Fix
+
+Workers report when the function last wrote each file, and a later version makes it an input again. A file is not edited by the function if `fanotify` says that only other processes have written to it. Both are in shipping/checks/opened_files.py.
+
+## Still failing
+
+The kernel reports no write that is made through a map, or on another machine. To take such a change for another's would refuse every function that fills a mapped output, as `workers_may_share_a_cache_and_a_mapped_output` does.
+By reading, a cache that is changed during the very call that wrote it is missed too.
+
+## Tests
+
+In `tests/shipping/cases_scratch.py`: `cache_that_the_function_has_once_written_has_one_version` and `file_that_is_mapped_for_writing_and_only_read_has_one_version`.
+This fails: `file_that_another_edits_through_a_map_has_one_version`.
