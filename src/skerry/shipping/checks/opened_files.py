@@ -236,7 +236,8 @@ class Opener:
             has_changed = left.is_since(block.since) and left != block.stamps.get(path)
             is_edited = flags & os.O_RDWR and is_same_file and has_changed
             if is_written := flags & _WRITES or (is_edited and block.may_have_edited(path)):
-                self._written[path] = left.changed if os.path.isfile(path) else sys.maxsize
+                is_done = flags & _WRITES and os.path.isfile(path)  # Edits may go on unseen.
+                self._written[path] = left.changed if is_done else sys.maxsize
             elif met.is_since(block.since) and block.may_have_made(path):
                 self._made[path] = left
             elif self._made.get(path) != met:
