@@ -92,7 +92,9 @@ def file_that_is_mapped_for_writing_and_only_read_has_one_version():
 def file_that_another_edits_through_a_map_has_one_version():
     """P145. Cause: nothing reports that write, or would report the function's own."""
     np.zeros(1).tofile("table")
-    assert_refused(lambda: float(np.memmap("table", float)[0]), lambda: np.memmap("table", float).fill(1))
+    assert_refused(
+        lambda: float(np.memmap("table", float)[0]), lambda: np.memmap("table", float).fill(1)
+    )
 
 
 @case("wrong")

@@ -25,7 +25,7 @@ from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.driver.passes.terms import NARROW
 from skerry.driver.program import interrupts, sites
-from skerry.driver.program.graph import Graph, Node
+from skerry.driver.program.graph import Graph, Node, ancestors
 from skerry.errors import PlanError
 from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange
@@ -258,6 +258,11 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, l
                 graph.evict(node)
             return True
     return False
+
+
+def has_outlived_a_file(graph: Graph, node: Node, look: Look) -> bool:
+    reads = (x for x in ancestors([node], lambda _: False) if type(x.step) is Read)
+    return not all(attended(partial(_can_be_read_again, graph, x), look) for x in reads)
 
 
 def _can_be_read_again(graph: Graph, file: Node) -> bool:

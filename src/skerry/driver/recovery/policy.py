@@ -11,6 +11,7 @@ from functools import partial
 import numpy as np
 
 from skerry.cluster.session import Session
+from skerry.driver.memory.residency import has_outlived_a_file
 from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery import copies, lineage
@@ -187,6 +188,7 @@ class CheckpointPolicy:
 
     def release(self) -> bool:
         """End the workers, if every live value can then be had again."""
+        self.restartable(self._load_unpinned)
         self.restartable(self._forget_unreadable)
         if ready := self.secure():
             self._supervisor.release()
@@ -209,6 +211,16 @@ class CheckpointPolicy:
         if is_secure := self.restartable(prepare):
             self._supervisor.current.note_secured()
         return is_secure
+
+    def unpinned(self) -> list[Node]:
+        """What a cancellation has left pending, and resting on a save that anyone can replace."""
+        (graph := self._program.graph).collect()
+        return [x for x in graph.pending if x.sources and not (is_safe(x) or x.is_passed)]
+
+    def _load_unpinned(self) -> None:
+        for node in self.unpinned():
+            with contextlib.suppress(PlanError, StoreError), self._program.aside():
+                self._program.compute([Value(self._program, node)], alone=True)
 
     def _forget_unreadable(self) -> None:
         """Read back what the store holds of the live values, while the workers have them too. It
@@ -239,6 +251,8 @@ class CheckpointPolicy:
                 node.is_loaded = all(
                     x.pin.is_held and can_read(partial(_loaded_again, x)) for x in loads
                 )
+                if node.is_loaded and has_outlived_a_file(program.graph, node, program.look):
+                    node.is_loaded = self._has_fault(node)
         self.only_copies.pin([x for x in self.lineage.stored() if x.is_cut and not is_safe(x)])
 
     def _needs_no_copy(self, node: Node, error: Exception) -> bool:
@@ -247,9 +261,12 @@ class CheckpointPolicy:
             return True
         if node.is_cut or (isinstance(error, PlanError) and reads_files(node)):
             return False  # It has no lineage, or one whose files may have gone.
+        return self._has_fault(node) and not isinstance(error, StoreError)
+
+    def _has_fault(self, node: Node) -> bool:
         with self._program.aside():
             replies, _ = self._program.ask_with_faults(CHECK, [Value(self._program, node)], ())
-        return Fault in map(type, replies.values()) and not isinstance(error, StoreError)
+        return Fault in map(type, replies.values())
 
     @property
     def keeps_progress(self) -> bool:
@@ -283,7 +300,7 @@ class CheckpointPolicy:
 
         if is_kept := bool(nodes) and self._timed(session, nodes, copy):
             session.note_secured()
-            needed = set(ancestors(self.lineage.stored(), is_safe))
+            needed = set(ancestors([*self.lineage.stored(), *self._program.graph.pending], is_safe))
             for node in set(self.lineage.nodes()) - needed:
                 node.sources = tuple(x for x in node.sources if not x.is_halfway)
             self._measure()

@@ -331,7 +331,7 @@ class Supervisor:
                 replay = Replay(program, gone)
                 session = self._newest = self._start()
                 program.look_for_caller()  # who could not reach this session until now
-                replay.may_leave_out = self.automatic
+                replay.may_leave_out = self.automatic or not failed
                 with self._replaying():
                     replay.run(session)
                 leave_out(program, replay.left_out, replay.why_left_out)
