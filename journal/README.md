@@ -866,6 +866,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
+- [An explained job opens the array that it has replaced](bugs/explained-job-opens-the-old-array.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)

@@ -15,3 +15,9 @@ A model followed these up. The others are among the bugs.
 | A cancel as a slow machine is replaced; `secure` after a `PlanError`; an unpinned save cuts the lineage; `persist()` trusts an unread checkpoint | Read | Each had been fixed |
 | A successor repeats reads that no live array needs | Read | It does. If one fails, all restart, as recovery.md says |
 | `Claim` counts the pins of `verify`, or a bucket's rounded ages, as life | Not tried | At worst a name is refused, or a checkpoint stays |
+| The audit's blocks have no checksum; `_conclude` lets writers skip their fence | Read | Both had been fixed. Writers now go by `Mesh._turnover`, which counts promotions |
+| A function gets blanks from a damaged source | Read | [Fixed](../bugs/function-run-on-blanks.md) |
+| `Baselines` rests, and a checkpoint begins no epoch | Read | It no longer rests once the session needs an epoch. At worst it cost a restart |
+| A retried save skips the check for a later one that was removed (P109) | Read | It does, but it takes the very next stamp, so the removal wins and the save raises as it commits |
+| A clock that jumps forward leaves a Slurm job's deadline early | Read | True. The mesh then checkpoints and moves early, which loses nothing. To believe the later reading would [miss the limit](../bugs/time-limit-missed-after-a-clock-went-back.md) |
+| Waking takes 120 s to raise while the bucket answers 503 | Not tried | The tester saw it raise, so it is late but no hang |
