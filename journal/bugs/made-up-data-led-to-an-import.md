@@ -12,7 +12,7 @@ A function imported a module only for small values, and that module set another'
 
 The trial raises if such an import has changed anything that was sent with the function (`Trial._loading` in shipping/snapshots.py). It may still add entries to a collection, as a plug-in does to a registry.
 
-Cost: it raises even if the real data would have led to the import too. Importing the module in the script mends that.
+Cost: it raises even if the real data would have led to the import too, and even if the change only fills a global that was None, or loads a lazy dataset. Those cannot be told from a setting. Importing the module in the script mends that.
 
 ## Tests
 

@@ -13,6 +13,8 @@ import numpy as np
 G, WEIGHTS, seen, registry = 2, np.full(1, 2.0), [], {}
 OPTIONS = {"eos": {"gain": 1}}
 Kind = enum.Enum("Kind", "SALT")
+class Grid: area = functools.cached_property(lambda _: 2)
+grid = Grid()
 def twice(x): return 2 * x
 @functools.lru_cache(4)
 def settings(): return {"gain": 1}
@@ -90,6 +92,14 @@ def test_it_may_add_to_any_collection(mesh, function):
     f = function(
         "from . import eos; return b * constants.settings()['gain'] * constants.seen[0]",
         "from .constants import *\nseen.append(2); OPTIONS['eos']['name'] = settings()['gain']",
+    )
+    assert sk.map_blocks(f, sk.full(8, 5.0)).max() == 10
+
+
+def test_it_may_use_what_is_worked_out_on_demand(mesh, function):
+    f = function(
+        "from . import eos; return b * constants.grid.area",
+        "from .constants import grid\nAREA = grid.area",
     )
     assert sk.map_blocks(f, sk.full(8, 5.0)).max() == 10
 

@@ -158,6 +158,15 @@ class _ButForAdditions(Digester):
         super().__init__(users)
         self._first: dict[int, tuple[Any, list[Any]]] = {}
 
+    def _outline(self, x: Any) -> Any:
+        """Objects make their empty tables only as they are used."""
+        return None if type(x) is dict and not self._first_of(x, x) else super()._outline(x)
+
+    def _object(self, x: Any) -> Any:
+        if type(x).__module__ in self._users:
+            self._outline(getattr(x, "__dict__", None))  # A pickle has none until it is filled.
+        return super()._object(x)
+
     def _parts(self, x: Any) -> Any:
         if (kind := type(x)) is memos.CACHED:
             return self._each(x.__wrapped__, *self._first_of(x, memos.all_entries_of(x)))
