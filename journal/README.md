@@ -382,6 +382,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
+- [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
+- [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
 - [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
@@ -453,6 +456,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
+- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
@@ -881,6 +885,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
+- [An explained job opens the array that it has replaced](bugs/explained-job-opens-the-old-array.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
