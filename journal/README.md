@@ -357,7 +357,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
 - [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
 - [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
-- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
+- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md)
 - [A cast to big-endian was ignored](bugs/cast-to-big-endian-is-ignored.md)
 - [A masked result that replaced its source was lost with a worker](bugs/mask-lost-with-its-replaced-source.md)
 - [Zeros from `nan_to_num` became NaN again](bugs/zeros-beneath-a-mask-became-nan.md)
@@ -365,7 +365,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
 - [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Partly fixed.**
 - [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**

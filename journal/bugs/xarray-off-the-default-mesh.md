@@ -1,6 +1,6 @@
 # Some of xarray's methods raise off the default mesh
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -14,12 +14,12 @@ xarray makes arrays through our namespace and names no device. `_beside_operands
 
 ## Fix
 
-None has been tried.
+It covers four more. Of some 70 other uses of xarray that were tried there, `cumulative_integrate`, `interpolate_na(max_gap=)` and `concat` with a missing variable had failed in the same places.
 
 ## Cost
 
-None.
+Those four functions look for our arrays among their arguments.
 
 ## Tests
 
-Expected to fail, in `tests/api/cases_masked.py`: `a_data_array_on_another_mesh_than_the_default_can_be_reindexed_and_integrated`.
+In `tests/api/cases_masked.py`: `a_data_array_on_another_mesh_than_the_default_can_be_reindexed_and_integrated`.

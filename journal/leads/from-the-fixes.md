@@ -4,7 +4,6 @@ Model testers saw each once, or only read it. None has a case.
 
 | Lead | At 444eece |
 |---|---|
-| A mask may not outlive its source after `sk.save`, or a writer other than `to_zarr` | No masks |
 | `DataArray(integers * masked)` stays integer. `std` of a column of NaN with `mask=False` is NaN, where NumPy has 0 | Not tried |
 | Big-endian coordinates meet pandas's error on byte order | Worked |
 | SciPy's `RegularGridInterpolator` objects are not instances of `skerry.scipy`'s class | They were |

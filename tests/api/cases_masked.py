@@ -136,7 +136,6 @@ def the_gaps_of_a_quotient_can_be_filled_and_its_shape_copied():
             assert use(flux).shape == HEAT.shape
 
 
-@known_bug
 @case("promise")
 def a_data_array_on_another_mesh_than_the_default_can_be_reindexed_and_integrated():
     """P1. Each raises "these arrays belong to two different meshes", as do outer joins.
@@ -150,6 +149,9 @@ def a_data_array_on_another_mesh_than_the_default_can_be_reindexed_and_integrate
             lambda x: x.reindex(j=range(4)),
             lambda x: x.idxmax("j"),
             lambda x: x.integrate("j"),
+            lambda x: x.cumulative_integrate("j"),
+            lambda x: x.interpolate_na("j", max_gap=2),
+            lambda x: xr.align(x[:2], x[3:], join="outer")[0],
             lambda x: x.stack(z=("t", "j"))[1:].unstack(),
         ):
             np.testing.assert_allclose(use(ours).values, use(local).values)

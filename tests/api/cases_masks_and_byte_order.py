@@ -193,5 +193,15 @@ def numpys_own_functions_skip_what_a_quotient_masks():
     assert not wrong, wrong
 
 
+@known_bug
+@case("wrong")
+def asanyarray_masks_the_land_in_a_mean_of_a_masked_product():
+    """P1. NumPy's mean masks its NaN. Cause: ours is `_Unsure`, and is read as a plain array."""
+    data, area = DATA * [1, np.nan if TRIGGER else 1, 1], np.ma.array([2.0, 4, 8], mask=False)
+    with sk.Mesh(1):
+        got, want = (np.asanyarray((xp.asarray(data) * area).mean(0)).sum() for xp in (sk, np))
+    assert np.isclose(got, want), (got, want)
+
+
 if __name__ == "__main__":
     main()

@@ -474,9 +474,15 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     return _beside_operands(original, condition, x, y)
 
 
-@wraps("xarray.core.duck_array_ops:as_shared_dtype", "xarray.core.common:_full_like_variable")
+@wraps(
+    "xarray.core.duck_array_ops:as_shared_dtype",
+    "xarray:Dataset._integrate_one",
+    "xarray.core.common:_full_like_variable",
+    "xarray.core.variable:Variable._getitem_with_mask",
+    "xarray.computation.computation:_calc_idxminmax",
+)
 def _beside_operands(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    """These make arrays of scalars and name no device, so those would go to the default mesh."""
+    """These make arrays and name no device, so those would go to the default mesh."""
     return setting(entered_here, (*entered_here.get(), mesh_of(args, kwargs)))(
         original, *args, **kwargs
     )
