@@ -7,7 +7,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 warnings.simplefilter("ignore")
 
