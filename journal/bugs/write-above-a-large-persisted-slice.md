@@ -10,11 +10,12 @@ With a persisted slice of a third of the limit, `x -= 1` raises `PlanError`. It 
 
 ## Cause
 
-Probably `Family.persist_again`, which computes the slice's new elements while its old ones are held.
+`Family.persist_again` computes `(x - 1)[:2000]`. A slice of a file is read by itself, but one of a formula is an exchange, and the plan stores all of `x - 1` for it.
 
 ## Fix
 
 None has been tried. That step stays, as it keeps the slice from being lost with its file.
+A fix would apply the formula to slices of its files, as `sources.joined` does to their join. It must not read a file again for an operand that was persisted.
 
 ## Still failing
 
