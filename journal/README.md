@@ -604,6 +604,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's option fell back to its default if its setter made a lock](bugs/option-taken-for-a-note.md)
 - [pandas does not replace a single time of ours](bugs/pandas-does-not-replace-a-time.md)
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
+- [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
+- [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)

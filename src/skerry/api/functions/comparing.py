@@ -77,9 +77,11 @@ def select(condlist: Sequence[Any], choicelist: Sequence[Any], /, default: Any =
 
 
 @operation
-def copyto(dst: Array, src: Any, /, casting: Any = "same_kind", where: Any = True) -> None:
+def copyto(dst: Any, src: Any, /, casting: Any = "same_kind", where: Any = True) -> None:
     if not isinstance(dst, Array):
-        raise TypeError("an array on a mesh cannot be copied into a NumPy array; use to_numpy()")
+        src, where = (np.array(x) if isinstance(x, Array) else x for x in (src, where))
+        np.copyto(dst, src, casting, where)
+        return
     dtype = np.result_type(dst.dtype, src) if type(src) in (int, float) else as_array(src).dtype
     if not np.can_cast(dtype, dst.dtype, casting):
         raise TypeError(f"cannot cast from {dtype} to {dst.dtype} with casting rule {casting!r}")

@@ -161,8 +161,9 @@ def _mapped(original: Function, /, *args: Any, **kwargs: Any) -> Any:
 @wraps("pandas._libs.missing:isnaobj", always=True)
 def _finding_gaps(original: Function, objects: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Nobody can tell whether a dry run's scalar is a gap, so this raises as a read does."""
-    if _has_left_one.is_set() and not _is_printing.get():
-        objects = _as_numpys(objects)
+    if not _is_printing.get():
+        objects = _with_scalars_read(objects)
+        objects = _as_numpys(objects) if _has_left_one.is_set() else objects
     return original(objects, *args, **kwargs)
 
 
