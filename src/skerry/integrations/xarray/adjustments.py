@@ -483,20 +483,16 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
 
 
 @wraps(
+    "xarray.core.duck_array_ops:as_shared_dtype",
+    "xarray.core.common:_full_like_variable",
     "xarray:Dataset._integrate_one",
-    "xarray.core.variable:Variable._getitem_with_mask",
+    "xarray:Dataset._reindex_callback",
     "xarray.computation.computation:_calc_idxminmax",
 )
 def _beside_operands(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     """These make arrays and name no device, so those would go to the default mesh."""
     beside = setting(entered_here, (*entered_here.get(), mesh_of(args, kwargs)))
-    return beside(original, *args, **kwargs)
-
-
-@wraps("xarray.core.duck_array_ops:as_shared_dtype", "xarray.core.common:_full_like_variable")
-def _from_scalars(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    """So do these."""
-    made = _beside_operands(original, *args, **kwargs)
+    made = beside(original, *args, **kwargs)
     is_alike = isinstance(made, xarray.Variable) and isinstance(made._data, Array)
     if is_alike and parts_of(x := array_in(args)) != labels_of(x):
         set_labels(made._data, labels_of(x))  # `chunks` has told it nothing of the parts.
