@@ -486,7 +486,7 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     "xarray.core.duck_array_ops:as_shared_dtype",
     "xarray.core.common:_full_like_variable",
     "xarray:Dataset._integrate_one",
-    "xarray:Dataset._reindex_callback",
+    "xarray.structure.alignment:reindex_variables",
     "xarray.computation.computation:_calc_idxminmax",
 )
 def _beside_operands(original: Function, /, *args: Any, **kwargs: Any) -> Any:
