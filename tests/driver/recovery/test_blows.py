@@ -18,6 +18,7 @@ import pytest
 import skerry as sk
 from skerry.cluster import session
 from skerry.driver.recovery import intervals, policy
+from skerry.io.store.catalog import Catalog
 from skerry.system.watchdog import comes_true
 from tests.support import network
 
@@ -341,3 +342,17 @@ def test_a_loop_that_persists_a_function_keeps_only_its_last_copies(tmp_path):
             x = sk.map_blocks(lambda block: block + 1, x, dtype=x.dtype).persist()
         assert comes_true(lambda: 1 <= len(list(tmp_path.glob(".skerry/versions/*"))) <= 2, 30)
         assert (x == 8).all()
+
+
+def test_old_checkpoints_go_however_slow_the_thread_that_unpins_is(tmp_path, monkeypatch):
+    ended, unpin = threading.Event(), Catalog.unpin
+    monkeypatch.setattr(Catalog, "unpin", lambda *given: ended.wait(100) and unpin(*given))
+    with sk.Mesh(1, store=tmp_path.as_uri(), on_failure="recover") as mesh:
+        x, counts = sk.zeros((800, 800)), []
+        for _ in range(4):
+            x = (x + 1).persist(copy=False)
+            with mesh._program.lock:
+                assert mesh._program.checkpoints.secure()
+            counts.append(len(list(tmp_path.glob(".skerry/versions/*"))))
+        ended.set()
+    assert counts == [1, 1, 1, 1]

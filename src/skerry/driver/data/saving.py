@@ -210,7 +210,8 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
             discard()
             spare_names.append(unused.pop())
 
-    release, unused, spare_names = pin.release, [name], value.program.owner._cleanup.spare_names
+    release = partial(store.pins.unpin, pin.name, _check(main))
+    unused, spare_names = [name], value.program.owner._cleanup.spare_names
     place = version, None, value.layout
     return _Stored(partial(_fetch, *place), discard=unpin_and_discard, pin=pin, place=place)
 

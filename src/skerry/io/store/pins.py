@@ -94,6 +94,12 @@ class Holder:
             f"save it less often, or under a new name each time"
         )
 
+    def unpin(self, name: str, check: Callable[[], None]) -> None:
+        """Release a pin, and wait for the disks that answer. The thread sees to any others."""
+        self.released.put(name)
+        with contextlib.suppress(OSError, NoQuorum), self._store.catalog(check) as catalog:
+            catalog.fleet.ask(list(catalog.view().seats), "unpin", [name], True)
+
     def replaced(self) -> dict[str, int]:
         """The bytes of each version that is pinned here, and known to be no longer current."""
         versions = list(self._held.values())
