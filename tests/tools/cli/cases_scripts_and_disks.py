@@ -66,6 +66,30 @@ def run_finishes_the_work_of_a_scripts_pool_of_processes():
     assert status or count == 12, f"it exited with 0, and wrote {count} of 12 results"
 
 
+POLLER = """
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+def poll():
+    time.sleep(0.2)
+    pool.submit(poll)
+
+(pool := ThreadPoolExecutor(1)).submit(poll)
+open("finished", "w").write(str(float(sk.ones(4).sum())))
+"""
+
+
+@case("hang", seconds=120)
+def run_ends_though_a_pools_task_keeps_submitting_itself():
+    """P230: the mesh ends with the script. Python refuses new tasks as it exits, and so ends.
+
+    Got: `skerry run` goes on for ever, and keeps its workers.
+
+    Cause: `while pending` in `_run` of tools/cli/_scripts.py also waits for later submissions.
+    """
+    assert not run_job(POLLER)
+
+
 LOG = """
 import logging
 logging.basicConfig(filename="results.log", level=logging.INFO)

@@ -62,8 +62,9 @@ def _run(script: str) -> dict[str, Any]:
     try:
         pools.submit = noted
         variables = _run_as_main(script)
-        while pending:
-            wait(pending.copy(), timeout=1)  # It is not woken for one that is cancelled.
+        left = pending.copy()  # Python takes no further work either, so a poller ends.
+        while left := left & pending.copy():
+            wait(left, timeout=1)  # It is not woken for one that is cancelled.
         return variables
     finally:
         pools.submit = submit
