@@ -30,7 +30,7 @@ from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import leases, trees
 from skerry.system.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import case, known_bug, main
 
 
 @case("hang", seconds=90)
@@ -375,8 +375,6 @@ def exactly_one_chunk_can_be_assigned_to_a_zarr_array():
     with sk.Mesh(1), contextlib.suppress(TypeError):
         array[:2] = sk.full((2, 5), 2.0)
     assert array[:, 0].tolist() == [2, 2, 1, 1], "the assignment raised TypeError"
-    if not zarr.__version__.startswith("3.1."):
-        raise Skipped("this zarr has mended it")
 
 
 def leave_lease(store, **told):
