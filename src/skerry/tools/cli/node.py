@@ -26,7 +26,7 @@ from skerry.tools.cli._options import count, option, size
 @size(
     "--memory", default=str(machine_memory() * 85 // 100), show_default="85%", help="For workers."
 )
-@option("--patience", default=20.0, metavar="SECONDS", help="How long the head may be silent.")
+@option("--patience", default=20.0, metavar="SECONDS", help="How long any machine may be silent.")
 @_options.rack
 @_options.repair_after
 @_options.secret_file
