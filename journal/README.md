@@ -362,7 +362,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
 - [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
 - [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
-- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
+- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md)
 - [A cast to big-endian was ignored](bugs/cast-to-big-endian-is-ignored.md)
 - [A masked result that replaced its source was lost with a worker](bugs/mask-lost-with-its-replaced-source.md)
 - [Zeros from `nan_to_num` became NaN again](bugs/zeros-beneath-a-mask-became-nan.md)
@@ -370,7 +370,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
 - [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Partly fixed.**
 - [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
@@ -382,6 +382,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
+- [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
+- [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
 - [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
@@ -453,6 +456,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
+- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
@@ -612,6 +616,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's option fell back to its default if its setter made a lock](bugs/option-taken-for-a-note.md)
 - [pandas does not replace a single time of ours](bugs/pandas-does-not-replace-a-time.md)
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
+- [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
+- [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -881,6 +887,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
+- [An explained job opens the array that it has replaced](bugs/explained-job-opens-the-old-array.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)
