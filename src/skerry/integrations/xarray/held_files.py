@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 from xarray import DataArray, Dataset, DataTree
-from xarray.backends import BackendArray, ScipyDataStore
+from xarray.backends import BackendArray, ScipyDataStore, ZarrStore
 from xarray.core import indexing
 
 from skerry.api import files
@@ -84,7 +84,10 @@ class Reducer:
     def __call__(self, x: Any) -> Any:
         if issubclass(type(x), (DataArray, Dataset, DataTree)):
             self._prove(x._to_temp_dataset() if isinstance(x, DataArray) else x)
-        if type(x) is getattr(sys.modules.get("zarr"), "Array", None):
+        if type(x) is ZarrStore:  # A dataset's `close` holds it, and so all of its group's arrays.
+            self._watched |= {id(own): own for own in x._members.values()}
+        is_zarrs = type(x) is getattr(sys.modules.get("zarr"), "Array", None)
+        if is_zarrs and id(x) not in self._watched:
             files.held_by_functions.add(stores.location(x.store_path))
         if issubclass(type(x), xarray_files.Wrapped):
             backend = layers.innermost(x.array)
