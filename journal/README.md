@@ -296,6 +296,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
 - [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
 - [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
+- [`dask.array.store` wrote over a file that it had yet to read](bugs/stored-over-its-open-source.md)
+- [Dask's part of a delayed write went into a colleague's store](bugs/dask-filled-a-template-in-place.md)
+- [`persist()` returned before a `Client` had read Dask's variable](bugs/persist-did-not-wait-for-a-client.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
@@ -512,6 +515,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
+- [`sk.open_netcdf("link/../a.nc")` read another file](bugs/netcdf-path-through-a-link.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)

@@ -8,10 +8,13 @@ Found by a model tester who wrote none of the library.
 
 `z[...] = sk.open_zarr(z)[::-1]` raised `StoreError` halfway, and half of the values were then nowhere. zarr reads `x` a chunk at a time, between its own writes.
 
+It also reads it on the thread of its loop. That deadlocked if the audit called a function that read Zarr, or if another thread was in `sk.to_zarr`. And an `append` that failed left the array longer.
+
 ## Fix
 
 zarr tells a value nothing of where it is going, so only a wrapper can know. `integrations/for_zarr.py` wraps the six public methods that write, as a mesh opens.
-Values that have yet to be read from the target are gathered first, or refused above 64 MiB.
+A value of up to 64 MiB, or of one chunk, is read first, on the caller's thread. A larger one is read there in tiles of whole chunks, and an append that fails is undone.
+It is refused if it has yet to be read from the target, or goes to `blocks` or `vindex`.
 
 ## Cost
 
@@ -19,4 +22,4 @@ Until now no function of zarr's was replaced, and `tests/compat/test_neighbours.
 
 ## Tests
 
-`zarr_array_can_be_assigned_its_own_flipped_values` in `tests/io/formats/cases_writes.py`, and `tests/io/formats/test_assigning_to_zarr.py`.
+`zarr_array_can_be_assigned_its_own_flipped_values` in `tests/io/formats/cases_writes.py`, and `tests/io/formats/test_assigning_to_zarr.py`. The first three cases in `tests/integrations/cases_other_writers.py`.

@@ -1,12 +1,17 @@
-"""zarr reads what it is assigned a chunk at a time, between its own writes."""
+"""zarr is never handed one of our arrays. It would read that between its own writes, and on the
+thread of its loop, for which the mesh may be waiting."""
 
 import math
 from typing import Any
 
+import numpy as np
+
 from skerry.api.array import Array
 from skerry.api.files import are_read_from
-from skerry.integrations.wrapping import Function, wraps
+from skerry.integrations.wrapping import Function, sk, wraps
+from skerry.io.formats.base import span
 from skerry.io.formats.zarr import stores
+from skerry.layout.tiles import tiles
 from skerry.units import MiB
 
 _MOST_READ = 64 * MiB
@@ -14,28 +19,70 @@ _SELECTIONS = "basic", "orthogonal", "mask", "coordinate", "block"
 
 
 @wraps(*(f"zarr:Array.set_{x}_selection" for x in _SELECTIONS))
-def _assign(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
-    if "value" in kwargs:
-        return original(self, *args, **kwargs | {"value": _ready(kwargs["value"], self)})
-    return original(self, *args[:1], *(_ready(x, self) for x in args[1:]), **kwargs)
+def _assign(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> Any:
+    named = [kwargs.pop(x) for x in ("selection", "mask", "value") if x in kwargs]
+    key, x = *args, *named
+    if not isinstance(x, Array):
+        return original(self, key, x, **kwargs)
+    if _is_small(x, self):
+        return original(self, key, x.to_numpy(), **kwargs)
+    if are_read_from([x], stores.location(self.store_path)):
+        raise ValueError(
+            f"zarr would overwrite {self.store_path} before all that comes from it had been "
+            f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
+        )
+    if original.__name__ in ("set_basic_selection", "set_orthogonal_selection"):
+        return _assign_in_tiles(self, key, x, **kwargs)
+    return original(self, key, np.asarray(x), **kwargs)  # which is refused
 
 
 @wraps("zarr:Array.append")
-def _append(original: Function, self: Any, data: Any, *args: Any, **kwargs: Any) -> Any:
-    return original(self, _ready(data, self, spares_old=True), *args, **kwargs)
+def _append(original: Function, self: Any, data: Any, axis: int = 0) -> Any:
+    if not isinstance(data, Array):
+        return original(self, np.asarray(data), axis)
+    if _is_small(data, self):
+        return original(self, data.to_numpy(), axis)
+    old, axis = self.shape, range(self.ndim)[axis]
+    none = np.empty([n * (d != axis) for d, n in enumerate(data.shape)], self.dtype)
+    original(self, none, axis)  # for its errors
+    self.resize([n + data.shape[d] * (d == axis) for d, n in enumerate(old)])
+    try:
+        _assign_in_tiles(self, (*[slice(None)] * axis, slice(old[axis], None)), data)
+    except BaseException:
+        self.resize(old)
+        raise
+    return self.shape
 
 
-def _ready(x: Any, target: Any, spares_old: bool = False) -> Any:
-    """Values that come from the target must all be read first. So must a single chunk, which
-    zarr 3.1 would hand to its codecs as it is."""
-    if not isinstance(x, Array):
-        return x
-    is_own = are_read_from([x], stores.location(target.store_path))
-    if x.size <= math.prod(target.shards or target.chunks) or (is_own and x.nbytes <= _MOST_READ):
-        return x.to_numpy()
-    if is_own and not spares_old:
-        raise ValueError(
-            f"zarr would overwrite {target.store_path} before all that comes from it had been "
-            f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
-        )
-    return x
+def _is_small(x: Array, target: Any) -> bool:
+    return x.nbytes <= _MOST_READ or x.size <= math.prod(target.shards or target.chunks)
+
+
+def _assign_in_tiles(target: Any, key: Any, x: Array, **options: Any) -> None:
+    """Each tile has whole chunks."""
+    from zarr.core.indexing import replace_ellipsis
+
+    sides, grain = list[Any](replace_ellipsis(key, target.shape)), target.shards or target.chunks
+    chosen: dict[int, Any] = {
+        d: range(size)[side] if isinstance(side, slice) else np.arange(size)[side]
+        for d, (size, side) in enumerate(zip(target.shape, sides, strict=True))
+        if isinstance(side, slice) or np.ndim(side)
+    }
+    x = sk.broadcast_to(x, tuple(map(len, chosen.values())))
+    cuts = [_cuts(positions, grain[d]) for d, positions in chosen.items()]
+    most = max(1, _MOST_READ // (math.prod(grain) * x.itemsize))
+    for tile in tiles(tuple(len(own) - 1 for own in cuts), most) if x.size else ():
+        box = tuple(slice(own[side.start], own[side.stop]) for own, side in zip(cuts, tile))
+        for (d, positions), side in zip(chosen.items(), box, strict=True):
+            sides[d] = span(positions[side]) if isinstance(positions, range) else positions[side]
+        target.set_orthogonal_selection(tuple(sides), x[box].to_numpy(), **options)
+
+
+def _cuts(positions: Any, length: int) -> list[int]:
+    """Where these positions begin, pass from one chunk to another, and end."""
+    if isinstance(positions, range):
+        edges = range((positions.start // length + 1) * length, positions.stop, length)
+        inner = [len(range(positions.start, edge, positions.step)) for edge in edges]
+    else:
+        inner = (np.flatnonzero(np.diff(positions // length)) + 1).tolist()
+    return sorted({0, *inner, len(positions)})

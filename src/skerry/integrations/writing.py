@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from skerry.api import files
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, telling_of_failures, write_by_workers, write_into
 from skerry.driver import dry_run
@@ -24,6 +25,7 @@ from skerry.errors import PlanError
 from skerry.integrations.xarray.pending_fills import PendingFill, opener_of
 from skerry.integrations.xarray.without_dask import HAS_DASK, delayed
 from skerry.io.formats import versions
+from skerry.io.formats.base import location_of_file
 from skerry.io.formats.netcdf import drafts, extents, hdf5_chunks, openers
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.writing import publish_steps
@@ -61,6 +63,7 @@ def store(
 
     def write_ours() -> None:
         left: dict[Any, list[tuple[Array, Any, Box]]] = {}  # by mesh
+        _spare_open_files(sources, targets)
         for x, target, given in zip(sources, targets, regions, strict=True):
             region = (*(given or ()), *[slice(None)] * (x.ndim - len(given or ())))
             if not _write_special(x, target, region):
@@ -76,6 +79,23 @@ def store(
         path, template, write = pending.path, pending.template, partial(_fill, pending, write_all)
     write = partial(as_errand, path, sources, write)
     return postponed(write, template, getattr(targets[0], "datastore", None) if targets else None)
+
+
+def _spare_open_files(sources: Sequence[Array], targets: Sequence[Any]) -> None:
+    """A file that the script has open is written in place, and nothing more can be read from it
+    after the first block."""
+    if len(sources) == 1 and sources[0].nbytes <= files._THROUGH_DRIVER:
+        return
+    for target in targets:
+        if hasattr(type(target), "get_dims"):  # netCDF4's, or else h5py's or h5netcdf's
+            path = target.group().filepath()
+        else:
+            path = getattr(getattr(target, "file", getattr(target, "_root", None)), "filename", "")
+        if isinstance(path, str) and path and files.are_read_from(sources, location_of_file(path)):
+            raise ValueError(
+                f"this would change {path} before all that comes from it had been read; persist "
+                f"the data first, or write to another file"
+            )
 
 
 def postponed(
@@ -170,7 +190,7 @@ def dask_stopping_with_errand() -> dict[str, Any]:
     return {"callbacks": [*Callback.active, before_each_task]}
 
 
-def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
+def dasks_part(store_with: Callable[..., Any]) -> Callable[..., None]:
     """A call that fills Dask's variables of a template, once ours have shown that it is in place.
     None of its tasks outlasts it, as a late one could find an old file back under that name."""
     import dask.base
@@ -181,7 +201,8 @@ def dasks_part(store: Callable[..., Any]) -> Callable[[], None]:
     kind = get_dask_scheduler()
     scheduler: Any = dask.base.get_scheduler() or "threads"  # type: ignore[no-untyped-call]
 
-    def fill() -> None:
+    def fill(**options: Any) -> None:
+        store = partial(store_with, **options)
         if kind == "distributed":
             client, stored = scheduler.__self__, store(compute=False)
             chunks = client.futures_of(client.persist(stored))

@@ -6,6 +6,7 @@ every operation moves what it needs.
 
 import functools
 import math
+import sys
 from collections.abc import Callable
 from operator import methodcaller
 from types import SimpleNamespace
@@ -30,6 +31,7 @@ from skerry.integrations.dask import client as dask_client
 from skerry.integrations.wrapping import sk
 from skerry.integrations.xarray import (
     alike,
+    dasks_drafts,
     layers,
     lock_order,
     on_driver,
@@ -135,7 +137,12 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             kept = x.persist(copy=copy)
             return kept.rechunk(None) if getattr(x, "_is_lazy", False) else kept
 
-        return tuple(_inside(x, persisted) for x in data)
+        results = tuple(_inside(x, persisted) for x in data)
+        distributed = sys.modules.get("distributed")
+        if distributed and (futures := distributed.futures_of(list(filter(is_dasks, results)))):
+            distributed.wait(futures)  # or their files could not yet be deleted
+            futures[0].client.gather([x for x in futures if x.status != "finished"])
+        return results
 
     @property
     def array_api(self) -> Any:
@@ -204,13 +211,14 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         jobs, dask = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), DaskManager()
         lock_order.fix_for_copies(targets)
 
-        def store_by(manager: Any, **options: Any) -> Any:
+        def store_by(manager: Any, drafts: Any = None, **options: Any) -> Any:
             theirs = [job for job in jobs if manager.is_chunked_array(job[0])]
             arrays, files, regions = map(list, zip(*theirs))
-            return manager.store(arrays, files, regions=regions, **kwargs | options)
+            return manager.store(arrays, drafts or files, regions=regions, **kwargs | options)
 
         if not kwargs.get("compute", True):
-            return store_by(self, then=writing.dasks_part(functools.partial(store_by, dask)))
+            fill = writing.dasks_part(functools.partial(store_by, dask))
+            return store_by(self, then=functools.partial(dasks_drafts.fill_by, fill, jobs))
         return [store_by(self), store_by(dask, **writing.dask_stopping_with_errand())]
 
     def get_auto_chunk_size(self) -> int:

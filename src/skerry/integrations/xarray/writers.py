@@ -292,7 +292,7 @@ class _StagingWriter:
         if array_in([source]) is not None:  # `write_into` stages it, as it comes to write
             attempt.unfilled += [(target, ranges)] * attempt.is_template
         elif is_chunked_array(source) and attempt.is_template:
-            target = attempt.settled(target)  # Dask fills it later, in its own way
+            target, attempt.awaits_dask = attempt.settled(target), True
         else:
             staged = attempt.stage(target, ranges)
             return attempt.tree.attend(partial(self._writer.add, source, staged, region))

@@ -6,6 +6,7 @@ import math
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 import numpy as np
 
@@ -137,6 +138,14 @@ def padded(block: np.ndarray, grain: Part, fill: object) -> np.ndarray:
     chunk = np.full(grain, fill, block.dtype)
     chunk[tuple(map(slice, block.shape))] = block
     return chunk
+
+
+def absolute(where: str) -> Path:
+    path = Path(where).absolute()
+    if ".." in path.parts:  # after a link, that is not the folder that the text suggests
+        last = len(path.parts) - path.parts[::-1].index("..")
+        path = Path(os.path.realpath(Path(*path.parts[:last])), *path.parts[last:])
+    return path
 
 
 def location_of_file(path: str) -> str:

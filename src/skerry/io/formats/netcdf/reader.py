@@ -16,6 +16,7 @@ from skerry.io.formats.base import (
     File,
     Key,
     NoSuchVariable,
+    absolute,
     advise_reading,
     contiguous_grain,
     location_of_file,
@@ -47,11 +48,11 @@ class Inspection(NamedTuple):
 
 def inspect(path: str, variable: str, unchanging: bool) -> Inspection:
     """Raises as making and checking that variable's `NetcdfFile` would."""
-    sources = () if unchanging else hdf5_sources.sources_of(os.path.abspath(path))
+    sources = () if unchanging else hdf5_sources.sources_of(str(absolute(path)))
     with opening(f"{path}:{variable}"):
-        classic.check_length(os.path.abspath(path))
+        classic.check_length(str(absolute(path)))
     locations = tuple(map(location_of_file, (path, *sources)))
-    return Inspection(sources, locations, _version_of(os.path.abspath(path), sources))
+    return Inspection(sources, locations, _version_of(str(absolute(path)), sources))
 
 
 class NetcdfFile(File):
@@ -70,7 +71,7 @@ class NetcdfFile(File):
         unchanging: bool = False,
         inspection: Inspection | None = None,
     ) -> None:
-        self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
+        self.path, self.variable, self.name = str(absolute(path)), variable, f"{path}:{variable}"
         self.shape, self.dtype = shape, dtype
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
         self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
@@ -292,7 +293,7 @@ def open_netcdf(
             file.dtype, file.decoders = unpacking(dtype, attributes)
         return file
 
-    with opening(path := os.path.abspath(path)):
+    with opening(path := str(absolute(path))):
         noted = _version_of(path, () if unchanging else hdf5_sources.sources_of(path))
         described = reader_process.call(_describe, path, variable)
         if isinstance(described, dict):

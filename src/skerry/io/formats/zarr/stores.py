@@ -25,7 +25,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats import versions
-from skerry.io.formats.base import File, NoSuchVariable, opening
+from skerry.io.formats.base import File, NoSuchVariable, absolute, opening
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
 from skerry.io.formats.versions import REPLACED, Changed
 from skerry.io.formats.writing.folders import NEW, OLD, PATIENCE, now
@@ -404,11 +404,7 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
             if sum(own.compress_size for own in archive.infolist()) > os.path.getsize(where):
                 raise ValueError("its members are larger than it is")
         return ZipStore(Path(where).absolute())
-    path = Path(where).expanduser().absolute()
-    if ".." in path.parts:  # after a link, that is not the folder that the text suggests
-        last = len(path.parts) - path.parts[::-1].index("..")
-        path = Path(os.path.realpath(Path(*path.parts[:last])), *path.parts[last:])
-    return LocalStore(path, read_only=read_only)
+    return LocalStore(absolute(os.path.expanduser(where)), read_only=read_only)
 
 
 def client_like(client: Any, **changes: Any) -> Any:

@@ -60,6 +60,7 @@ class MetadataLast(Wrapper):
         self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
         self._is_publishing = False
         self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
+        self.awaits_dask = False  # which is to fill more of a template, after our workers
         self.unfilled: list[tuple[Any, Region]] = []  # what a template leaves for later
         self._identities: list[list[object]] = []  # of those, once it has been committed
         self._marks: list[str] = []  # in those, until they are filled
