@@ -377,6 +377,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay cannot start from the save of a view or of a partial sum](bugs/replay-passes-over-some-saves.md). **Open.**
 - [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)

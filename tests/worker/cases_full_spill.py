@@ -89,5 +89,18 @@ def upload_that_had_no_room_has_its_own_values_afterwards():
         assert np.array_equal(x.to_numpy(), DATA + 1)
 
 
+@case("lost")
+def load_and_upload_outlive_several_reads_with_no_room():
+    with sk.Mesh(2, machines=2, memory_limit=4 * MiB, spill="spill", store="store") as mesh:
+        sk.save(sk.asarray(DATA[:1000]), "maps")
+        arrays = [sk.load("maps")]
+        with full_disk(mesh):
+            arrays.append(sk.asarray(DATA[:1000]))
+            for x in 2 * arrays:
+                with contextlib.suppress(sk.StoreError):
+                    x.to_numpy()
+        assert [np.array_equal(x.to_numpy(), DATA[:1000]) for x in arrays] == [True, True]
+
+
 if __name__ == "__main__":
     main()

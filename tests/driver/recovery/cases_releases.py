@@ -127,5 +127,30 @@ def persisted_array_keeps_the_copy_that_a_replay_made():
         assert np.array_equal(x.to_numpy(), DATA + 1)
 
 
+def recovers_from_its_save(formula):
+    with sk.Mesh(2, machines=2, store="store") as mesh:
+        sk.save(y := formula(opened()), "result")
+        shutil.rmtree("staged.zarr")
+        assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        mesh.recover()
+        assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
+
+
+@known_bug
+@case("promise")
+def replay_starts_from_the_save_of_a_sum_over_a_file():
+    """P30, and "Save as you go". A partial gets no source from its save. Nor is it copied with the
+    small arrays, since work on a file is still pending when `saving` looks for those."""
+    recovers_from_its_save(lambda x: x.sum(0) if TRIGGER else x + 1)
+
+
+@known_bug
+@case("promise")
+def replay_starts_from_the_save_of_a_view():
+    """P30, likewise. A view is not stored, so neither it nor its base gets a source."""
+    recovers_from_its_save(lambda x: (x + 1)[1:].T if TRIGGER else x + 1)
+
+
 if __name__ == "__main__":
     main()
