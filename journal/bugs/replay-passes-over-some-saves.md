@@ -17,4 +17,4 @@ No fix has been tried. To copy them after the save would mend only the small one
 
 ## Still failing
 
-The two `replay_starts_from_the_save_of_...` in `tests/driver/recovery/cases_releases.py`.
+`replay_starts_from_the_save_of_a_view` and `replay_starts_from_the_save_of_a_sum_over_a_file`, in `tests/driver/recovery/cases_releases.py`.
