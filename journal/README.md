@@ -294,12 +294,17 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
+- [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
+- [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
 - [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
 - [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
+- [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
+- [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
+- [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md)
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
@@ -357,7 +362,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
 - [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
 - [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
-- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md). **Open.**
+- [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md)
 - [A cast to big-endian was ignored](bugs/cast-to-big-endian-is-ignored.md)
 - [A masked result that replaced its source was lost with a worker](bugs/mask-lost-with-its-replaced-source.md)
 - [Zeros from `nan_to_num` became NaN again](bugs/zeros-beneath-a-mask-became-nan.md)
@@ -365,7 +370,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
 - [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Partly fixed.**
 - [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
@@ -458,7 +463,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
+- [A save made a half-restored store pass for whole](bugs/save-made-a-partial-copy-pass-for-whole.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
+- [An error's advice made a pair of disks give an older version](bugs/advice-emptied-the-newer-of-a-pair.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [An uncounted entry stood for a missing one](bugs/uncounted-entry-stood-for-a-missing-one.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
@@ -514,6 +521,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
+- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
@@ -609,6 +617,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A package's option fell back to its default if its setter made a lock](bugs/option-taken-for-a-note.md)
 - [pandas does not replace a single time of ours](bugs/pandas-does-not-replace-a-time.md)
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
+- [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
+- [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -744,6 +754,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
 - [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
+- [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
+- [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
+- [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
@@ -802,9 +815,17 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
+- [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
+- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
+- [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
+- [New records used up the room that `rm` needs](bugs/new-records-used-up-the-ballast.md)
+- [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md)
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
+- [One slow disk made a save and a repair change the roster in turns](bugs/slow-disk-changed-the-roster-for-ever.md)
+- [`skerry up` took another's cluster for its own](bugs/up-took-anothers-cluster-for-its-own.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)

@@ -16,7 +16,7 @@ import numpy as np
 import xarray
 from xarray.core import duck_array_ops, indexing
 
-from skerry.api import masked, times, trends
+from skerry.api import at_once, masked, times, trends
 from skerry.api.array import Array, caller
 from skerry.api.black_boxes import place_by_place
 from skerry.api.calls import operation
@@ -186,7 +186,9 @@ wraps("xarray.core.variable:Variable.quantile")(setting(dask_mode, "allowed"))
 def _from_dask(x: Any, mesh: Any) -> Any:
     if mesh is None or not is_dasks(getattr(x, "_data", None)):
         return x
-    computed = x.compute()
+    if mesh.dry_run and type(x._data._meta) is np.ndarray and x.dtype.kind in "biufc":
+        return x.chunk(x.chunks, **_on(mesh))
+    computed = x.copy(deep=False, data=at_once.computed(x._data, mesh))
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
 
 
@@ -482,9 +484,15 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     return _beside_operands(original, condition, x, y)
 
 
-@wraps("xarray.core.duck_array_ops:as_shared_dtype", "xarray.core.common:_full_like_variable")
+@wraps(
+    "xarray.core.duck_array_ops:as_shared_dtype",
+    "xarray.core.common:_full_like_variable",
+    "xarray:Dataset._integrate_one",
+    "xarray.structure.alignment:reindex_variables",
+    "xarray.computation.computation:_calc_idxminmax",
+)
 def _beside_operands(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-    """These make arrays of scalars and name no device, so those would go to the default mesh."""
+    """These make arrays and name no device, so those would go to the default mesh."""
     beside = setting(entered_here, (*entered_here.get(), mesh_of(args, kwargs)))
     made = beside(original, *args, **kwargs)
     is_alike = isinstance(made, xarray.Variable) and isinstance(made._data, Array)
