@@ -18,7 +18,7 @@ Any write call used to make a new file the function's own. Now, unless it has st
 The cost is a refusal if C makes a scratch file and later edits only a part of it, and Python reads it.
 
 Since Linux 5.13, `fanotify` does tell any account whether a change was its own process's (system/own_changes.py). Once a file looks like scratch, the worker watches its folder, and must itself have made each later version.
-That refuses a file which is rewritten by a program that an earlier block started. It costs one more read of `/proc` for each block, which was not timed.
+That refuses a file which is rewritten by a program that an earlier block started.
 
 ## Failed attempts
 

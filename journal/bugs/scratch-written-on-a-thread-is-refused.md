@@ -12,7 +12,7 @@ A function whose own thread wrote a NetCDF scratch file was told that the file h
 ## Fix
 
 To count the whole process's bytes would count the worker's own writes too, and so let [a rewritten input pass for scratch](file-rewritten-during-every-block.md).
-So they count only while `fanotify` tells who makes each later version. Where the kernel lacks that, the function is still refused.
+I tried that for the first version alone, and took it out for the same reason. Now such a file is scratch only if `fanotify` says that this process has written it again, and made each later version. Where the kernel lacks that, or each of several reads writes it only once, the function is still refused.
 
 My first forms began to watch only after a block, and so allowed it one version. But one call can be of many small chunks, so they still refused it. The watch now begins at the first opening.
 

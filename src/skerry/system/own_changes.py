@@ -38,11 +38,13 @@ class OwnChanges:
             self._met[path] = version, folder, self._count
         return version != earlier and folder == where and self._latest.get(name, 0) <= count
 
-    def only_others_write(self, path: str) -> bool:
+    def has_written(self, path: str, ourselves: bool = True) -> bool:
         """Since it was first asked about. What is written through a map is not reported."""
         self._read()
-        name = os.path.basename(os.path.realpath(path))
-        return path in self and (name, False) in self._writers and (name, True) not in self._writers
+        return (os.path.basename(os.path.realpath(path)), ourselves) in self._writers
+
+    def only_others_write(self, path: str) -> bool:
+        return self.has_written(path, False) and not self.has_written(path) and path in self
 
     def _watch(self, folder: str) -> bool:
         if self._descriptor < 0:

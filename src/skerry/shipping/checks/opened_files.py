@@ -123,14 +123,12 @@ class _Block:
     has_connected: bool = False
     has_started: bool = False  # another process
     written: int = 0  # bytes, by its own thread
-    written_by_all: int = 0  # by all threads, the worker's own among them
 
     def may_have_made(self, path: str) -> bool:
         size = 0
         with contextlib.suppress(OSError):  # It may have holes.
             size = min((status := os.stat(path)).st_size, 512 * status.st_blocks)
-        written = self.written_by_all if path in self.own_changes else self.written
-        return self.has_started or (written >= max(1, size) and path not in self.by_others)
+        return self.has_started or (self.written >= max(1, size) and path not in self.by_others)
 
     def may_have_edited(self, path: str) -> bool:
         return self.has_started or not self.own_changes.only_others_write(path)
@@ -168,6 +166,7 @@ class Opener:
         self._versions: dict[str, _Version] = {}
         self._written, self._updated, self._reopened = dict[str, int](), set[str](), set[str]()
         self._made: dict[str, _Stamp] = {}  # as a block has left each
+        self._unsure: dict[str, int] = {}  # found, unless another thread proves to write them
         self._found, self._inodes = dict[str, int](), dict[str, int]()
         self._has_unnamed, self._own_changes = False, OwnChanges()
         self._in_python = set[tuple[int, int, bool]]()  # files, reads, and if another thread read
@@ -183,7 +182,8 @@ class Opener:
             self._has_unnamed,
             self._written,
             {path: _Stamp.of(path)[:] for path in self._made},
-            self._found,
+            {x: when for x, when in self._unsure.items() if not self._own_changes.has_written(x)}
+            | self._found,
             sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
             outdated,
@@ -195,7 +195,8 @@ class Opener:
         if "memory_map" in attributes_of("pyarrow"):
             _have_arrow_report_maps()
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
-        all_before, before = count_of_calls("self"), count_of_calls("thread-self")
+        by_all = count_of_calls("self").reads if may_trace else 0
+        before = count_of_calls("thread-self")
         _running[threading.get_ident()] = block = _Block(self._versions, self._own_changes, since)
         try:
             results = function(*operands)
@@ -203,12 +204,11 @@ class Opener:
             _running.pop(threading.get_ident(), None)
         if not (may_trace or block.opened):
             return results
-        after, all_after = count_of_calls("thread-self"), count_of_calls("self")
-        by_us, by_all = after.reads - before.reads, all_after.reads - all_before.reads
+        after = count_of_calls("thread-self")
+        by_us, by_all = after.reads - before.reads, count_of_calls("self").reads - by_all
         counts = len(block.opened), max(0, by_us - 1), by_all > by_us + 2
         self._has_unnamed |= block.has_connected
         block.written = after.written - before.written
-        block.written_by_all = all_after.written - all_before.written
         if may_trace and any(counts[1:]) and not (counts in self._in_python or self._has_unnamed):
             again = functools.partial(_repeats_afresh, function, operands, results)
             trace = traced(again, _PATIENCE + 2 * (time.monotonic() - began))
@@ -241,7 +241,11 @@ class Opener:
             elif met.is_since(block.since) and block.may_have_made(path):
                 self._made[path] = left
             elif self._made.get(path) != met:
-                self._found[path] = met.changed if path in block.stamps else 0
+                is_watched = path in self._own_changes and path not in block.by_others
+                found = self._unsure if is_watched and met.is_since(block.since) else self._found
+                found[path] = met.changed if path in block.stamps else 0
+                if found is self._unsure:
+                    self._made[path] = left
             if path in block.reopened:
                 self._reopened.add(path)
             self._paths[path] = self._paths.get(path) or not is_written
