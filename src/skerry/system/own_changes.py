@@ -23,28 +23,37 @@ class OwnChanges:
         self._latest: dict[str, int] = {}  # the count after the last, by a file's own name
         self._writers = set[tuple[str, bool]]()  # a file's own name, and if it was this process
         self._met: dict[str, tuple[object, str, int]] = {}  # a path's version, folder and count
+        self.rewritten = set[str]()  # paths that this process has changed after they were met
 
     def __contains__(self, path: str) -> bool:
         """Whether the kernel will tell who makes its next version."""
         return path in self._met
 
-    def is_anothers(self, path: str, version: object) -> bool:
-        """Whether another process is known to have changed it since this was last asked."""
+    def is_anothers(self, path: str, version: object, began: int) -> bool:
+        """Whether another process is known to have changed it since this was last asked. It is
+        `rewritten` if this one has, and after its `count` was `began`."""
         folder, name = os.path.split(os.path.realpath(path))
         is_watched = self._watch(folder)
         self._read()
         earlier, where, count = self._met.pop(path, (version, folder, 0))
         if is_watched:
             self._met[path] = version, folder, self._count
-        return version != earlier and folder == where and self._latest.get(name, 0) <= count
+        if version == earlier or folder != where:
+            return False
+        if (latest := self._latest.get(name, 0)) > max(count, began):
+            self.rewritten.add(path)
+        return latest <= count
 
-    def has_written(self, path: str, ourselves: bool = True) -> bool:
-        """Since it was first asked about. What is written through a map is not reported."""
-        self._read()
-        return (os.path.basename(os.path.realpath(path)), ourselves) in self._writers
+    def count(self) -> int:
+        if self._met:
+            self._read()
+        return self._count
 
     def only_others_write(self, path: str) -> bool:
-        return self.has_written(path, False) and not self.has_written(path) and path in self
+        """Since it was first asked about. What is written through a map is not reported."""
+        self._read()
+        name = os.path.basename(os.path.realpath(path))
+        return path in self and (name, False) in self._writers and (name, True) not in self._writers
 
     def _watch(self, folder: str) -> bool:
         if self._descriptor < 0:

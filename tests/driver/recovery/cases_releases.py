@@ -10,7 +10,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 DATA = np.arange(500 * 2000.0).reshape(500, 2000)
 

@@ -115,6 +115,7 @@ class _Block:
     versions: dict[str, _Version]  # They are shared by all of an application's blocks.
     own_changes: OwnChanges  # So are these.
     since: int
+    earlier_changes: int  # the count of `own_changes` by then
     opened: dict[str, int] = field(default_factory=dict)  # with the flags of all its opens
     stamps: dict[str, _Stamp] = field(default_factory=dict)  # at the first open that found each
     reopened: set[str] = field(default_factory=set)  # in another version
@@ -143,7 +144,11 @@ class _Block:
         if (stamp := _Stamp.of(path)).changed or flags & os.O_CREAT:
             self.stamps.setdefault(path, stamp)
         may_be_own = (flags & os.O_RDWR or stamp.is_since(self.since)) and os.path.isfile(path)
-        if may_be_own and not self.has_started and self.own_changes.is_anothers(path, stamp):
+        if (
+            may_be_own
+            and not self.has_started
+            and self.own_changes.is_anothers(path, stamp, self.earlier_changes)
+        ):
             self.by_others.add(path)
         if path not in self.versions:
             self.versions[path] = _Version.of(path, len(self.versions) < _MOST_CHECKSUMMED)
@@ -182,7 +187,7 @@ class Opener:
             self._has_unnamed,
             self._written,
             {path: _Stamp.of(path)[:] for path in self._made},
-            {x: when for x, when in self._unsure.items() if not self._own_changes.has_written(x)}
+            {x: when for x, when in self._unsure.items() if x not in self._own_changes.rewritten}
             | self._found,
             sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
@@ -197,7 +202,8 @@ class Opener:
         since, began = time.clock_gettime_ns(_CLOCK_OF_FILES), time.monotonic()
         by_all = count_of_calls("self").reads if may_trace else 0
         before = count_of_calls("thread-self")
-        _running[threading.get_ident()] = block = _Block(self._versions, self._own_changes, since)
+        block = _Block(self._versions, self._own_changes, since, self._own_changes.count())
+        _running[threading.get_ident()] = block
         try:
             results = function(*operands)
         finally:
@@ -245,7 +251,7 @@ class Opener:
                 found = self._unsure if is_watched and met.is_since(block.since) else self._found
                 found[path] = met.changed if path in block.stamps else 0
                 if found is self._unsure:
-                    self._made[path] = left
+                    self._made[path] = met
             if path in block.reopened:
                 self._reopened.add(path)
             self._paths[path] = self._paths.get(path) or not is_written
