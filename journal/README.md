@@ -606,6 +606,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
 - [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
 - [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
+- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Open.**
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
