@@ -294,12 +294,17 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
+- [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
+- [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
 - [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
 - [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
+- [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
+- [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
+- [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md)
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
@@ -377,6 +382,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
+- [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
+- [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
 - [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
@@ -448,12 +456,15 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
+- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
 - [A Dask array lost its mask, or was cut to the dtype that it declared](bugs/chunks-that-dask-misdescribes.md)
 - [`verify` passed a link to an old version](bugs/verify-passed-an-old-link.md)
+- [A save made a half-restored store pass for whole](bugs/save-made-a-partial-copy-pass-for-whole.md)
 - [A folder that was once served hid a later save of 444eece](bugs/served-folder-hid-a-later-save.md)
+- [An error's advice made a pair of disks give an older version](bugs/advice-emptied-the-newer-of-a-pair.md)
 - [A weighted choice depended on the mesh](bugs/weighted-choice-by-mesh.md)
 - [An uncounted entry stood for a missing one](bugs/uncounted-entry-stood-for-a-missing-one.md)
 - [The stored zeros of a diagonal matrix hid NaN](bugs/zeros-of-a-diagonal-hid-nan.md)
@@ -509,6 +520,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
+- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
@@ -742,6 +754,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A cancellation after `local_map` makes the next save end the mesh](bugs/cancel-after-local-map.md)
 - [Ctrl-C in a finaliser or at xarray's lock left a worker unfit](bugs/cancel-cut-short-a-tidying.md)
 - [On Python 3.14, Ctrl-C could leave a lock held](bugs/ctrl-c-kept-a-lock-on-python-3-14.md)
+- [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
+- [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
+- [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
@@ -800,9 +815,17 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
+- [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
+- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
+- [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
+- [New records used up the room that `rm` needs](bugs/new-records-used-up-the-ballast.md)
+- [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md)
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
 - [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
+- [One slow disk made a save and a repair change the roster in turns](bugs/slow-disk-changed-the-roster-for-ever.md)
+- [`skerry up` took another's cluster for its own](bugs/up-took-anothers-cluster-for-its-own.md)
 - [Two of xclim's functions were refused](bugs/xclims-functions-were-refused.md).
 - [Workers lacked the script's keys, and its right to write a draft](bugs/workers-lack-the-scripts-rights.md)
 - [A named Slurm job outlived its driver](bugs/named-job-outlives-its-driver.md)
@@ -865,6 +888,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Failure of the controllers prolog passes for a cancellation](bugs/failure-of-the-controllers-prolog-passes-for-a-cancellation.md). **Open.**
 - [One failed import had every later function refused](bugs/failed-import-refused-functions.md)
 - [Explained job loads the old version of what it has just saved](bugs/explained-job-loads-the-old-version-of-what-it-has-just-saved.md)
+- [An explained job opens the array that it has replaced](bugs/explained-job-opens-the-old-array.md). **Open.**
 - [A dry run skipped reads that end a batch](bugs/dry-run-skipped-small-reads.md)
 - [Dry run gives figures as exact that the real run does not have](bugs/dry-run-gives-figures-as-exact-that-the-real-run-does-not-have.md)
 - [Driver suspended past its time limit loses its mesh](bugs/driver-suspended-past-its-time-limit-loses-its-mesh.md)

@@ -30,7 +30,7 @@ from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import leases, trees
 from skerry.system.watchdog import comes_true
 from tests.io.formats.cases_files import dataset, noise, s3_server, stored
-from tests.support.cases import case, known_bug, main
+from tests.support.cases import Skipped, case, known_bug, main
 
 
 @case("hang", seconds=90)
@@ -222,10 +222,8 @@ def a_delayed_netcdf_write_can_be_explained_and_then_made():
             assert (xr.load_dataset(engine, engine=engine).sst == 1).all()
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write():
-    """Cause: that cannot be told from a file that has been written over."""
     lat = noise(4, 5)
     with sk.Mesh(1):
         ours = dataset(sst=sk.ones((4, 5)), lat=sk.asarray(lat)).set_coords("lat")
@@ -370,14 +368,15 @@ def a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises():
             thaw.set()
 
 
-@known_bug
 @case("promise", seconds=60)
 def exactly_one_chunk_can_be_assigned_to_a_zarr_array():
-    """Cause: zarr 3.1 hands such a value to its codecs as it is, and they need NumPy's."""
+    """zarr 3.1 hands such a value to its codecs as it is, and they need NumPy's."""
     array = zarr.create_array("ocean.zarr", data=np.ones((4, 5)), chunks=(2, 5))
     with sk.Mesh(1), contextlib.suppress(TypeError):
         array[:2] = sk.full((2, 5), 2.0)
     assert array[:, 0].tolist() == [2, 2, 1, 1], "the assignment raised TypeError"
+    if not zarr.__version__.startswith("3.1."):
+        raise Skipped("this zarr has mended it")
 
 
 def leave_lease(store, **told):
@@ -540,6 +539,17 @@ def a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_ag
             (failed := client.compute(later.persist())).result()
         later.compute()
         failed.release()
+
+
+@case("lost")
+def zarr_array_can_be_assigned_its_own_flipped_values():
+    """P55, and packages.md, which lists `z[...] = x` as a way to write."""
+    values = np.arange(4000.0).reshape(40, 100)
+    z = zarr.create_array("sst.zarr", data=values, chunks=(1, 100))
+    with sk.Mesh(2):
+        flipped = sk.open_zarr(z)[::-1]
+        z[...] = flipped
+    np.testing.assert_array_equal(z[...], values[::-1])
 
 
 if __name__ == "__main__":

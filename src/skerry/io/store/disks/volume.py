@@ -208,6 +208,7 @@ class Folder(Tree):
             try:
                 if turn and not os.path.lexists(self._root / key):
                     self._put_by_spare()  # A new record keeps its inode, so it may not have this.
+                    self._put_by(_LEAST_BALLAST // 2)  # Nor the room that a removal needs.
                 self.create(draft, data)
                 self._rename(draft, key)
             except OSError:
@@ -267,9 +268,11 @@ class Folder(Tree):
                 pass
             return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
-    def mark_as_original(self, key: str) -> None:
+    def mark(self, key: str, is_original: bool) -> None:
         with contextlib.suppress(OSError), self._entry(key) as (folder, name):
-            os.utime(name, dir_fd=folder, follow_symlinks=False)
+            earlier = os.lstat(name, dir_fd=folder).st_mtime - 2
+            times = None if is_original else (earlier, earlier)
+            os.utime(name, times, dir_fd=folder, follow_symlinks=False)
 
     def is_original(self, key: str) -> bool:
         """A copy may keep a file's date, but has another time of change."""
