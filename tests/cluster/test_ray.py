@@ -25,6 +25,7 @@ from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.protocol import Machine, NodeCall, NodeStatus, Request, Waiting
 from skerry.net import tls
 from skerry.node import ray_keys
+from skerry.node.membership import quiet_home
 from skerry.tools import cli
 from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
@@ -320,7 +321,8 @@ def test_a_ray_cluster_that_the_user_already_has(options, thorough):
         patch.setenv("RAY_AUTH_TOKEN", os.urandom(16).hex())
         words += f"--temp-dir={folder}", "--object-store-memory=90000000", "--disable-usage-stats"
         words += f"--min-worker-port={port + 1}", f"--max-worker-port={port + 99}"
-        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as head:
+        variables = os.environ | quiet_home(Path(folder))
+        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True, env=variables) as head:
             try:
                 next(line for line in head.stdout if "--block" in line)
                 with sk.Mesh((2, 2), cluster=f"127.0.0.1:{port}", **options) as mesh:

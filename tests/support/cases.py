@@ -15,9 +15,11 @@ A case that consults `TRIGGER` leaves its trigger out under `CONTROL=1`, and mus
 pytest collects them without importing their file; see `tests.support.collecting`.
 """
 
+import ctypes
 import faulthandler
 import os
 import signal
+import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -51,6 +53,12 @@ def case(kind: str, seconds: float = 120, *, measured: bool = False, long: bool 
 def known_bug(function):
     """Mark a case as expected to fail."""
     return function
+
+
+def own_network(*commands):
+    script = "; ".join(["ip link set lo up", *commands])
+    if ctypes.CDLL(None).unshare(0x40000000) or subprocess.run(["sh", "-ec", script]).returncode:
+        raise Skipped("it needs a network namespace of its own, with ip and tc")
 
 
 def main() -> None:

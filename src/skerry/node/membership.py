@@ -3,6 +3,7 @@
 import os
 import secrets
 import shutil
+import site
 import socket
 import subprocess
 import sys
@@ -72,8 +73,9 @@ class Membership:
     def _start(self) -> None:
         config = self._config
         self._keys = ray_keys.write(self._key, config.address, self._folder)
+        home = quiet_home(self._folder)
         ray = [sys.executable, "-P", "-m", "ray.scripts.scripts"]
-        self._processes.append(self._run([*ray, *self._ray_arguments()]))
+        self._processes.append(self._run([*ray, *self._ray_arguments()], **home))
         if self.head is None:
             ports = (str(config.ports[p]) for p in (Port.RAY_HEAD, Port.RAYLET, Port.GATEWAY))
             gateway = python_command("skerry.node.run_gateway", config.address, *ports)
@@ -141,7 +143,7 @@ class Membership:
             self._arrival.close()
         self._arrival = None
 
-    def _run(self, command: list[str]) -> subprocess.Popen[bytes]:
+    def _run(self, command: list[str], **variables: str) -> subprocess.Popen[bytes]:
         """Ray imports from the current folder, so that must be one where nobody else can write."""
         with self._log.open("ab") as log:
             return subprocess.Popen(
@@ -150,7 +152,7 @@ class Membership:
                 stdout=log,
                 stderr=log,
                 cwd="/",
-                env=self._environment(),
+                env=self._environment() | variables,
                 preexec_fn=end_with_parent,
             )
 
@@ -211,6 +213,13 @@ class Membership:
         else:
             role = ["--head", f"--port={ports[0]}", "--include-dashboard=false", "--no-monitor"]
         return ["start", "--block", *role, *(f"--{key}={value}" for key, value in options.items())]
+
+
+def quiet_home(folder: Path) -> dict[str, str]:
+    """Variables for Ray. Even with no usage statistics, its head calls three clouds' metadata
+    services, unless it finds this file in its home."""
+    (folder / "ray_bootstrap_config.yaml").write_text("{}")
+    return {"HOME": str(folder), "PYTHONUSERBASE": site.getuserbase()}
 
 
 def _short_temporary() -> str:

@@ -27,7 +27,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, main, own_network
 from tests.support.processes import runs
 
 ROWS = (sk.Shard(0),)
@@ -67,12 +67,6 @@ def once_there_is(path, act):
         act()
 
     threading.Thread(target=watch, daemon=True).start()
-
-
-def own_network(*commands):
-    script = "; ".join(["ip link set lo up", *commands])
-    if ctypes.CDLL(None).unshare(0x40000000) or subprocess.run(["sh", "-ec", script]).returncode:
-        raise Skipped("it needs a network namespace of its own, with ip and tc")
 
 
 @contextlib.contextmanager
