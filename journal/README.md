@@ -175,6 +175,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Leads from trying the fixes](leads/from-the-fixes.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [The tests with no pins, on conda-forge's Python](with-no-pins.md)
+- [Where the pages disagreed](disagreements.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -756,6 +757,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
 - [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
 - [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
+- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md). **Open.**
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)

@@ -9,6 +9,11 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | a6755d27, 64af08a2 | `tests/plan/test_limit.py` no longer warms its mesh, and takes earlier imports out of the allowance | Each of 146 workloads, run once on a new mesh, took at most 12.2 MiB undeclared, of 24 |
 | 3ba262f2 | `tests/ops/test_spectra.py` allows 40 roundings, or else twice LAPACK's error on the same matrix, up to 64 | A flat 40 failed for one matrix, of ones: our factor is off by 43.5, and LAPACK's by 30 |
 | d251a443, 343885ef, 5a8a96c9, 619df45d, d3f132ec | `describe` in other dtypes, stations and profiles at full size, a transposed shape, `interpn`'s default fill, and a consolidated read | All pass. SciPy itself raises for NaN among integers on a descending grid, so that one combination is left out |
+| e677035c | With `--thorough`, `test_blows.py` deals every blow with and without successors | All pass. With successors it accepts the lost machines or all, and `test_successors.py` demands the first |
+| f7398aac | `test_checkpoints_come_no_oftener_than_their_cost_allows`, with `--thorough` | It passes. A first try by the wall clock failed, since the mesh counts its work in ticks of a second |
+| 59ee7e5b | Slurm's lanes are asked for successors and false alarms again | The guess that they needed a spare was wrong. With none, seed 12254 and only those two faults, three of each, gave 3 successors and 5 false alarms |
+| acb12dc4 | The history excuses `verify` for a leased version only if the disks do not all have it as the current one | Seed 12182, on stand-ins with four such faults, had no violation |
+| 796e8a7c, 7b186449, f6dcd02c | `benchmarks/hard_faults.py` has `rack_lost_saves_by_default` and `rack_lost_voters_by_default` | Both miss their targets: 7 of 20 saves raise after two disks of six go, and a save is refused with three voters of seven off. P5 and P47 promise neither, and no value was wrong |
 
 ## Faults that now have cases
 
@@ -20,23 +25,21 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | c038ea77 | A driver that is suspended past its time limit | K57 |
 | e93c8f9f | A successor whose save was replaced | K59 |
 | bd02f94d, 967aa5ea | A load with no pin | K7 |
-| 89fb8b58, f4b47c18 | The default `memory_limit` ignores `ulimit -d` | [Open](bugs/default-limit-ignores-a-cap.md) |
+| 89fb8b58, f4b47c18 | The default `memory_limit` ignores `ulimit -d` | [Fixed](bugs/default-limit-ignores-a-cap.md) |
 | b24653d9 | `x + x.T` on 2 by 8 takes 2.02 shards | [Open](bugs/moves-that-still-hold-two-shards.md) |
 | 4a7d9828 | Forwarding moves bytes twice | K72 |
 | 4029aeb5 | Disks of a copied store | K3 |
 | 860faffc, 4c4ced3f | A half-abandoned save; a file that two workers keep | K53, K13 |
+| 666e0b3b | The `resume` lane has its disks of 160 MB again, and checkpoints fill them | [Open](bugs/checkpoints-fill-a-small-store.md) |
+| 901a15c9, 79f9b66d, ed5f33ef | The default audit passes over blocks of over 20 s | [Open](bugs/slow-block-is-not-audited.md) |
 
-## Still loosened
+## Not put back
 
-- 666e0b3b: the disks of the `resume` lane have 1 GB, and not 160 MB.
-- 901a15c9, 79f9b66d, ed5f33ef: the default audit passes over blocks of over 20 s.
-- 59ee7e5b: Slurm's lanes are asked for no successor.
-- 796e8a7c, 7b186449, f6dcd02c: `benchmarks/hard_faults.py` lacks its two scenarios with default settings.
-- eacad1c3, 3e1ea8cc: operands of up to 1 GiB may be gathered.
-- 444eece0: the main job spills more than it did. See K74 in [the verdicts](verdicts.md).
-- 237e3f0a: `sk.explain` gives up after Icechunk has been used.
-- e677035c, f7398aac: `test_blows.py` deals only some blows both ways, and does not bound the number of checkpoints.
-- acb12dc4: the history excuses `verify` for any version that has a lease.
+These three changed the library, and not a test's limits.
+
+- eacad1c3, 3e1ea8cc: an operation with no other plan may gather 1 GiB, where P19 says 64 MiB. P173 promises that it works, so the old bound would stop programs that are right. It has no case. See K63 in [the verdicts](verdicts.md).
+- 444eece0: the main job was said to spill more. One run of each gave 15.0 ensembles against 14.5, and no test bounds that. See K74.
+- 237e3f0a: `sk.explain` raises after Icechunk has been used, and docs/explain.md says to use the command. It has no case. See K85.
 
 ## Changed since 444eece, after a failure
 
@@ -53,3 +56,17 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | `test_the_panels_of_a_group_by_are_sent_straight_from_the_file` | [A partly wanted chunk now counts once more](bugs/huge-chunk-copied-more-often.md), so its job was refused | Its limit has grown by that one chunk |
 | `emptied_disk_is_refilled_while_another_machine_restarts` | With three tasks to a core, 18 of 169 files were not copied in its 25 s. Six more runs under load took 8 to 18 s | It runs in the quiet stage, with the same limit |
 | `test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while` | Once, under such load on Python 3.14, its disk was given no files. The cause is unknown: a slow start, a slow vote and the choice of homes do not give that | It now says why the disk was left out |
+| `test_a_hard_spectrum_is_as_accurate_as_lapacks`, and the other tests of `svd` | With NumPy 2.5.5, LAPACK's own values are 65 roundings from the true ones if it finds vectors too, and 12 if not | The same bound, against the second. It has had no second reader |
+| `test_gaps_are_treated_as_they_are_in_numpys_arrays` | SciPy 1.18 gives singles' p-values as singles, so a tiny one is zero | It must have SciPy's dtype and value, relatively. It has had no second reader |
+| `test_a_member_cannot_run_code_as_another`, `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | conda-forge's Python lacks `os.pidfd_open`, and 3.14 does not fork a pool | They use our own call, and ask for a fork. Their assertions are the same |
+
+## A second reading
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `test_time_limit.py`, cb562148 | As strict. The old test makes the same two assertions on the same times, with the status's new fields, and one test is new |
+| `cases_held_saves.py`, up to f56f3432 | As strict. Marks went, cases came, and no assertion or timing changed. Its first case takes 0.6 s to be enough for the other script to begin its save, so a starved machine could fail it wrongly |
+| `cases_copies_and_logs.py` and `cases_resume_names.py`, since 682b5826 | As strict. Eleven marks went, and two docstrings follow renamed functions |
+| 03a429b9, which tried a marked case twelve times | Stricter, as all twelve had to pass. It was not steered, but at one escape in three it would pass by chance once in 500,000 runs. f56f3432 fixed the bug, and replaced the loop by a test that has no race |

@@ -1145,3 +1145,13 @@ All runs shared five busy cores, and took two to five minutes. "Extended" is the
 | 94108 | `tests/chaos` | s3 | Three paths were unreached |
 
 Not checked: Slurm, MPI and racks.
+
+## As the loosened checks were put back
+
+A model ran these on four cores that it shared with other tests. See [the loosened tests](loosened-tests.md).
+
+| Seed | What ran | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 12115 | The campaign's `resume`, for up to 4 minutes, with disks of 160 MB | 642 | 10 | `never_hangs`: [repair had no room](bugs/checkpoints-fill-a-small-store.md). `unreached`: one kind of call |
+| 12254 | The campaign's `slurm`, with only `suspect_falsely` and `wake_beside_successor` | 320 | 6 | `unreached`: four kinds of call, in so short a run. Both paths of recovery were reached |
+| 12182 | The history's `standins`, for 2 minutes, with only `damaged_disk` and `lost_manifests` for machines | 424 | 36 | None |

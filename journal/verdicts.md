@@ -37,21 +37,21 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K30 | Impossible | Ray's secret is the right to run code on Ray |
 | K31 | Impossible | Whoever can alter the scheduler's traffic can start any program as the user. The want of forward secrecy between workers has no verdict |
 | K32 | Fixed | `reader_goes_on_fetching_a_version_that_is_no_longer_shared` |
-| K33 | **No verdict** | A colleague who can write on the way to a store can lead its path to another of your folders |
-| K34 | **No verdict** | With a Zarr store object of the user's own class, the path is checked only just before each write, so a colleague who swaps in a link can outrun the check |
+| K33 | Impossible | By reading only. Whoever may rename in a folder decides what a path through it means, and nothing tells their renaming from yours. `mode="w"` is asked to delete what is in the store. Links to where they cannot write are refused, and docs/security.md states the rest |
+| K34 | Impossible, but by refusing such stores | By reading only. A store of your own class is given a key, and opens the path itself, so it cannot be held to a folder that we have open. Paths and zarr's `LocalStore` are: `workers_do_not_write_through_a_link_in_the_draft` |
 | K35 | A stated limit | docs/security.md and P63 say so. The token only lets one look, and TLS for a browser would be a feature |
 | K36 | Fixed | `a_write_to_a_file_that_hangs_in_a_folder_that_answers_raises` |
 | K37 | **Partly open** | `trial_in_one_long_call_to_c_hides_a_dead_worker` |
 | K38 | Fixed | `tracing_a_function_that_starts_a_program_leaves_a_stuck_process` |
 | K39 | Fixed | `a_function_is_called_about_once_a_chunk_with_no_spill` |
 | K40 | Impossible | A long queue or a slow function cannot be told from an endless one. `queue_timeout` limits the first |
-| K41 | **No verdict** | A Slurm controller that was killed forgot its last job and gave the number out again |
+| K41 | Fixed | `mesh_whose_job_was_forgotten_cancels_the_users_next_job`. Draining a node is Slurm's doing, and a mesh then queues until its `queue_timeout`, as P88 says. That part was not tried again |
 | K42 | **Open** | `a_damaged_coordinate_does_not_end_the_script_that_opens_it` |
 | K43 | Fixed | `damage_to_spill_during_a_sort_fails_the_whole_mesh` |
-| K44 | **Open** | `audit_of_a_function_that_exits_ends_the_script` |
-| K45 | **No verdict** | With `RLIMIT_DATA` 300 MiB above the limit, a sound NetCDF chunk of 200 MiB ends the mesh |
+| K44 | **Partly open** | `audit_of_a_function_that_exits_ends_the_script` passes. [An exit in compiled code](bugs/audit-of-a-function-that-exits-ends-the-script.md) does not |
+| K45 | Not reproduced | Tried at d3b1a16e, with one zlib chunk of 200 MiB, and `ulimit -d` 150 and 300 MiB above the limit. At 1 GiB the sum was right. At 640 MiB it raised `PlanError`, and the mesh went on |
 | K46 | Impossible | HDF5 does so without Skerry, in calls that do not pass through it |
-| K47 | **No verdict** | h5py and netCDF4 do so without Skerry. A tester met two more crashes in netCDF4's read |
+| K47 | Impossible | Both crashes are in other libraries, in the script's own process, and happen without Skerry. At d3b1a16e, 60 openings of a file with strings, beside an open handle, crashed neither way. h5py's was not tried again |
 | K48 | Fixed | `a_program_that_fits_in_21_mb_is_refused_in_27`, `more_memory_refuses_a_program_that_loads_a_save` |
 | K49 | **Open** | `restarting_racks_in_turn_stops_loads` |
 | K50 | Fixed | `one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk` |
@@ -72,7 +72,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K65 | Fixed | `interpolation_by_scipy_keeps_to_the_limit` |
 | K66 | Fixed | `values_can_be_assigned_at_two_points_of_a_spilled_array` |
 | K67 | Fixed | `qr_of_a_wide_block_stays_within_a_tiny_limit` |
-| K68 | **Open** | `huge_chunks_in_fortran_order_stay_within_the_limit` |
+| K68 | Fixed | `huge_chunks_in_fortran_order_stay_within_the_limit` |
 | K69 | **Open** | `a_large_chunk_is_refused_under_a_tiny_limit` |
 | K70 | Not reproduced | The seed fails only with two private thresholds. Sixteen public variants held |
 | K71 | **Open** | `a_product_computes_a_formula_of_maps_with_long_rows_about_once` |
@@ -80,14 +80,14 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K73 | **Open** | `lagged_products_send_several_times_what_one_move_would`. The same four are still over their bounds. A fifth passed the benchmark's time limit on busy cores, and has no figure |
 | K74 | Breaks no promise | The whole job at 32x8x362x360, on 2 by 2 with half a shard, spilled 15.0 ensembles, and 14.5 at 1df7273. The first to be spilled is now the loaded input. Each ran once, on busy cores, so the times say nothing |
 | K75 | **Open** | `a_delayed_write_that_was_killed_as_it_cleared_a_store_can_be_run_again`, `a_script_that_was_killed_elsewhere_as_it_deleted_metadata_blocks_nobody` |
-| K76 | **Open** | `exactly_one_chunk_can_be_assigned_to_a_zarr_array` |
+| K76 | Fixed | `exactly_one_chunk_can_be_assigned_to_a_zarr_array` |
 | K77 | Limit | By reading only: chunks are published one at a time, so a write that is cut off leaves each old or right, as P54 says. docs/data.md names the targets with no draft |
 | K78 | Fixed | `a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so` |
-| K79 | **Open** | `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` |
+| K79 | Fixed | `a_coordinate_that_an_append_has_filled_does_not_stop_a_delayed_write` |
 | K80 | **Open** | `a_delayed_write_that_succeeds_does_not_raise_the_error_of_a_persisted_one_again` |
 | K81 | Fixed | `ranks_may_take_turns_at_lines_with_two_collectives_each` |
 | K82 | **Open** | `magnitude_of_a_quantity_of_another_registry_can_be_used` |
-| K83 | **Open** | `a_data_array_on_another_mesh_than_the_default_can_be_filled` |
+| K83 | Fixed | `a_data_array_on_another_mesh_than_the_default_can_be_filled` |
 | K84 | Fixed | `arithmetic_raises_with_over_32_dimensions`, `case_when_raises_for_a_scalar_of_another_dtype`, `power_raises_for_exponents_that_where_leaves_out` |
 | K85 | A stated limit | It raises `PlanError`, and docs/explain.md says to use `skerry explain` |
 | K86 | **Open** | `a_warning_inside_the_map_of_pandas_names_the_script` |
@@ -104,16 +104,16 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | S11 | Fixed | `product_of_integers_by_group_wraps_where_flox_uses_floats` |
 | S12 | Not reproduced | `Timestamp` and `Period` give whole arrays, and `NA` raises |
 | S13 | Fixed | `new_values_do_not_get_the_scalar_coordinate_that_xarray_has_cached` |
-| S14 | **Open** | `a_join_of_two_views_holds_more_than_its_plan` |
+| S14 | Fixed | `a_join_of_two_views_holds_more_than_its_plan` |
 | S15 | Not reproduced | Five OpenBLAS kernels, all on one processor |
 | S16 | Fixed | `step_whose_audit_outlasts_its_job_is_tried_in_job_after_job` |
 | S17 | Not reproduced | A model tester tried it |
-| S18 | **Partly open** | `writes_to_a_streamed_array_take_ever_longer` |
-| S19 | **No verdict** | In two plays of two saves of one name, under heavy load, a wait of 45 s ran out |
-| S20 | **No verdict** | A test of the store ran out of its 240 s on Python 3.13. A recovery on Ray once waited 86 s |
-| S21 | **No verdict** | A probe gave up queueing after 30 s in a full cluster (seed 12252, reported as P21) |
-| S22 | **No verdict** | An agent or a pilot ended several times with no fault |
-| S23 | **No verdict** | A sound host was once taken for silent, at `deadline=2` with 16 workers to a core |
+| S18 | Fixed | `writes_to_a_streamed_array_take_ever_longer` |
+| S19 | Not reproduced | After d3b1a16e, two scripts each saved one name 40 times at once, on busy cores. None raised, and the slowest took 1.6 s |
+| S20 | Not reproduced | Ten of the twelve possible tests [passed eight times each](suspects-store.md) on 3.13, and [two recoveries on Ray](suspects-waiting.md) took 7 and 9 s. Those tries are from before 444eece |
+| S21 | Breaks no promise | By the record: 23 of 24 cores were booked, and the probe needed three. It raised at its own `queue_timeout`, as P88 says |
+| S22 | Not reproduced | The run for S23 had four agents, and lost none. The stopped drivers were not tried for their own sake, and no cause is known |
+| S23 | Not reproduced | After d3b1a16e, 16 workers on four stand-in machines shared one core with other tests, at `deadline=2`. They ran 3,392 turns in 150 s with no false alarm. It was one run |
 | S24 | Fixed | `checkpoint_before_a_time_limit_is_tried_only_once`, `mesh_whose_job_was_forgotten_cancels_the_users_next_job` |
-| S25 | **No verdict** | A header between two workers of one machine has an address to copy from, which nothing checks |
-| S26 | **No verdict** | P97 is not settled: beside one greedy person, another's save and load took 8.5 to 13.9 s against 1.0 |
+| S25 | Breaks no promise | By reading only. The sender is a worker of the same mesh and account, and the address is in its own memory. The length and the place to copy to are the receiver's, and an unmapped address raises `OSError` |
+| S26 | Breaks no promise | By reading only. P97 is about a server's links, calls and memory. In that run all shared five busy cores, and docs/own-disks.md excepts processors. It has not been timed with cores to spare |
