@@ -297,6 +297,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
 - [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
 - [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
+- [`dask.array.store` wrote over a file that it had yet to read](bugs/stored-over-its-open-source.md)
+- [Dask's part of a delayed write went into a colleague's store](bugs/dask-filled-a-template-in-place.md)
+- [`persist()` returned before a `Client` had read Dask's variable](bugs/persist-did-not-wait-for-a-client.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
@@ -383,6 +386,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay cannot start from the save of a view or of a partial sum](bugs/replay-passes-over-some-saves.md). **Open.**
 - [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
@@ -522,6 +526,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
+- [`sk.open_netcdf("link/../a.nc")` read another file](bugs/netcdf-path-through-a-link.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
@@ -619,6 +624,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
 - [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
 - [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
+- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Open.**
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -707,6 +713,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [`skerry run` waited for a task that kept submitting itself](bugs/run-waited-for-a-poller.md)
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [Opening remote NetCDF hung if fsspec's thread collected garbage of h5py's](bugs/collector-waits-for-h5py.md)
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
