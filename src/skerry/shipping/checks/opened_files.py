@@ -181,14 +181,14 @@ class Opener:
         outdated = [path for path, x in seen.items() if not x.holds_for(path)]
         for folder in list(filter(os.path.isdir, outdated)):
             outdated += seen[folder].come_or_gone(folder)
+        unproven = (x for x in self._unsure.items() if x[0] not in self._own_changes.rewritten)
         return Inputs(
             self._paths,
             [path for path, x in seen.items() if x.mark],
             self._has_unnamed,
             self._written,
             {path: _Stamp.of(path)[:] for path in self._made},
-            {x: when for x, when in self._unsure.items() if x not in self._own_changes.rewritten}
-            | self._found,
+            dict(sorted([*self._found.items(), *unproven])),
             sorted(self._updated),
             {path: x.checksum or x.mark for path, x in seen.items()},
             outdated,
