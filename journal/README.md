@@ -534,6 +534,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
 - [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
+- [A first import that only loads something is refused](bugs/first-import-that-loads-is-refused.md). **Open.**
+- [A method of Arrow's cannot be sent after a dry run](bugs/arrows-method-cannot-be-sent.md). **Open.**
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
 - [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
 - [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)

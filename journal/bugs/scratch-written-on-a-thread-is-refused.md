@@ -16,6 +16,8 @@ I tried that for the first version alone, and took it out for the same reason. N
 
 My first forms began to watch only after a block, and so allowed it one version. But one call can be of many small chunks, so they still refused it. The watch now begins at the first opening.
 
+A model tester found that the next form took a mere `touch` for such a rewriting, and so mixed two versions. Only a write counts now, and another process's overrules it. See `input_that_the_function_only_touches_has_one_version`. Events are known by a file's own name, so a thread's scratch is also refused if the function has such files in two folders.
+
 ## Tests
 
 `function_may_write_its_scratch_file_on_a_thread`, in `tests/shipping/cases_scratch.py`.

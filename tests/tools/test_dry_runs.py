@@ -231,6 +231,7 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
         "pa.output_stream(old).close()",
         "pa.create_memory_map(str(old), 1).close()",
         "pa.MemoryMappedFile.create(str(old), 1).close()",
+        "pa.memory_map(str(old)).create(str(old), 1).close()",
         "pa.memory_map(str(old), 'r+').write(b'.')",
         "pa.CompressedOutputStream(old, 'gzip').close()",
         "pa.ipc.read_message(table.schema.serialize()).serialize_to(old)",

@@ -201,7 +201,8 @@ def _is_immutable(owner: Any) -> bool:
 def _assign(owner: Any, name: str, new: Any) -> None:
     """A compiled class is changed as its own extension would, which special methods do not heed."""
     if _is_immutable(owner):
-        gc.get_referents(vars(owner))[0][name] = new
+        own = gc.get_referents(vars(owner))[0]
+        own[name] = staticmethod(new) if type(own.get(name)) is staticmethod else new
         ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
     else:
         setattr(owner, name, new)

@@ -11,7 +11,7 @@ import weakref
 
 _WITH_NAMES, _NEVER_WAITS, _NOT_INHERITED, _ADD = 0xC00, 2, 1, 1
 _CHANGES = 0x800018E  # A folder's file is written, touched, closed after writing, moved in or made.
-_WRITTEN, _OVERFLOW = 0x2, 0x4000
+_WRITTEN, _OVERFLOW = 0x82, 0x4000  # To be moved in counts as the first.
 _EVENT = struct.Struct("=I4xQ4xi")  # its length, its kinds and its process
 _HANDLE = struct.Struct("=36xI4x")  # the length of the folder's, which the name follows
 _libc = ctypes.CDLL(None)
@@ -19,9 +19,10 @@ _libc = ctypes.CDLL(None)
 
 class OwnChanges:
     def __init__(self) -> None:
-        self._descriptor, self._count = -1, 0  # of this process's changes in the watched folders
-        self._latest: dict[str, int] = {}  # the count after the last, by a file's own name
-        self._writers = set[tuple[str, bool]]()  # a file's own name, and if it was this process
+        self._descriptor, self._count = -1, 0  # of the changes in the watched folders
+        self._folders = set[str]()
+        # The count after this process's last change of any kind, and its last write and another's.
+        self._touched, self._ours, self._theirs = (dict[str, int]() for _ in range(3))  # by name
         self._met: dict[str, tuple[object, str, int]] = {}  # a path's version, folder and count
         self.rewritten = set[str]()  # paths that this process has changed after they were met
 
@@ -37,12 +38,15 @@ class OwnChanges:
         self._read()
         earlier, where, count = self._met.pop(path, (version, folder, 0))
         if is_watched:
+            self._folders.add(folder)
             self._met[path] = version, folder, self._count
         if version == earlier or folder != where:
             return False
-        if (latest := self._latest.get(name, 0)) > max(count, began):
-            self.rewritten.add(path)
-        return latest <= count
+        if self._theirs.get(name, 0) > count or self._touched.get(name, 0) <= count:
+            return True
+        if self._ours.get(name, 0) > max(count, began) and len(self._folders) == 1:
+            self.rewritten.add(path)  # With more folders, it might have been a namesake.
+        return False
 
     def count(self) -> int:
         if self._met:
@@ -53,7 +57,7 @@ class OwnChanges:
         """Since it was first asked about. What is written through a map is not reported."""
         self._read()
         name = os.path.basename(os.path.realpath(path))
-        return path in self and (name, False) in self._writers and (name, True) not in self._writers
+        return path in self and name in self._theirs and name not in self._ours
 
     def _watch(self, folder: str) -> bool:
         if self._descriptor < 0:
@@ -78,7 +82,8 @@ class OwnChanges:
                     events = events[length:]
 
     def _note(self, name: str, kinds: int, is_own: bool) -> None:
+        self._count += 1
         if is_own:
-            self._latest[name] = self._count = self._count + 1
+            self._touched[name] = self._count
         if kinds & _WRITTEN:
-            self._writers.add((name, is_own))
+            (self._ours if is_own else self._theirs)[name] = self._count

@@ -1,0 +1,90 @@
+"""Users' functions, their files and their imports, and Arrow after a dry run."""
+
+import contextlib
+import os
+import sys
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, known_bug, main
+
+
+def let_the_clock_of_files_move_on():
+    now = time.time_ns()
+    while time.clock_gettime_ns(5) <= now:
+        time.sleep(0.001)
+
+
+@case("wrong")
+def input_that_the_function_only_touches_has_one_version():
+    """P145. The function touches its input, to keep it from a purge of old files. `OwnChanges`
+    counted that as its own rewriting, so the file passed for a thread's scratch, though the kernel
+    has said that only another process wrote to it."""
+
+    def add(block, block_id=None):
+        if TRIGGER:
+            Path("table").touch()
+        number = np.fromfile("table")
+        if block_id[0] == 1:
+            os.write(os.open("asks", os.O_WRONLY), b".")
+            os.read(os.open("answers", os.O_RDONLY), 1)
+        return block + number
+
+    def answer():
+        os.read(asks, 1)
+        let_the_clock_of_files_move_on()
+        np.ones(1).tofile("table")
+        os.write(answers, b".")
+
+    np.zeros(1).tofile("table")
+    asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
+    threading.Thread(target=answer, daemon=True).start()
+    with sk.Mesh(1, audit=0), contextlib.suppress(RuntimeError):
+        x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
+        assert len(found := np.unique(x.persist().to_numpy())) == 1, found
+
+
+@known_bug
+@case("promise")
+def first_import_may_read_a_dataset_that_another_module_has_opened():
+    """P40. The import only reads `.values`. xarray keeps them, which `_ButForAdditions` takes for a
+    change. So it does `Delaunay.find_simplex`, and a getter that fills a global which was None."""
+    import xarray as xr
+
+    xr.Dataset({"depth": ("x", [1.0, 2.0])}).to_netcdf("grid.nc")
+    how = "open" if TRIGGER else "load"
+    Path("grid.py").write_text(f"import xarray\nGRID = xarray.{how}_dataset('grid.nc')")
+    Path("physics.py").write_text("import grid\nDEEPEST = grid.GRID.depth.values.max()")
+    sys.path.insert(0, os.getcwd())
+    import grid
+
+    def scale(block):
+        import physics
+
+        return block * physics.DEEPEST * grid.GRID.sizes["x"]
+
+    with sk.Mesh(1):
+        assert sk.map_blocks(scale, sk.ones(2)).to_numpy().tolist() == [4, 4]
+
+
+@known_bug
+@case("promise")
+def method_of_arrows_file_system_can_be_sent_after_a_dry_run():
+    """P40. The compiled class stays patched, so a method that was bound before is no longer found
+    under its name."""
+    from pyarrow import fs
+
+    make = fs.LocalFileSystem().create_dir
+    if TRIGGER:
+        with sk.Mesh(1, dry_run=True):
+            pass
+    with sk.Mesh(1):
+        assert sk.map_blocks(lambda x: make("out") or x, sk.ones(2), dtype=float).sum() == 2
+
+
+if __name__ == "__main__":
+    main()
