@@ -50,6 +50,8 @@ These three changed the library, and not a test's limits.
 | `test_a_save_that_was_set_aside_is_mended_and_kept_for_its_reader` | Once, two disks had a dropped version's folders again, with no chunks. Probably a server's own repair was still copying | The servers restart before the last repair. A model that read it found it slightly less strict, and the race remains |
 | `repair_copies_what_a_restarting_machine_has` | [A second cause](bugs/spare-copies-of-a-slow-disks-files.md) | That cause has its own case |
 | `test_a_name_is_still_held_between_a_checkpoints_commit_and_its_pin` | On a busy machine the mesh checkpointed again before its error, and the name was seen to be held twice | It watches only the checkpoint that it asks for |
+| `ctrl_c_as_digests_arrive_does_not_spoil_later_reads` | It passed 300 s with three tasks to a core. It takes three times as long in a process that has imported every test | It is a case, with a process of its own and the same limit |
+| Every case but those of hangs | [One ran out of time in CI](bugs/case-outlasted-its-minute.md) | Waits for a slow disk are not counted |
 | `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |
 | `write_to_an_unstacked_array_spares_its_source` | xarray 2026.12 unstacks NumPy's arrays as views, so the reference's source changed. Ours are copies, like Dask's | It compares with the source's own mean |
 | `interp_and_templates_need_no_dask` | xarray 2026.12 takes `sys.modules["dask"] = None` for an import | The import system is made not to find Dask |

@@ -164,19 +164,6 @@ def test_ctrl_c_as_a_pin_or_a_mailbox_is_freed_is_not_lost(tmp_path):
             assert not (went_on and left[0] <= 0)
 
 
-def test_ctrl_c_as_digests_arrive_does_not_spoil_later_reads():
-    """The workers had forgotten the digests that the driver had yet to note."""
-    with sk.Mesh((2,), shard_above=0):
-        x = sk.ones((6, 4))
-        for point in range(1, 1000):
-            y = sk.apply_gufunc(lambda a: a * 2, "(i)->(i)", x, output_dtypes=float)
-            with ctrl_c_at(point, within=("/program.py", "/program/sending.py")) as left:
-                y.to_numpy()
-            assert (y.to_numpy() == 2).all(), point
-            if left[0] > 0:
-                break
-
-
 def test_ctrl_c_as_old_workers_are_ended_does_not_end_the_next(monkeypatch):
     """The old session's listener was still at it when new workers started, and took them too."""
     stop, start, has_started = LocalLauncher.stop, LocalLauncher.start, threading.Event()
