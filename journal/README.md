@@ -299,6 +299,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`dask.array.store` wrote over a file that it had yet to read](bugs/stored-over-its-open-source.md)
 - [Dask's part of a delayed write went into a colleague's store](bugs/dask-filled-a-template-in-place.md)
 - [`persist()` returned before a `Client` had read Dask's variable](bugs/persist-did-not-wait-for-a-client.md)
+- [`zarr.create_array(path, data=x, overwrite=True)` deletes what `x` has yet to read](bugs/create-array-over-its-source.md)
 - [A Zarr filter that rounds turns gaps into numbers](bugs/rounding-filter-changes-the-fill-value.md)
 - [A disk of a backup that has been used passed for the store's](bugs/backup-served-beside-the-store.md)
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
@@ -525,6 +526,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
 - [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
 - [`sk.open_netcdf("link/../a.nc")` read another file](bugs/netcdf-path-through-a-link.md)
+- [`NetCDF4DataStore.open("link/../a.nc")` gives the values of another file](bugs/netcdf-store-through-a-link.md)
 - [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
@@ -1054,4 +1056,5 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A handler that put Ctrl-C back lost the checkpoint](bugs/handler-that-put-ctrl-c-back.md)
 - [A signal while the mesh opened lost the checkpoint](bugs/signal-while-the-mesh-opened.md)
 - [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
+- [Over 64 MiB cannot be assigned to a Zarr array that they come from, even where that is safe](bugs/safe-assignment-to-a-source-is-refused.md)
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)

@@ -1,6 +1,6 @@
 # Daily files that were opened in chunks of a day became one chunk
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -24,6 +24,13 @@ At first a label hid the parts of its dimension. But xarray makes arrays with th
 Forty-five of xarray's calls were compared with the same calls on small files, and gave the same blocks.
 
 `apply_ufunc` with core dimensions still cuts a large array with no chunks as it likes, as it does one large file, and as docs/packages.md says.
+
+## Still failing
+
+A model tester found two more, too late for a fix. Both are in `tests/integrations/cases_assignments_and_lists.py`.
+
+- `overlapping_function_gets_one_large_file_at_a_time`: `map_overlap` does not call `in_parts`.
+- `blocks_of_large_files_are_as_their_array_says`: `map_blocks` raises if its `chunks=` were worked out from those that the array shows. That came with the fix, which stays, as the old bug was the worse.
 
 ## Cost
 

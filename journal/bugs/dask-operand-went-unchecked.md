@@ -14,16 +14,19 @@ Neither noticed a dead worker until Dask had finished. And a move used threads t
 
 ## Fix
 
-All go through `api/at_once.py`, which checks the size and the files' versions. A task that uses a mesh on one of Dask's threads is refused, and the graph is then computed again on the caller's.
+All go through `api/at_once.py`, which checks the size and the files' versions. A task that uses a mesh on one of Dask's threads is refused, with advice. To compute the graph again on the caller's thread was tried, but a reader with a position then gave its next record.
 Threads are used only if the script's own scheduler has them, and the mesh is watched meanwhile.
 To hand its operations to the caller, as for a trial, was rejected: after Ctrl-C or another task's error, Dask's threads would wait for ever, and so would the script's exit.
+
+At first each item of a list was computed by itself, so a shared task ran twice, and sparse weights were sized as if dense. A model tester's cases of both are in `tests/integrations/cases_assignments_and_lists.py`.
 
 A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
 A dry run still computes Dask's arrays within lists, its dates, and one that is assigned to a part of ours.
 
 ## Cost
 
-Such an operand is computed by the script, even under a `Client`, on one thread if the client's workers have one each, and a Zarr array behind it is listed twice. Neither was timed.
+A Zarr array behind an operand is listed twice. A move under a `Client` whose workers have one thread each uses one. Neither was timed.
+To compute operands in the script under a `Client` was tried, but they then lacked its workers' settings. So the client computes them, and its own reads are not seen.
 As for any move from Dask, a file that is newer than the script, and was opened before any mesh, is refused.
 
 ## Tests

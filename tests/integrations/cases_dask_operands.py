@@ -11,6 +11,7 @@ import warnings
 import dask
 import dask.array as da
 import numpy as np
+import pytest
 import xarray as xr
 import zarr
 
@@ -28,7 +29,10 @@ def dask_operand_whose_tasks_read_a_mesh_scalar_does_not_deadlock():
         model = sk.arange(6.0)
         peak = model.max()
         obs = da.ones(6, chunks=3).map_blocks(lambda block: block * float(peak), dtype="f8")
-        error = model - (obs if TRIGGER else obs.compute())
+        with pytest.raises(RuntimeError, match="uses an array on a mesh"):
+            model - obs
+        with dask.config.set(scheduler="sync"):
+            error = model - obs
         assert np.array_equal(error.to_numpy(), np.arange(6.0) - 5)
 
 
@@ -109,7 +113,7 @@ def dask_operands_from_files_that_have_not_changed_are_read():
 
 
 @case("wrong")
-def task_that_catches_every_error_still_gets_a_mesh_scalar():
+def task_that_catches_every_error_does_not_hide_that_it_was_refused_a_mesh_scalar():
     def scaled(block):
         with contextlib.suppress(Exception):
             return block * float(peak)
@@ -117,7 +121,8 @@ def task_that_catches_every_error_still_gets_a_mesh_scalar():
 
     with sk.Mesh(1):
         peak = sk.arange(6.0).max()
-        assert sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8")).sum() == 30
+        with pytest.raises(RuntimeError, match="uses an array on a mesh"):
+            sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8"))
 
 
 @case("lost")

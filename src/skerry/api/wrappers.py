@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from skerry.api.at_once import computed
+from skerry.api.at_once import computed_together
 from skerry.api.handle import Handle
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -92,12 +92,17 @@ def unmasked(x: Any) -> Any:
     return x
 
 
-def _computed(x: Any) -> Any:
-    if not any(map(is_dasks, unusual([x]))):
-        return x
-    if isinstance(x, (list, tuple)):
-        return list(map(_computed, x))
-    return computed(x if is_dasks(x) else x.data)
+def _computed(whole: Any) -> Any:
+    """All of Dask's arrays in it are computed at once, so that a task that they share runs once."""
+    arrays = list(filter(is_dasks, unusual([whole])))
+    results = dict(zip(map(id, arrays), computed_together(arrays), strict=True))
+
+    def replaced(x: Any) -> Any:
+        if not (own := next((id(own) for own in unusual([x]) if is_dasks(own)), None)):
+            return x
+        return list(map(replaced, x)) if isinstance(x, (list, tuple)) else results[own]
+
+    return replaced(whole)
 
 
 def namesake_of(function: Callable[..., Any]) -> Any:

@@ -84,22 +84,20 @@ def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
     return call
 
 
-def unless_it_needs_a_mesh(on_threads: Callable[[], _T], on_this_one: Callable[[], _T]) -> _T:
-    """Two ways to do some work, for a caller that may hold a mesh's lock. Threads that have its
-    context are refused any operation, as they would wait for ever. Then the second is taken."""
-    refused, caller = list[bool](), threading.current_thread()
+def without_a_mesh(on_threads: Callable[[], _T], reason: str) -> _T:
+    """For a caller that holds a mesh's lock. Threads that have its context are refused any
+    operation, as they would wait for ever. That is raised here, even if they have caught it."""
+    refused = list[bool]()
 
     def refuse(operation: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         refused.append(True)
-        raise RuntimeError(f"only {caller.name} may use the mesh now")
+        raise RuntimeError(reason)
 
-    try:
-        with hooks.setting(hooks.around, refuse), hooks.setting(_caller, refuse):
-            result = on_threads()
-    except Exception:
-        if not refused:
-            raise
-    return on_this_one() if refused else result
+    with hooks.setting(hooks.around, refuse), hooks.setting(_caller, refuse):
+        result = on_threads()
+    if refused:
+        raise RuntimeError(reason)
+    return result
 
 
 class Lookout:

@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.files import are_read_from
-from skerry.integrations.wrapping import Function, sk, wraps
+from skerry.api.files import are_read_from, held_by_functions
+from skerry.driver.data.sinks import IN_A_FUNCTION
+from skerry.integrations.wrapping import Function, array_in, sk, wraps
 from skerry.io.formats.base import span
 from skerry.io.formats.zarr import stores
 from skerry.layout.tiles import tiles
@@ -22,24 +23,27 @@ _SELECTIONS = "basic", "orthogonal", "mask", "coordinate", "block"
 def _assign(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> Any:
     named = [kwargs.pop(x) for x in ("selection", "mask", "value") if x in kwargs]
     key, x = *args, *named
-    if not isinstance(x, Array):
+    if not isinstance(x := _bare(x), Array):
         return original(self, key, x, **kwargs)
     if _is_small(x, self):
         return original(self, key, x.to_numpy(), **kwargs)
-    if are_read_from([x], stores.location(self.store_path)):
+    location = stores.location(self.store_path)
+    if are_read_from([x], location, *[IN_A_FUNCTION] * (location in held_by_functions)):
         raise ValueError(
             f"zarr would overwrite {self.store_path} before all that comes from it had been "
             f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
         )
     if original.__name__ in ("set_basic_selection", "set_orthogonal_selection"):
         return _assign_in_tiles(self, key, x, **kwargs)
+    if original.__name__ == "set_block_selection":
+        return _assign_in_tiles(self, _box_of_blocks(self, key), x, **kwargs)
     return original(self, key, np.asarray(x), **kwargs)  # which is refused
 
 
 @wraps("zarr:Array.append")
 def _append(original: Function, self: Any, data: Any, axis: int = 0) -> Any:
-    if not isinstance(data, Array):
-        return original(self, np.asarray(data), axis)
+    if not isinstance(data := _bare(data), Array):
+        return original(self, data, axis)
     if _is_small(data, self):
         return original(self, data.to_numpy(), axis)
     old, axis = self.shape, range(self.ndim)[axis]
@@ -52,6 +56,25 @@ def _append(original: Function, self: Any, data: Any, axis: int = 0) -> Any:
         self.resize(old)
         raise
     return self.shape
+
+
+def _bare(x: Any) -> Any:
+    """Our array, if `x` is one of xarray's around it. Whatever else holds ours is read."""
+    x = x.data if hasattr(type(x), "dims") else x
+    return x if isinstance(x, Array) or array_in([x]) is None else np.asarray(x)
+
+
+def _box_of_blocks(target: Any, key: Any) -> tuple[slice, ...]:
+    from zarr.core.indexing import replace_ellipsis
+
+    sides, box = list[Any](replace_ellipsis(key, target.shape)), []
+    for side, size, n in zip(sides, target.shape, target.shards or target.chunks, strict=True):
+        chosen = range(-(-size // n))[side]
+        blocks = chosen if isinstance(chosen, range) else range(chosen, chosen + 1)
+        if blocks.step != 1:
+            raise IndexError("zarr's blocks cannot be selected with a step")
+        box.append(slice(blocks.start * n, blocks.stop * n))
+    return tuple(box)
 
 
 def _is_small(x: Array, target: Any) -> bool:
@@ -68,7 +91,10 @@ def _assign_in_tiles(target: Any, key: Any, x: Array, **options: Any) -> None:
         for d, (size, side) in enumerate(zip(target.shape, sides, strict=True))
         if isinstance(side, slice) or np.ndim(side)
     }
-    x = sk.broadcast_to(x, tuple(map(len, chosen.values())))
+    if any(isinstance(own, range) and own.step < 0 for own in chosen.values()):
+        raise IndexError("zarr takes no negative step; flip the values instead")
+    if x.shape != (shape := tuple(map(len, chosen.values()))):
+        x = sk.broadcast_to(sk.asarray(x), shape)
     cuts = [_cuts(positions, grain[d]) for d, positions in chosen.items()]
     most = max(1, _MOST_READ // (math.prod(grain) * x.itemsize))
     for tile in tiles(tuple(len(own) - 1 for own in cuts), most) if x.size else ():

@@ -63,22 +63,23 @@ def read_whole(array: Any, compute: Callable[[Any], Any]) -> np.ndarray:
     """`compute` is for one of Dask's."""
     if _is_dasks(array):
         return _as_numbers(_unmasked(compute(array)), array.dtype)
-    with _checked(array):
+    with _checked([array]):
         return _as_numbers(_unmasked(array), array.dtype)
 
 
-def computed(array: Any, scheduler: str) -> Any:
-    """A Dask graph runs in this process, where its reads of files can be seen."""
-    with _checked(array) as array:
-        return array.compute(scheduler=scheduler)
+def computed(arrays: list[Any], scheduler: str | None) -> Any:
+    """Dask's graphs run together. With no `scheduler` a client has them, whose reads are unseen."""
+    with _checked(arrays) as ready:
+        return sys.modules["dask"].compute(*(ready if scheduler else arrays), scheduler=scheduler)
 
 
 @contextmanager
-def _checked(array: Any) -> Iterator[Any]:
-    with watched(array) as (array, held), ExitStack() as stack:
+def _checked(arrays: list[Any]) -> Iterator[list[Any]]:
+    with ExitStack() as stack:
+        pairs = [stack.enter_context(watched(array)) for array in arrays]
         for check in checks:
-            stack.enter_context(check(held))
-        yield array
+            stack.enter_context(check([x for _, held in pairs for x in held]))
+        yield [array for array, _ in pairs]
 
 
 @contextmanager
