@@ -175,6 +175,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Leads from trying the fixes](leads/from-the-fixes.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [The tests with no pins, on conda-forge's Python](with-no-pins.md)
+- [Where the pages disagreed](disagreements.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
@@ -386,6 +387,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
+- [A replay cannot start from the save of a view or of a partial sum](bugs/replay-passes-over-some-saves.md). **Open.**
 - [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
@@ -534,6 +536,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
 - [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
+- [A first import that only loads something is refused](bugs/first-import-that-loads-is-refused.md). **Open.**
+- [A method of Arrow's cannot be sent after a dry run](bugs/arrows-method-cannot-be-sent.md). **Open.**
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
 - [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
 - [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
@@ -624,6 +628,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
 - [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
 - [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
+- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Open.**
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -712,6 +717,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
 - [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [`skerry run` waited for a task that kept submitting itself](bugs/run-waited-for-a-poller.md)
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [Opening remote NetCDF hung if fsspec's thread collected garbage of h5py's](bugs/collector-waits-for-h5py.md)
 - [A function is called hundreds of times on each chunk, and the job seems to hang](bugs/function-called-for-every-tile.md).
@@ -762,6 +768,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
 - [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
 - [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
+- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md). **Open.**
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
@@ -886,6 +893,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A snapshot by hard links fails the jobs that are reading](bugs/hard-link-passes-for-a-change.md). **Open.**
 - [A function was refused because other files came into the folders above its dataset](bugs/folders-above-a-held-file.md)
 - [A case with twenty saves gave no sign for a minute in CI](bugs/case-outlasted-its-minute.md)
+- [Ray's head called clouds' metadata services](bugs/head-called-metadata-services.md)
 - [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).

@@ -12,9 +12,11 @@ A function whose own thread wrote a NetCDF scratch file was told that the file h
 ## Fix
 
 To count the whole process's bytes would count the worker's own writes too, and so let [a rewritten input pass for scratch](file-rewritten-during-every-block.md).
-So they count only while `fanotify` tells who makes each later version. Where the kernel lacks that, the function is still refused.
+I tried that for the first version alone, and took it out for the same reason. Now such a file is scratch only if `fanotify` says that this process has written it again, and made each later version. Where the kernel lacks that, or each of several reads writes it only once, the function is still refused.
 
 My first forms began to watch only after a block, and so allowed it one version. But one call can be of many small chunks, so they still refused it. The watch now begins at the first opening.
+
+A model tester found that the next form took a mere `touch` for such a rewriting, and so mixed two versions. Only a write counts now, and another process's overrules it. See `input_that_the_function_only_touches_has_one_version`. Events are known by a file's own name, so a thread's scratch is also refused if the function has such files in two folders.
 
 ## Tests
 
