@@ -1,6 +1,6 @@
 # A Dask array that met one of ours was computed with no checks
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -22,6 +22,10 @@ At first each item of a list was computed by itself, so a shared task ran twice,
 
 A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
 A dry run still computes Dask's arrays within lists, its dates, and one that is assigned to a part of ours.
+
+## Still failing
+
+A `Client` reads an operand's files out of our sight: `operand_from_a_replaced_store_is_refused_under_a_client`, in `tests/integrations/cases_assignments_and_lists.py`. The attempt that failed is below.
 
 ## Cost
 
