@@ -23,7 +23,7 @@ def _over_64_mib():
     return values, zarr.create_array("a.zarr", data=values, chunks=(10, 100_000), compressors=None)
 
 
-@case("wrong", seconds=60)
+@case("wrong")
 def large_array_is_not_written_forwards_into_a_reversed_slice_of_zarr():
     """P8."""
     values, z = _over_64_mib()
@@ -36,7 +36,7 @@ def large_array_is_not_written_forwards_into_a_reversed_slice_of_zarr():
             assert_array_equal(z[:, 0], -values[::-1, 0])
 
 
-@case("wrong", seconds=60)
+@case("wrong")
 def dask_arrays_in_a_list_share_their_tasks():
     """P1."""
     draw = dask.delayed(lambda: np.random.default_rng().random(4))()
@@ -59,7 +59,7 @@ def sparse_weights_that_dask_holds_are_not_sized_as_if_dense():
         assert float(xr.dot(maps, weights, dim="old").sum()) == 2 * n
 
 
-@case("lost", seconds=60)
+@case("lost")
 def zarr_array_can_be_assigned_its_own_values_in_a_dataarray():
     """P54, P55."""
     values = np.arange(80.0).reshape(40, 2)
@@ -71,7 +71,7 @@ def zarr_array_can_be_assigned_its_own_values_in_a_dataarray():
 
 
 @known_bug
-@case("lost", seconds=60)
+@case("lost")
 def zarrs_create_array_spares_the_source_of_its_data():
     """P55. `create_array(path, data=x, overwrite=True)` deletes what `x` has yet to read."""
     zarr.create_array("a.zarr", data=np.ones(8))
@@ -81,7 +81,7 @@ def zarrs_create_array_spares_the_source_of_its_data():
     assert zarr.open_array("a.zarr")[...].all()
 
 
-@case("promise", seconds=60)
+@case("promise")
 def zarr_appends_a_large_dataarray():
     """P41."""
     values, z = _over_64_mib()
@@ -91,7 +91,7 @@ def zarr_appends_a_large_dataarray():
     assert_array_equal(z[90:], -values)
 
 
-@case("promise", seconds=60)
+@case("promise")
 def blocks_of_zarr_can_be_assigned_a_large_array():
     """P41."""
     values, z = _over_64_mib()
@@ -101,7 +101,7 @@ def blocks_of_zarr_can_be_assigned_a_large_array():
 
 
 @known_bug
-@case("wrong", seconds=60)
+@case("wrong")
 def xarrays_netcdf_store_goes_up_from_where_a_link_leads():
     """P1. `layers.path_behind` takes `abspath`, so workers read another file than the script."""
     os.makedirs("scratch/run")
@@ -118,7 +118,7 @@ def _client():
     return distributed.Client(host="127.0.0.1", **how)
 
 
-@case("wrong", seconds=60)
+@case("wrong")
 def dask_operand_has_the_settings_of_its_clients_workers():
     """P1."""
     with sk.Mesh(2), _client() as client:
@@ -127,7 +127,7 @@ def dask_operand_has_the_settings_of_its_clients_workers():
         assert_array_equal(sk.ones(4) + (obs if TRIGGER else obs.compute()), 4)
 
 
-@case("promise", seconds=60)
+@case("promise")
 def dask_operand_may_take_a_scattered_argument():
     """P41."""
     with sk.Mesh(2), _client() as client:
@@ -136,7 +136,7 @@ def dask_operand_may_take_a_scattered_argument():
 
 
 @known_bug
-@case("promise", seconds=60)
+@case("promise")
 def zarr_array_can_be_assigned_what_needs_only_its_mean():
     """P55. The mean is whole before anything is written, but the assignment is refused."""
     values, z = _over_64_mib()
@@ -155,7 +155,7 @@ def _two_large_files():
 
 
 @known_bug
-@case("wrong", seconds=60)
+@case("wrong")
 def overlapping_function_gets_one_large_file_at_a_time():
     """P41. `map_overlap` does not go by parts, as `map_blocks` now does."""
     with sk.Mesh(3):
@@ -166,7 +166,7 @@ def overlapping_function_gets_one_large_file_at_a_time():
 
 
 @known_bug
-@case("promise", seconds=60)
+@case("promise")
 def blocks_of_large_files_are_as_their_array_says():
     """P41. `chunksize` and `chunks` tell of one block, but the function is given two."""
     with sk.Mesh(2):
@@ -175,7 +175,7 @@ def blocks_of_large_files_are_as_their_array_says():
         assert_array_equal(first[:, 0], np.arange(18))
 
 
-@case("promise", seconds=60)
+@case("promise")
 def large_masked_result_can_be_assigned_to_zarr():
     """accuracy.md: masked floats are read as NaN. `_assign_in_tiles` broadcasts, which refuses."""
     values, z = _over_64_mib()
@@ -185,7 +185,7 @@ def large_masked_result_can_be_assigned_to_zarr():
     assert_array_equal(z[0, :2], [np.nan, 0])
 
 
-@case("lost", seconds=60)
+@case("lost")
 def assignment_spares_a_zarr_array_that_a_function_has_yet_to_read():
     """P54."""
     how = {"chunks": (10, 100_000), "compressors": None}
@@ -202,7 +202,7 @@ def assignment_spares_a_zarr_array_that_a_function_has_yet_to_read():
     assert_array_equal(np.sort(z[:, 0]), values[:, 0])
 
 
-@case("wrong", seconds=60)
+@case("wrong")
 def dask_operand_that_reads_a_mesh_scalar_runs_each_task_once():
     """P1."""
     records = iter(np.arange(4.0).reshape(2, 2))

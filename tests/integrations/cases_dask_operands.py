@@ -22,7 +22,7 @@ warnings.simplefilter("ignore")
 SKERRY = {"chunked_array_type": "skerry"}
 
 
-@case("hang", seconds=60)
+@case("hang")
 def dask_operand_whose_tasks_read_a_mesh_scalar_does_not_deadlock():
     """P7, P183. A function of Dask's blocks uses `model.max()`, and its result meets our array."""
     with sk.Mesh(2):

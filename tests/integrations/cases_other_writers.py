@@ -29,7 +29,7 @@ with sk.Mesh(1):
 """
 
 
-@case("hang", seconds=60)
+@case("hang")
 def one_thread_may_assign_to_zarr_while_another_calls_to_zarr():
     """P7. Threads of a pool each do `z[year] = x`, and `sk.to_zarr` or `sk.open_zarr`."""
 
@@ -50,7 +50,7 @@ def one_thread_may_assign_to_zarr_while_another_calls_to_zarr():
     assert first[...].all() and zarr.open_array("second.zarr")[...].all()
 
 
-@case("hang", seconds=60)
+@case("hang")
 def result_of_a_function_that_reads_zarr_can_be_assigned_to_zarr():
     """P7. Plain use, with no threads: `z[...] = x`, where a function that made `x` reads a grid."""
     zarr.create_array("area.zarr", data=np.arange(8.0))
