@@ -26,7 +26,8 @@ def current_frames() -> dict[int, FrameType]:
     """Each thread's. Python 3.11 deadlocks if it collects a `threading.local` as it lists them."""
     was_enabled = gc.isenabled()
     try:
-        gc.disable()
+        if was_enabled:  # or another thread, which has paused it, may by now have let it go on
+            gc.disable()
         return sys._current_frames()
     finally:
         if was_enabled:
@@ -34,6 +35,8 @@ def current_frames() -> dict[int, FrameType]:
 
 
 def in_background(function: Callable[..., object], *arguments: Any) -> threading.Thread:
+    if sys.is_finalizing():  # Python 3.11 would wait for ever, where later ones raise this.
+        raise RuntimeError("no thread can be started while Python is ending")
     name = f"skerry {getattr(function, '__qualname__', 'call')}"
     run = contextvars.Context().run  # It is no part of any dry run in which it is started.
     thread = threading.Thread(target=run, args=(function, *arguments), name=name, daemon=True)

@@ -581,6 +581,20 @@ def function_with_two_results_cannot_be_recovered():
         assert np.array_equal(anomaly.to_numpy(), before)
 
 
+@case("hang")
+def script_ends_though_an_unfinished_generator_holds_its_mesh():
+    """Python closes the generator as it finalizes, when no thread can begin."""
+    lines = [
+        "import skerry as sk",
+        "def totals():",
+        "    with sk.Mesh(2, machines=2, store='store'):",
+        "        yield float(sk.arange(9).sum())",
+        "print(next(results := totals()))",
+    ]
+    ended = subprocess.run([sys.executable, "-c", "\n".join(lines)], capture_output=True, text=True)
+    assert (ended.returncode, ended.stdout) == (0, "36.0\n") and "Error" not in ended.stderr, ended
+
+
 @case("crash", seconds=60)
 def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
     """A cancellation just after a `local_map` has returned harms no later save."""
