@@ -174,7 +174,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Leads on files](leads/files.md)
 - [Leads from trying the fixes](leads/from-the-fixes.md)
 - [Tests that had been loosened](loosened-tests.md)
-- [The tests with no pins, on conda-forge's Python](with-no-pins.md)
+- [The tests with no pins, on conda-forge's Python, and with the oldest versions](with-no-pins.md)
 - [Where the pages disagreed](disagreements.md)
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
