@@ -16,6 +16,8 @@ A file that any block had written was not compared again. And a file that change
 
 Workers report when the function last wrote each file, and a later version makes it an input again. A file is not edited by the function if `fanotify` says that only other processes have written to it. Both are in shipping/checks/opened_files.py.
 
+Cost: without `fanotify`, a function that touches its own cache of over 1 MiB in each block is refused. With it, that works: `function_may_touch_the_cache_that_it_has_made`. A tester saw one that hard-links its cache refused even so.
+
 ## Still failing
 
 The kernel reports no write that is made through a map, or on another machine. To take such a change for another's would refuse every function that fills a mapped output, as `workers_may_share_a_cache_and_a_mapped_output` does.

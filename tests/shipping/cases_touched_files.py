@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
+from tests.shipping.cases_scratch import need_fanotify
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
@@ -84,6 +85,56 @@ def method_of_arrows_file_system_can_be_sent_after_a_dry_run():
             pass
     with sk.Mesh(1):
         assert sk.map_blocks(lambda x: make("out") or x, sk.ones(2), dtype=float).sum() == 2
+
+
+def read_while_rewritten(read):
+    """The script rewrites a table as each block begins, as it would one that is always changing."""
+
+    def add(block):
+        os.write(os.open("asks", os.O_WRONLY), b".")
+        os.read(os.open("answers", os.O_RDONLY), 1)
+        return block + read()
+
+    def answer():
+        for number in range(99):
+            os.read(asks, 1)
+            let_the_clock_of_files_move_on()
+            np.full(1000, float(number)).tofile("table")
+            os.write(answers, b".")
+
+    asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
+    threading.Thread(target=answer, daemon=True).start()
+    with sk.Mesh(1, audit=0), contextlib.suppress(RuntimeError):
+        x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
+        assert len(found := np.unique(x.persist().to_numpy())) == 1, found
+
+
+@case("wrong")
+def changing_file_with_the_name_of_an_output_has_one_version():
+    """P145. `OwnChanges` went by a file's own name alone, whatever its folder."""
+
+    def read():
+        np.zeros(1).tofile("out/table" if TRIGGER else "out/other")
+        return np.memmap("out/zero", float)[0] + np.fromfile("table")[0]
+
+    os.mkdir("out")
+    np.zeros(1).tofile("out/zero")
+    read_while_rewritten(read)
+
+
+@case("promise")
+def function_may_touch_the_cache_that_it_has_made():
+    def add(block):
+        if not os.path.exists("cache"):
+            np.ones(2**18).tofile("cache")
+        let_the_clock_of_files_move_on()
+        os.utime("cache")
+        return block + np.fromfile("cache")[0]
+
+    need_fanotify()
+    with sk.Mesh(1, audit=0):
+        x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
+        assert x.persist().min() == 1
 
 
 if __name__ == "__main__":

@@ -53,6 +53,9 @@ class OwnChanges:
             self._read()
         return self._count
 
+    def has_touched(self, path: str) -> bool:
+        return os.path.basename(os.path.realpath(path)) in self._touched
+
     def only_others_write(self, path: str) -> bool:
         """Since it was first asked about. What is written through a map is not reported."""
         self._read()

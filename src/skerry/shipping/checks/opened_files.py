@@ -181,7 +181,11 @@ class Opener:
         outdated = [path for path, x in seen.items() if not x.holds_for(path)]
         for folder in list(filter(os.path.isdir, outdated)):
             outdated += seen[folder].come_or_gone(folder)
-        unproven = (x for x in self._unsure.items() if x[0] not in self._own_changes.rewritten)
+        unproven = (  # The function's own touch does not make its cache another's.
+            (path, 0 if self._own_changes.has_touched(path) else when)
+            for path, when in self._unsure.items()
+            if path not in self._own_changes.rewritten
+        )
         return Inputs(
             self._paths,
             [path for path, x in seen.items() if x.mark],
