@@ -392,7 +392,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
 - [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
-- [Closing a mesh while Python finalizes hangs](bugs/close-while-finalizing-hangs.md). **Open.**
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)

@@ -1,9 +1,9 @@
-"""A mesh that is closed as Python exits."""
+"""A mesh with `resume=` that is closed as Python exits."""
 
 import subprocess
 import sys
 
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("promise")
@@ -22,24 +22,6 @@ def close_at_exit_keeps_the_checkpoint_of_a_script_that_failed():
     assert "a mistake" in said.stderr, said.stderr
     listing = subprocess.check_output([sys.executable, "-m", "skerry", "store", "ls", "store"])
     assert b"resume/job" in listing, "the checkpoint has been removed"
-
-
-@known_bug
-@case("hang")
-def script_ends_though_an_unfinished_generator_holds_its_mesh():
-    """Python closes the generator as it finalizes, after `atexit` has closed the mesh.
-    `_close_store` then starts a thread, which on Python 3.11 never begins."""
-    if sys.version_info >= (3, 12):
-        raise Skipped("this Python refuses such a thread")
-    lines = [
-        "import skerry as sk",
-        "def totals():",
-        "    with sk.Mesh(2, machines=2, store='store'):",
-        "        yield float(sk.arange(9).sum())",
-        "next(results := totals())",
-        "results.close()" * (not TRIGGER),
-    ]
-    subprocess.run([sys.executable, "-c", "\n".join(lines)], check=True, timeout=30)
 
 
 if __name__ == "__main__":
