@@ -19,8 +19,9 @@ Probably a slow disk. The case syncs about 500 times.
 
 ## Fix
 
-The library is unchanged. A case's limit no longer counts a second in which the machine's disks kept processes waiting and one of the case's own threads was in such a wait, up to four minutes in all.
-Cases of the kind "hang" are excused nothing, as there the limit may be all that is asserted.
+The library is unchanged, and so are the case's limit and work. Its folder is now in memory, as it is about cancellation and not about disks.
+
+A first attempt stopped every case's clock while it waited for a disk. A model that read it showed that this would also excuse a storm of the library's own syncs, so it was undone. Other cases can therefore still run out of time on a slow disk.
 
 A case whose time runs out now shows its threads' stacks, what each of its processes waits for, and how long the machine has stalled. If this was a hang after all, its next showing will say where.
 
@@ -30,4 +31,4 @@ None to users.
 
 ## Tests
 
-The case itself, by hand, on a loop drive that was held to four writes a second: it fails without the change, and passes with it.
+The case itself. The throttled drive was a loop device, held to four writes a second.

@@ -120,10 +120,11 @@ def test_netcdf_from_any_placement(mesh, plain, downloads, tmp_path, options, di
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), plain)
 
 
-def test_assigning_to_a_zarr_array(mesh, downloads, tmp_path):
+def test_assigning_to_a_zarr_array(mesh, downloads, tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.integrations.for_zarr._MOST_READ", 48)
     target = zarr.create_array(tmp_path, shape=(9, 4), dtype="f4", chunks=(2, 3))
     target[1:] = sk.arange(32).reshape(8, 4)
-    assert max(downloads) == 6  # zarr is not patched, and takes one chunk at a time
+    assert max(downloads) == 6  # One chunk is as much as may be read at once.
     np.testing.assert_array_equal(target[1:], np.arange(32).reshape(8, 4))
 
 

@@ -35,11 +35,19 @@ class Skipped(Exception):
     """This machine lacks something that the case needs. It is reported, and is not a pass."""
 
 
-def case(kind: str, seconds: float = 120, *, measured: bool = False, long: bool = False):
+def case(
+    kind: str,
+    seconds: float = 120,
+    *,
+    measured: bool = False,
+    long: bool = False,
+    in_memory: bool = False,
+):
     """Register a case. `kind` is the harm that is done if it fails.
 
     The other arguments are read by the collector, so they must be literals. `measured` and `long`
-    become pytest's marks of those names.
+    become pytest's marks of those names. With `in_memory` its folder is on no disk, which suits a
+    case that syncs or deletes many files, but is not about disks.
     """
     assert kind in KINDS, kind
 

@@ -29,6 +29,7 @@ class Case:
     seconds: float = 120
     measured: bool = False
     long: bool = False
+    in_memory: bool = False
 
 
 def cases_in(path: Path) -> Iterator[Case]:
@@ -54,7 +55,7 @@ class CaseItem(pytest.Item):
         super().__init__(**arguments)
         self.case = case
         self.extra_keyword_matches.add(case.kind)
-        self.add_marker(pytest.mark.timeout(case.seconds + hung.MOST_EXCUSED + 120))
+        self.add_marker(pytest.mark.timeout(case.seconds + 120))
         if case.measured:
             self.add_marker("measured")
         if case.long:
@@ -67,7 +68,8 @@ class CaseItem(pytest.Item):
         return self.path, self.case.line - 1, self.name
 
     def runtest(self) -> None:
-        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
+        within = "/dev/shm" if self.case.in_memory else None
+        with tempfile.TemporaryDirectory(dir=within, ignore_cleanup_errors=True) as name:
             folder = Path(name)
             folder.chmod(0o755)  # some cases act as other users
             outcome = self._run_in(folder)
@@ -97,8 +99,9 @@ class CaseItem(pytest.Item):
                 start_new_session=True,
             )
         try:
-            if not hung.ends_within(child, self.case.seconds, self.case.kind != "hang"):
-                return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
+            child.wait(self.case.seconds)
+        except subprocess.TimeoutExpired:
+            return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
         finally:
             if child.returncode is None:  # It is not yet reaped, so its number is still its own.
                 with contextlib.suppress(ProcessLookupError):

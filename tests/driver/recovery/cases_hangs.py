@@ -595,7 +595,7 @@ def script_ends_though_an_unfinished_generator_holds_its_mesh():
     assert (ended.returncode, ended.stdout) == (0, "36.0\n") and "Error" not in ended.stderr, ended
 
 
-@case("crash", seconds=60)
+@case("crash", seconds=60, in_memory=True)
 def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
     """A cancellation just after a `local_map` has returned harms no later save."""
     with sk.Mesh((2,), store=shared_store()) as mesh:

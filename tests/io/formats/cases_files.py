@@ -432,7 +432,7 @@ def a_paused_machine_writes_nothing_when_it_wakes():
 # Writes that fail
 
 
-@case("lost", seconds=60)
+@case("lost", seconds=60, measured=True)
 def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
     """Whatever a signal's handler raises during a write, no chunk lands afterwards."""
 

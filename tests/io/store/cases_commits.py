@@ -75,7 +75,7 @@ def slow_syncs(seconds, *processes):
         tracer.wait()
 
 
-@case("wrong", seconds=150)
+@case("wrong", seconds=150, measured=True)
 def link_leads_to_a_half_deleted_version_that_reads_as_zeros():
     """A script is killed as it saves over a name. `<store>/<name>` then opens, and gives zeros.
 
