@@ -28,6 +28,7 @@ def note_return(call):
 
 store = sys.argv[1]
 with sk.Mesh(3, machines=3, store=store):
+    mesh._store._scrubber.stop()  # Its own writes would pass for the save's, and its syncs too.
     sk.save(jobs.wide_version(sk, 1), "wide")
     note_return("save")
 shutil.rmtree(f"{store}/machine-1")

@@ -316,6 +316,18 @@ def idle_scrubber(store):
     return scrubber
 
 
+def test_a_folder_that_is_restored_in_place_does_not_forget_an_unmounted_drive(tmp_path):
+    for name in "A", "more":
+        (tmp_path / name).mkdir(0o700)
+    Folders(tmp_path / "A").add([tmp_path / "more"], bool)
+    shutil.copytree((tmp_path / "A").rename(tmp_path / "backup"), tmp_path / "A")
+    (tmp_path / "more").rename(tmp_path / "unmounted")
+    (tmp_path / "more").mkdir(0o700)
+    with pytest.raises(ValueError, match="as a further drive"):
+        Folders(tmp_path / "A").add([], bool)
+    assert str(tmp_path / "more") in (tmp_path / "A/folders").read_text()
+
+
 def test_a_lost_further_drive_is_cause_for_a_repair_at_once(tmp_path):
     for name in "A", "more":
         (tmp_path / name).mkdir(0o700)

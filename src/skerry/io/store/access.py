@@ -265,7 +265,8 @@ class Access:
         while True:
             try:
                 outcome = attempt()
-                self.store.need_same_folder(self.fleet)
+                if not self.is_dry_run:  # whose sandbox may show the folder through an overlay
+                    self.store.need_same_folder(self.fleet)
                 return outcome
             except NoQuorum as error:
                 self.stop_hurrying()

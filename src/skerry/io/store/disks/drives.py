@@ -49,7 +49,7 @@ class Folders(Folder):
         own_mark = fingerprint(str(self._root))
         is_ours = self._is_at(owner) and mark in (None, own_mark)
         if not is_ours and not (len(given) >= len(listed) and self._is_a_copy(owner, given)):
-            self._refuse_doubtful(listed, given)
+            self._refuse_doubtful(listed, given, self._is_at(owner))
         for path in map(os.path.realpath, given):
             part = Folder(path, self._is_private)
             is_listed = path in map(os.path.realpath, listed)
@@ -123,10 +123,11 @@ class Folders(Folder):
             return all(self._is_at(_owner_of(Folder(path))) for path in given)
         return owner is not None and os.path.exists(os.path.join(owner, _OTHERS))
 
-    def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str]) -> None:
+    def _refuse_doubtful(self, listed: Sequence[str], given: Sequence[str], in_place: bool) -> None:
         named = set(map(os.path.realpath, given))
         for path in listed:
-            if os.path.realpath(path) not in named and os.path.isdir(f"{path}/versions"):
+            may_have_chunks = os.path.isdir(f"{path}/versions") or (in_place and is_blank(path))
+            if os.path.realpath(path) not in named and may_have_chunks:
                 raise ValueError(
                     f"{self._root} lists {path} as a further drive, but may be a copy of the disk "
                     f"that uses it. If it is that disk, give --data {path} too, this once. If it "
