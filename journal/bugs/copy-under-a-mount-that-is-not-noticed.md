@@ -24,6 +24,8 @@ The note keeps the latest folders that each machine has found there. A new drive
 
 One more look at the folder in each step. A mesh must be opened again after its store has moved to another drive. An account with no note is protected only while its mesh is open.
 
+At first this also refused `sk.explain`, whose sandbox may show the store through an overlay. CI showed that. A dry run is no longer checked.
+
 ## Tests
 
 `tests/io/store/cases_copies_left_behind.py`: `open_mesh_notices_that_its_mount_has_left_a_copy` and `missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point`.

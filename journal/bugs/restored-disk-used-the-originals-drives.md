@@ -16,6 +16,8 @@ A copy was told only by the path in its list of folders.
 
 The list also has the first folder's [fingerprint](copy-under-a-mount-that-is-not-noticed.md), on a line that earlier releases pass over. A copy that is given copies of the further folders forgets the originals. Any other must be given them by name, once, which is the cost. A list gains that line when its server next starts, so a backup from before then is still told only by its path.
 
+At first a folder that was restored in place then forgot a further drive that was not mounted. A model tester saw that by reading. It is now refused until the drive is named.
+
 ## Tests
 
 `tests/tools/cli/cases_scripts_and_disks.py`: `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`.

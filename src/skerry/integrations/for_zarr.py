@@ -60,8 +60,10 @@ def _append(original: Function, self: Any, data: Any, axis: int = 0) -> Any:
 
 def _bare(x: Any) -> Any:
     """Our array, if `x` is one of xarray's around it. Whatever else holds ours is read."""
+    if array_in([x]) is None:
+        return x
     x = x.data if hasattr(type(x), "dims") else x
-    return x if isinstance(x, Array) or array_in([x]) is None else np.asarray(x)
+    return x if isinstance(x, Array) else np.asarray(x)
 
 
 def _box_of_blocks(target: Any, key: Any) -> tuple[slice, ...]:
