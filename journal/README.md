@@ -895,6 +895,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A case with twenty saves gave no sign for a minute in CI](bugs/case-outlasted-its-minute.md)
 - [Ray's head called clouds' metadata services](bugs/head-called-metadata-services.md)
 - [A script never ended if its mesh was closed again as Python finalized](bugs/closing-as-python-ends.md)
+- [Dask's tasks cannot use the mesh that is waiting for them](bugs/dasks-tasks-use-a-mesh.md). **Open.**
 - [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).

@@ -1,6 +1,6 @@
 # A function that writes its scratch file on a thread is refused
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -21,3 +21,7 @@ A model tester found that the next form took a mere `touch` for such a rewriting
 ## Tests
 
 `function_may_write_its_scratch_file_on_a_thread`, in `tests/shipping/cases_scratch.py`.
+
+## Still failing
+
+`thread_may_write_scratch_in_two_folders`. The kernel's events are matched by a file's name alone, and a namesake in another folder gave a wrong answer, so only one folder is trusted.

@@ -136,3 +136,32 @@ def test_netcdf_is_read_from_an_object_store(mesh, plain, downloads, s3):  # noq
         found = ds.mean("time")
         assert isinstance(found.sst.data, sk.Array) and not downloads
         xr.testing.assert_allclose(found.compute(), plain.mean("time"))
+
+
+@pytest.mark.parametrize("most_read", [48, 2**20])
+@pytest.mark.parametrize(
+    "create",
+    [
+        lambda path, x: zarr.create_array(path / "a", data=x, overwrite=True),
+        lambda path, x: zarr.create_array(store=path, name="a", data=x, overwrite=True),
+        lambda path, x: zarr.create_array(path / "a", data=xr.DataArray(x), overwrite=True),
+        lambda path, x: zarr.from_array(path / "a", data=x, overwrite=True),
+        lambda path, x: zarr.array(x, store=path / "a", overwrite=True),
+        lambda path, x: zarr.save_array(path / "a", x, mode="w"),
+        lambda path, x: zarr.open_group(path).create_array("a", data=x, overwrite=True),
+        lambda path, x: zarr.open_group(path).create_array(name="a", data=x, overwrite=True),
+        lambda path, x: zarr.open_group(path).__setitem__("a", x),
+    ],
+)
+def test_zarr_creates_no_array_over_its_source(mesh, tmp_path, monkeypatch, create, most_read):
+    monkeypatch.setattr("skerry.integrations.for_zarr._MOST_READ", most_read)
+    zarr.open_group(own := tmp_path / "own")["a"] = expected = np.arange(1.0, 33)
+    doubled = 2 * sk.open_zarr(own / "a")
+    create(tmp_path / "other", doubled)
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "other/a")[...], 2 * expected)
+    try:
+        create(own, 2 * sk.open_zarr(own / "a"))
+        expected = 2 * expected
+    except ValueError as error:
+        assert most_read == 48 and "would overwrite" in str(error)
+    np.testing.assert_array_equal(zarr.open_array(own / "a")[...], expected)

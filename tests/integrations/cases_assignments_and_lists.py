@@ -70,10 +70,9 @@ def zarr_array_can_be_assigned_its_own_values_in_a_dataarray():
     assert_array_equal(np.sort(z[...], 0), values)
 
 
-@known_bug
 @case("lost")
 def zarrs_create_array_spares_the_source_of_its_data():
-    """P55. `create_array(path, data=x, overwrite=True)` deletes what `x` has yet to read."""
+    """P55. `create_array(path, data=x, overwrite=True)` must not delete what `x` has yet to read."""
     zarr.create_array("a.zarr", data=np.ones(8))
     with sk.Mesh(2), contextlib.suppress(sk.StoreError, ValueError):
         x = 2 * sk.open_zarr("a.zarr")
@@ -226,10 +225,9 @@ def dataarray_whose_function_reads_zarr_can_be_assigned_to_zarr():
     assert_array_equal(z[...], np.arange(8))
 
 
-@known_bug
-@case("hang", seconds=60, long=True)
+@case("hang", seconds=60)
 def zarr_can_create_an_array_from_a_function_that_reads_zarr():
-    """P7. `create_array(data=x)` is not wrapped, and reads `x` on the thread of zarr's loop."""
+    """P7. `create_array(data=x)` must not read `x` on the thread of zarr's loop."""
     zarr.create_array("area.zarr", data=np.arange(8.0))
     with sk.Mesh(2):
         heat = sk.ones(8).map_blocks(lambda x: x * zarr.open_array("area.zarr")[...], dtype="f8")

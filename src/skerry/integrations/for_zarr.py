@@ -1,6 +1,7 @@
 """zarr is never handed one of our arrays. It would read that between its own writes, and on the
 thread of its loop, for which the mesh may be waiting."""
 
+import contextlib
 import math
 from typing import Any
 
@@ -17,22 +18,19 @@ from skerry.units import MiB
 
 _MOST_READ = 64 * MiB
 _SELECTIONS = "basic", "orthogonal", "mask", "coordinate", "block"
+_CREATORS = "create_array", "from_array", "array", "save", "save_array", "save_group"
 
 
 @wraps(*(f"zarr:Array.set_{x}_selection" for x in _SELECTIONS))
 def _assign(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> Any:
     named = [kwargs.pop(x) for x in ("selection", "mask", "value") if x in kwargs]
     key, x = *args, *named
+    key = tuple(map(_read, key)) if isinstance(key, tuple) else _read(key)
     if not isinstance(x := _bare(x), Array):
         return original(self, key, x, **kwargs)
     if _is_small(x, self):
         return original(self, key, x.to_numpy(), **kwargs)
-    location = stores.location(self.store_path)
-    if are_read_from([x], location, *[IN_A_FUNCTION] * (location in held_by_functions)):
-        raise ValueError(
-            f"zarr would overwrite {self.store_path} before all that comes from it had been "
-            f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
-        )
+    _spare_source(x, self.store_path)
     if original.__name__ in ("set_basic_selection", "set_orthogonal_selection"):
         return _assign_in_tiles(self, key, x, **kwargs)
     if original.__name__ == "set_block_selection":
@@ -56,6 +54,46 @@ def _append(original: Function, self: Any, data: Any, axis: int = 0) -> Any:
         self.resize(old)
         raise
     return self.shape
+
+
+@wraps(
+    *(f"zarr.api.synchronous:{x}" for x in _CREATORS),
+    *("zarr:Group.create_array", "zarr:Group.__setitem__"),
+    in_place=True,
+)
+def _create(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    """These delete what is there before they read the new values."""
+    import zarr
+
+    x = _bare(kwargs.get("data"))
+    is_large = isinstance(x, Array) and x.nbytes > _MOST_READ
+    if not (is_large and original.__name__ == "create_array"):
+        return original(*map(_read, args), **{name: _read(own) for name, own in kwargs.items()})
+    where, name = (*args, *(kwargs.get(own) for own in ("store", "name")[len(args) :]))[:2]
+    if isinstance(where, zarr.Group):
+        _spare_source(x, where.store_path / name)
+    elif kwargs.get("overwrite"):
+        with contextlib.suppress(FileNotFoundError):
+            how = {"path": name, "storage_options": kwargs.get("storage_options")}
+            _spare_source(x, zarr.open(where, mode="r", **how).store_path)
+    del kwargs["data"]
+    target = original(*args, shape=x.shape, dtype=x.dtype, **kwargs)
+    if kwargs.get("write_data", True):
+        _assign_in_tiles(target, ..., x)
+    return target
+
+
+def _spare_source(x: Array, place: Any) -> None:
+    location = stores.location(place)
+    if are_read_from([x], location, *[IN_A_FUNCTION] * (location in held_by_functions)):
+        raise ValueError(
+            f"zarr would overwrite {place} before all that comes from it had been "
+            f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
+        )
+
+
+def _read(x: Any) -> Any:
+    return x.to_numpy() if isinstance(x := _bare(x), Array) else x
 
 
 def _bare(x: Any) -> Any:

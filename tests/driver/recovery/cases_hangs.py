@@ -595,6 +595,22 @@ def script_ends_though_an_unfinished_generator_holds_its_mesh():
     assert (ended.returncode, ended.stdout) == (0, "36.0\n") and "Error" not in ended.stderr, ended
 
 
+@case("hang", seconds=60)
+def script_ends_though_an_exit_function_has_left_a_mesh_open():
+    """Nothing hangs. `atexit` never runs the close that such a mesh registers, so its first comes
+    as Python finalizes. `Session.close` waited for a lock of the listener, which was dead."""
+    lines = [
+        "import atexit, skerry as sk",
+        "def totals():",
+        "    with sk.Mesh(1):",
+        "        yield float(sk.arange(9).sum())",
+        "list(totals())",
+        "results = totals()",
+        "atexit.register(next, results)" if TRIGGER else "next(results)",
+    ]
+    subprocess.run([sys.executable, "-c", "\n".join(lines)], check=True)
+
+
 @case("crash", seconds=60, in_memory=True)
 def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
     """A cancellation just after a `local_map` has returned harms no later save."""
