@@ -72,7 +72,7 @@ def zarr_array_can_be_assigned_its_own_values_in_a_dataarray():
 
 @case("lost")
 def zarrs_create_array_spares_the_source_of_its_data():
-    """P55. `create_array(path, data=x, overwrite=True)` must not delete what `x` has yet to read."""
+    """P55. `create_array(path, data=x, overwrite=True)` must spare what `x` has yet to read."""
     zarr.create_array("a.zarr", data=np.ones(8))
     with sk.Mesh(2), contextlib.suppress(sk.StoreError, ValueError):
         x = 2 * sk.open_zarr("a.zarr")

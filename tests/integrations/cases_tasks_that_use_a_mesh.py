@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 
 @known_bug

@@ -606,7 +606,7 @@ def script_ends_though_an_exit_function_has_left_a_mesh_open():
         "        yield float(sk.arange(9).sum())",
         "list(totals())",
         "results = totals()",
-        "atexit.register(next, results)" if TRIGGER else "next(results)",
+        "atexit.register(next, results)",
     ]
     subprocess.run([sys.executable, "-c", "\n".join(lines)], check=True)
 

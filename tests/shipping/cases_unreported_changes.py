@@ -1,0 +1,69 @@
+"""What the kernel's account of a function's own changes still gets wrong."""
+
+import contextlib
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, known_bug, main
+
+
+@known_bug
+@case("wrong")
+def touched_input_that_is_linked_anew_has_one_version():
+    """P145. The function touches its input and writes a log. Another process removes the input and
+    links a new one there, or edits it through a map. `OwnChanges` counts neither as a write, and
+    the touch makes the change pass for the function's own."""
+
+    def add(block, block_id=None):
+        if TRIGGER:
+            Path("table").touch()
+        with open("log", "a") as log:
+            log.write("a block was begun\n")
+        number = np.fromfile("table")
+        if block_id[0] == 1:
+            os.write(os.open("asks", os.O_WRONLY), b".")
+            os.read(os.open("answers", os.O_RDONLY), 1)
+        return block + number
+
+    def answer():
+        os.read(asks, 1)
+        os.unlink("table")
+        os.link("newer", "table")
+        os.write(answers, b".")
+
+    np.zeros(1).tofile("table")
+    np.ones(1).tofile("newer")
+    asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
+    threading.Thread(target=answer, daemon=True).start()
+    with sk.Mesh(1, audit=0), contextlib.suppress(RuntimeError):
+        x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
+        assert len(found := np.unique(x.persist().to_numpy())) == 1, found
+
+
+@known_bug
+@case("promise")
+def thread_may_write_scratch_in_two_folders():
+    """P40. `OwnChanges` takes no file for `rewritten` once it watches a second folder."""
+    import xarray as xr
+
+    def through_scratch(block):
+        for name in (f"a/first-{os.getpid()}", f"{'b' if TRIGGER else 'a'}/second-{os.getpid()}"):
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(xr.DataArray(block, name="v").to_netcdf, name).result()
+            block = xr.load_dataarray(name).values
+        return block
+
+    os.mkdir("a")
+    os.mkdir("b")
+    with sk.Mesh(2):
+        found = sk.map_blocks(through_scratch, sk.arange(160.0).rechunk(10), dtype=float)
+        assert np.array_equal(found.to_numpy(), np.arange(160))
+
+
+if __name__ == "__main__":
+    main()
