@@ -55,14 +55,15 @@ These three changed the library, and not a test's limits.
 | `test_assigning_to_a_zarr_array` | Up to 64 MiB is now read before zarr is given any | That bound is set to one chunk. Its assertions are the same |
 | `no_worker_goes_on_writing_once_a_timeout_has_been_raised` | With nearly two jobs to a core, it was still deleting a draft after its 60 s | It runs in the quiet stage, with the same limit. So does `link_leads_to_a_half_deleted_version_that_reads_as_zeros`, which had taken 119 s of 150 |
 | `test_all_that_a_load_needs_is_synced_when_a_save_or_a_repair_returns` | Its trace showed a record being rewritten after the save had synced it and returned | The background repair is stopped first |
+| `test_neighbours.py` | Fixes of losses needed more patches | **Loosened:** it allows 94 patches in place of 87, and lets a mesh patch zarr |
 | `test_a_slow_machine_is_replaced` | It never ended, as no successor may now repeat a function on trial | The worker is slowed in our own work. Its assertions are the same |
 | `write_to_an_unstacked_array_spares_its_source` | xarray 2026.12 unstacks NumPy's arrays as views, so the reference's source changed. Ours are copies, like Dask's | It compares with the source's own mean |
 | `interp_and_templates_need_no_dask` | xarray 2026.12 takes `sys.modules["dask"] = None` for an import | The import system is made not to find Dask |
 | `test_the_panels_of_a_group_by_are_sent_straight_from_the_file` | [A partly wanted chunk now counts once more](bugs/huge-chunk-copied-more-often.md), so its job was refused | Its limit has grown by that one chunk |
 | `emptied_disk_is_refilled_while_another_machine_restarts` | With three tasks to a core, 18 of 169 files were not copied in its 25 s. Six more runs under load took 8 to 18 s | It runs in the quiet stage, with the same limit |
 | `test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while` | Once, under such load on Python 3.14, its disk was given no files. The cause is unknown: a slow start, a slow vote and the choice of homes do not give that | It now says why the disk was left out |
-| `test_a_hard_spectrum_is_as_accurate_as_lapacks`, and the other tests of `svd` | With NumPy 2.5.5, LAPACK's own values are 65 roundings from the true ones if it finds vectors too, and 12 if not | The same bound, against the second. It has had no second reader |
-| `test_gaps_are_treated_as_they_are_in_numpys_arrays` | SciPy 1.18 gives singles' p-values as singles, so a tiny one is zero | It must have SciPy's dtype and value, relatively. It has had no second reader |
+| `test_a_hard_spectrum_is_as_accurate_as_lapacks`, and the other tests of `svd` | With NumPy 2.5.5, LAPACK's own values are 65 roundings from the true ones if it finds vectors too, and 12 if not | The same bound, against the second. A model that read it found it as strict |
+| `test_gaps_are_treated_as_they_are_in_numpys_arrays` | SciPy 1.18 gives singles' p-values as singles, so a tiny one is zero | It must have SciPy's dtype and value, relatively. A model that read it found it as strict |
 | `test_a_member_cannot_run_code_as_another`, `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | conda-forge's Python lacks `os.pidfd_open`, and 3.14 does not fork a pool | They use our own call, and ask for a fork. Their assertions are the same |
 
 ## A second reading

@@ -1,6 +1,6 @@
 # A copy under a missing mount is not always noticed
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 Found by a model tester.
 
@@ -30,3 +30,10 @@ At first this also refused `sk.explain`, whose sandbox may show the store throug
 
 `tests/io/store/cases_copies_left_behind.py`: `open_mesh_notices_that_its_mount_has_left_a_copy` and `missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point`.
 Also `save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp` and `drive_that_a_store_has_left_is_refused_in_the_new_ones_place`.
+
+## Still failing
+
+A model tester of the fix found what follows. No fix has been tried.
+
+- `drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move` gives an old version, as each machine heeds only its own sightings.
+- `store_is_taken_again_after_its_backup_was_checked_at_the_same_path` is a needless refusal that the fix brought.

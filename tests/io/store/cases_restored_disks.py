@@ -1,14 +1,16 @@
 """Sound stores that are refused, and servers that start under a missing mount."""
 
+import contextlib
 import os
 import shutil
 
 import skerry as sk
 from tests.io.store.cases_copies_left_behind import copy, save_to, serving
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.scenes.stores import Servers, drive_at, gives, loaded, noise, saves, store
 
 
+@known_bug
 @case("promise", seconds=300)
 def store_takes_a_disk_from_a_backup_that_was_only_checked():
     """A backup is served once, to check it. Nothing is saved or removed there. The store goes on,
@@ -20,6 +22,13 @@ def store_takes_a_disk_from_a_backup_that_was_only_checked():
     Cause: `is_left_behind` in protocol/company.py holds of the store's own disks, with the backup's
     as their witness, and they have the later records.
     """
+    for attempt in range(12 if TRIGGER else 1):  # About one in three escapes it by chance.
+        os.mkdir(folder := f"try-{attempt}")
+        with contextlib.chdir(folder):
+            restore_one_disk()
+
+
+def restore_one_disk():
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "data"):
             assert not store("init", servers.url)[0]

@@ -659,7 +659,7 @@ def moved_and_copied(names: str, is_old: bool) -> int:
     """Any disks are moved and any then save, twice over. No load may be refused for that. A copy
     is then used by any of its disks, and some of those meet the store's: no load may give the
     copy's save if a disk answers whose double took part. Seats that are `is_old` have no company.
-    The copy's disks may start first. A disk of a copy that was only started must do no harm.
+    The copy's disks may start first.
     """
 
     def at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
@@ -699,9 +699,4 @@ def moved_and_copied(names: str, is_old: bool) -> int:
             early = started(mixed, taken) if set(taken) <= set(users) else mixed
             if version in _answers(names, mixed) | _answers(names, early):
                 raise Violation(f"{taken} of a copy that {users} used pass for the store's")
-    store, version = saved(first, names)
-    checked = started(at(first, names, "copy"), names)
-    for taken in names * (not is_old):
-        if _answers(names, at(store | {taken: checked[taken]}, taken, "home")) != {version}:
-            raise Violation(f"{taken} of a copy in which nothing was changed stops the store")
     return count

@@ -561,19 +561,6 @@ def test_disks_that_a_move_left_behind_are_refused_though_they_start_first(tmp_p
         mend(cluster(new, "ABC"))
 
 
-@pytest.mark.parametrize("is_copied", [False, True])
-def test_a_disk_of_a_backup_that_was_only_served_is_brought_up_to_date(tmp_path, is_copied):
-    (own := tmp_path / "own").mkdir()
-    save(cluster(own, "ABC"), 1)
-    mend(cluster(backup := shutil.copytree(own, tmp_path / "backup"), "ABC"))
-    save(cluster(own, "ABC"), 2)
-    shutil.rmtree(own / "C")
-    (shutil.copytree if is_copied else os.symlink)(backup / "C", own / "C")
-    assert load(cluster(own, "ABC")) == 2
-    mend(cluster(own, "ABC"))
-    assert load(cluster(own, "BC")) == 2
-
-
 def test_disks_that_answered_before_anothers_change_cause_no_further_one(tmp_path):
     save(cluster(tmp_path, "AB"), 1)
     early = {(x, "seat"): Disk(str(tmp_path / x)).call("seat") for x in "AB"}

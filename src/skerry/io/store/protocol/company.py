@@ -48,7 +48,7 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
     voters = [disk for disk in roster.members if disk in seats]
     suspects: dict[tuple[str, ...], list[str]] = {}
     for disk in voters:
-        if witnesses := tuple(x for x in seats if _knew_a_double(disk, x, roster, seats)):
+        if witnesses := tuple(x for x in seats if _knew_a_double(disk, x, seats)):
             suspects.setdefault(witnesses, []).append(disk)
     for witnesses, disks in suspects.items():
         if (yield from _have_news(roster, disks, {*voters, *witnesses}.difference(disks))):
@@ -63,7 +63,7 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
             )
 
 
-def _knew_a_double(disk: str, witness: str, roster: Roster, seats: Seats) -> bool:
+def _knew_a_double(disk: str, witness: str, seats: Seats) -> bool:
     """Whether it was used where the witness did not know it, and beside another of that name.
     If only the second is so, the witness is an old disk that was replaced for a while."""
     own, other = seats[disk], seats[witness]
@@ -74,11 +74,8 @@ def _knew_a_double(disk: str, witness: str, roster: Roster, seats: Seats) -> boo
     if met not in (other.get("at"), *places):
         # An earlier release noted no company. A disk that has just been refilled has an empty one.
         return "company" not in other or not (known is None or known == last == met_from)
-    # The witness has moved on since they met, and beside another of this one's name. So this one
-    # was left behind, unless the store is still there, and the witness is back from a copy.
-    stayed = [x for x in roster.members if seats.get(x, {}).get("at", "") == own["company"].get(x)]
-    is_at_home = met_from == own.get("at") and 2 * len(stayed) > len(seats.keys() & roster.members)
-    return met in places[:-1] and known not in (None, met_from) and not is_at_home
+    # The witness has moved on since they met, and beside another of this one's name.
+    return met in places[:-1] and known not in (None, met_from)
 
 
 def _have_news(roster: Roster, disks: Sequence[str], others: Collection[str]) -> Procedure[bool]:

@@ -26,6 +26,7 @@ TIMES = "times"  # An entry may have these too. They are one disk's own, and are
 # In a record that its own save offers: the seconds from its beginning until it asked for its stamp,
 # and until it had it. They go only into the times, as earlier releases refuse a record's new field.
 WAITED = "waited"
+_ITS_OWN = {"places", "company", "met_from"}  # A seat keeps these through a change of roster.
 
 
 class Refused(OSError):
@@ -131,7 +132,7 @@ class Voter:
                 own = {"store": new.label} | self._times(old or BLANK_ENTRY, {})
                 if known and (both := merged(known) | own) != old:
                     self._put(key, both)
-            kept = {field: seat[field] for field in ("places", "company") if field in seat}
+            kept = {field: seat[field] for field in seat.keys() & _ITS_OWN}
             self._put(SEAT, BLANK_SEAT | kept | {"roster": new, "caught_up": True})
         return True
 

@@ -1,0 +1,214 @@
+"""Stores, their copies and their mounts in ordinary life."""
+
+import ctypes
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import skerry as sk
+from tests.io.store.cases_copies_left_behind import (
+    check_that_the_thesis_stays,
+    copy,
+    save_to,
+    serving,
+)
+from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.scenes.stores import (
+    SKERRY,
+    Servers,
+    at_home,
+    chunk_files,
+    drive_at,
+    gives,
+    loaded,
+    noise,
+    saves,
+    store,
+    until,
+    voters,
+)
+
+
+@known_bug
+@case("promise")
+def store_is_taken_again_after_its_backup_was_checked_at_the_same_path():
+    """A container is given the store as /view. Once it is given the backup there, to check it.
+
+    P208; saving.md: "check the copy". Got: every later job on the real store is refused, as "a
+    copy" whose mount "is missing". The control checks the backup where it lies.
+
+    Cause: `verify` notes the backup as the latest sighting, so `_has_gone_back` in
+    io/store/mounts.py takes the store for a drive that was left.
+    """
+    at_home()
+    with drive_at("view", "saves"), sk.Mesh(1, store="view"):
+        assert saves(noise(100), "x")
+    copy("saves", "backup")
+    with drive_at("view", "saves"), sk.Mesh(1, store="view"):
+        assert saves(new := noise(100, seed=1), "x")
+    with drive_at("view", "backup"):
+        assert not store("verify", "./view" if TRIGGER else "./backup")[0]
+    with drive_at("view", "saves"), sk.Mesh(1, store="view"):
+        assert gives("x", new), loaded("x")
+
+
+@known_bug
+@case("wrong")
+def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
+    """Two machines share a home. The store moves to a new drive at the same mount point, and one
+    machine still has the old one mounted. The control has one machine.
+
+    saving.md: "A folder store is also refused on a drive that it has moved from." Got: the old
+    version, with no error, though the note at home shows the move.
+
+    Cause: `_has_gone_back` in io/store/mounts.py looks only at this host's sightings.
+    """
+    at_home()
+    if ctypes.CDLL(None).unshare(0x04000000):
+        raise Skipped("it needs a host name of its own")
+    socket.sethostname("n1")
+    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+        assert saves(noise(100), "x")
+    copy("old", "new")
+    with drive_at("data", "new"), sk.Mesh(1, store="data/saves"):
+        assert saves(noise(100, seed=1), "x")
+    socket.sethostname("n2" if TRIGGER else "n1")
+    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+        assert not gives("x", noise(100)), "it gives the version before the last save"
+
+
+@case("lost", seconds=200)
+def disks_of_a_copy_are_refused_though_they_have_changed_the_roster():
+    """Two disks are put back from a backup in which a name was removed. They are up for longer than
+    `--repair-after` before the store's own third disk is. The control's wait is shorter than that.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "data"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("data", "backup")
+        with serving(servers, "backup"):
+            assert not store("rm", servers.url, "thesis")[0]
+        for x in "ab":
+            os.rename(f"data/{x}", f"aside-{x}")
+            copy(f"backup/{x}", f"data/{x}")
+        assert (before := chunk_files("data/c"))
+        servers.repair_after = 3 if TRIGGER else 600
+        with serving(servers, "data", "ab"):
+            store("ls", servers.url)
+            until(lambda: not TRIGGER or voters("data/a") == voters("data/b") == ["a", "b"])
+            servers.start("c")
+            check_that_the_thesis_stays(servers, before, "data")
+
+
+@known_bug
+@case("lost", seconds=200)
+def backup_from_before_the_upgrade_forgets_the_further_drives_too():
+    """As `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`, but Monday's
+    backup was made before the upgrade. OLD_SRC names that release's `src`; without it, the line
+    that it did not write is taken out of `folders`.
+
+    P208. Got: it uses the store's further drives unasked, and clears Friday's chunks from them.
+
+    Cause: `mark in (None, own_mark)` in `Folders.add` (disks/drives.py). The further folders do not
+    name their first's fingerprint, though an upgraded server has used them.
+    """
+
+    def serve(first, further):
+        servers.stop(*list(servers.running))
+        servers.drives = {x: [f"{first}/{x}", f"{further}/{x}"] for x in "abc"}
+        servers.start(*"abc")
+
+    def save(value):
+        arrays = f"{{f'v{{k}}': sk.full((60, 60), {value}) for k in range(40)}}"
+        code = f"import skerry as sk\nwith sk.Mesh(2, store={servers.url!r}): "
+        code += f"sk.save({arrays}, 't')"
+        subprocess.run([sys.executable, "-c", code], check=True)
+
+    os.mkdir("data")
+    os.mkdir("more")
+    path, old = os.environ.get("PYTHONPATH", ""), TRIGGER and os.environ.get("OLD_SRC")
+    with Servers("abc", repair_after=600) as servers:
+        os.environ["PYTHONPATH"] = old or path
+        serve("data", "more")
+        assert not store("init", servers.url)[0]
+        save(1.0)
+        servers.stop(*"abc")
+        os.environ["PYTHONPATH"] = path
+        for file in Path("data").glob("*/folders") if TRIGGER and not old else ():
+            file.write_text("\n".join(file.read_text().splitlines()[:2]))
+        copy("data", "data-monday")
+        copy("more", "more-monday")
+        serve("data", "more")
+        save(2.0)
+        servers.stop(*"abc")
+        os.rename("data", "data-friday")
+        os.rename("data-monday", "data")
+        serve("data", "more-monday")
+        assert not store("repair", servers.url)[0]
+        servers.stop(*"abc")
+        shutil.rmtree("data")
+        os.rename("data-friday", "data")
+        serve("data", "more")
+        status, said = store("verify", servers.url)
+        assert not status, said
+
+
+@case("lost", seconds=200)
+def two_disks_of_the_copy_that_a_move_left_behind_are_refused():
+    """A store is copied to new folders, and a name is saved over there. That name is later removed
+    in the old folders. Two of three machines then start on their old folders. The control: one.
+
+    saving.md: disks "that bring changes from a copy in other folders are refused".
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "old"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("old", "new")
+        with serving(servers, "new"), sk.Mesh(3, store=servers.url):
+            assert saves(new := noise(300, 300, seed=1), "thesis")
+        with serving(servers, "old"):
+            assert not store("rm", servers.url, "thesis")[0]
+        servers.drives = {"a": ["old/a"], "b": ["old/b" if TRIGGER else "new/b"], "c": ["new/c"]}
+        servers.start(*"abc")
+        status = store("repair", servers.url)[0]  # The servers would do the same in a moment.
+        servers.stop(*"abc")
+        with serving(servers, "new"), sk.Mesh(1, store=servers.url):
+            assert gives("thesis", new), f"repair gave {status}, and then: {loaded('thesis')}"
+
+
+@known_bug
+@case("promise", seconds=200)
+def store_that_has_moved_back_takes_a_disk_from_its_backup():
+    """A store is backed up, moved, and moved back, while c's drive dies. The other two start. Then
+    c is restored in place. The control never moves.
+
+    P209: it "is brought up to date". Got: the whole store stops.
+
+    Cause: `known == last == met_from` in `_knew_a_double` (protocol/company.py): b last met c in
+    the other folder, where the restored c has never been.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "data"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("data", "backup")
+        os.rename("data", away := "away" if TRIGGER else "data")
+        with serving(servers, away):
+            save_to(servers, "later")
+        os.rename(away, "data")
+        shutil.rmtree("data/c")
+        with serving(servers, "data", "ab"):
+            store("init", servers.url)  # It only hastens what the servers do by themselves.
+            copy("backup/c", "data/c")
+            servers.start("c")
+            with sk.Mesh(1, store=servers.url, deadline=3):
+                assert gives("later", noise(300, 300)), loaded("later")
+
+
+if __name__ == "__main__":
+    main()
