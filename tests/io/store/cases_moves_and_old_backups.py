@@ -17,7 +17,6 @@ from tests.io.store.cases_copies_left_behind import (
 )
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 from tests.support.scenes.stores import (
-    SKERRY,
     Servers,
     at_home,
     chunk_files,
@@ -95,7 +94,8 @@ def disks_of_a_copy_are_refused_though_they_have_changed_the_roster():
         for x in "ab":
             os.rename(f"data/{x}", f"aside-{x}")
             copy(f"backup/{x}", f"data/{x}")
-        assert (before := chunk_files("data/c"))
+        before = chunk_files("data/c")
+        assert before
         servers.repair_after = 3 if TRIGGER else 600
         with serving(servers, "data", "ab"):
             store("ls", servers.url)
