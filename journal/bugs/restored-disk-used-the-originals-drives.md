@@ -1,6 +1,6 @@
 # A backup under the store's own path used the store's further drives
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -22,8 +22,6 @@ At first a folder that was restored in place then forgot a further drive that wa
 
 `tests/tools/cli/cases_scripts_and_disks.py`: `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`.
 
-## Still failing
+## A backup from before the upgrade
 
-A model tester of the fix found what follows. No fix has been tried.
-
-- `backup_from_before_the_upgrade_forgets_the_further_drives_too` loses a save. A list that 444eece wrote has no fingerprint, so it is believed.
+A model tester found that a list which 444eece wrote was still believed, as it has no fingerprint. A further folder now gets an empty file once its disk's list has one, and a list without is then a copy's. `backup_from_before_the_upgrade_forgets_the_further_drives_too` shows it.

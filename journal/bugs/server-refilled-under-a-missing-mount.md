@@ -1,6 +1,6 @@
 # A running server was refilled under a mount that had gone
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 Found by a model tester.
 
@@ -19,3 +19,9 @@ A server looks before and after each request, except those for pieces of chunks,
 ## Tests
 
 `tests/tools/cli/cases_scripts_and_disks.py`: `running_server_is_not_refilled_under_a_mount_that_has_gone`.
+
+A model tester of the fix found that a local mesh's disks had no guard. They now have: `stand_in_disk_is_not_refilled_under_a_mount_that_has_gone`.
+
+## Still failing
+
+`running_server_does_not_save_to_the_copy_under_a_further_drives_mount`, by the same tester. Only the first folder is guarded. No fix has been tried: a server must go on without a further drive, so the same guard will not do.

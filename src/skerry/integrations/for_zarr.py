@@ -71,7 +71,7 @@ def _create(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         return original(*map(_read, args), **{name: _read(own) for name, own in kwargs.items()})
     where, name = (*args, *(kwargs.get(own) for own in ("store", "name")[len(args) :]))[:2]
     if isinstance(where, zarr.Group):
-        _spare_source(x, where.store_path / name)
+        _spare_source(x, where.store_path / str(name))
     elif kwargs.get("overwrite"):
         with contextlib.suppress(FileNotFoundError):
             how = {"path": name, "storage_options": kwargs.get("storage_options")}

@@ -1,5 +1,6 @@
 """Stores, their copies and their mounts in ordinary life."""
 
+import contextlib
 import ctypes
 import os
 import shutil
@@ -18,6 +19,7 @@ from tests.io.store.cases_copies_left_behind import (
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 from tests.support.scenes.stores import (
     Servers,
+    as_root,
     at_home,
     chunk_files,
     drive_at,
@@ -104,17 +106,11 @@ def disks_of_a_copy_are_refused_though_they_have_changed_the_roster():
             check_that_the_thesis_stays(servers, before, "data")
 
 
-@known_bug
 @case("lost", seconds=200)
 def backup_from_before_the_upgrade_forgets_the_further_drives_too():
     """As `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`, but Monday's
     backup was made before the upgrade. OLD_SRC names that release's `src`; without it, the line
     that it did not write is taken out of `folders`.
-
-    P208. Got: it uses the store's further drives unasked, and clears Friday's chunks from them.
-
-    Cause: `mark in (None, own_mark)` in `Folders.add` (disks/drives.py). The further folders do not
-    name their first's fingerprint, though an upgraded server has used them.
     """
 
     def serve(first, further):
@@ -208,6 +204,95 @@ def store_that_has_moved_back_takes_a_disk_from_its_backup():
             servers.start("c")
             with sk.Mesh(1, store=servers.url, deadline=3):
                 assert gives("later", noise(300, 300)), loaded("later")
+
+
+@case("lost", seconds=200)
+def one_disk_that_a_move_of_two_left_behind_is_refused():
+    """Only a and b get new folders. A name is removed in their old ones, and a then starts on its
+    old one. The control moves c too.
+    """
+    with Servers("abc", repair_after=600) as servers:
+
+        def repair_on(*folders):
+            servers.stop(*list(servers.running))
+            servers.drives = {x: [f"{y}/{x}"] for x, y in zip("abc", folders, strict=True)}
+            servers.start(*"abc")
+            return store("repair", servers.url)
+
+        with serving(servers, "old"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("old", "new")
+        third = "old" if TRIGGER else "new"
+        assert not repair_on("new", "new", third)[0]
+        servers.stop(*"abc")
+        with serving(servers, "old", "ab"):
+            assert not store("rm", servers.url, "thesis")[0]
+        repair_on("old", "new", third)
+        repair_on("new", "new", third)
+        with sk.Mesh(1, store=servers.url):
+            assert gives("thesis", noise(300, 300)), loaded("thesis")
+
+
+@known_bug
+@case("lost", seconds=200)
+def running_server_does_not_save_to_the_copy_under_a_further_drives_mount():
+    """Further folders were copied to drives that are mounted over the old files. Those mounts go
+    under the running servers, and a save returns. A restart mounts them again.
+
+    own-disks.md: "A server does without a further drive that is not mounted". Got: the save is
+    LOST. The control keeps the mounts.
+
+    Cause: `DiskServer` (disks/server.py) gives `mounts.guard` only the first folder.
+    """
+
+    def save(value):
+        with sk.Mesh(2, store=servers.url), contextlib.suppress(sk.StoreError):
+            sk.save({f"v{k}": sk.full(99, value) for k in range(40)}, "thesis")
+
+    with Servers("ab", repair_after=600) as servers:
+        servers.drives = {x: [x, f"more-{x}/skerry"] for x in "ab"}
+        for x in "ab":
+            os.mkdir(f"more-{x}")
+        servers.begin()
+        save(1)
+        servers.stop(*"ab")
+        with contextlib.ExitStack() as mounts:
+            for x in "ab":
+                copy(f"more-{x}", f"drive-{x}")
+                mounts.enter_context(drive_at(f"more-{x}", f"drive-{x}"))
+            servers.start(*"ab")
+            if TRIGGER:
+                mounts.close()
+            save(2)
+            servers.stop(*"ab")
+        with drive_at("more-a", "drive-a"), drive_at("more-b", "drive-b"):
+            servers.start(*"ab")
+            status, said = store("verify", servers.url)
+            assert not status and "thesis" in said, said
+
+
+@case("lost")
+def stand_in_disk_is_not_refilled_under_a_mount_that_has_gone():
+    """Each `machine-<k>` of a folder store is a drive. They drop off in turn under an open mesh,
+    whose saves return. They are then mounted again. The control keeps the mounts.
+    """
+    at_home()
+    with drive_at("saves/machine-0", "drive-0"), drive_at("saves/machine-1", "drive-1"):
+        assert not store("init", "./saves", "--machines=2")[0]
+        with sk.Mesh(2, store="saves", machines=2, deadline=3):
+            assert saves(noise(300, 300), "thesis")
+            for k in range(2 * TRIGGER):
+                as_root("umount", "-l", f"saves/machine-{k}")
+                saves(noise(9), "other")
+            if not saves(noise(300, 300, seed=1), "thesis"):
+                return
+    with (
+        drive_at("saves/machine-0", "drive-0"),
+        drive_at("saves/machine-1", "drive-1"),
+        sk.Mesh(2, store="saves", machines=2),
+    ):
+        assert not gives("thesis", noise(300, 300)), "it gives the version before the save"
 
 
 if __name__ == "__main__":

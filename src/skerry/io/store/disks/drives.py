@@ -20,6 +20,7 @@ from skerry.units import GiB
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
 _OTHERS = "folders"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
+_MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 
 
@@ -47,7 +48,8 @@ class Folders(Folder):
         """
         (owner, listed, mark), given = self._listed(), list(map(str, others))
         own_mark = fingerprint(str(self._root))
-        is_ours = self._is_at(owner) and mark in (None, own_mark)
+        is_upgraded = mark is None and not any(os.path.exists(f"{x}/{_MARKED}") for x in listed)
+        is_ours = self._is_at(owner) and (is_upgraded or mark == own_mark)
         if not is_ours and not (len(given) >= len(listed) and self._is_a_copy(owner, given)):
             self._refuse_doubtful(listed, given, self._is_at(owner))
         for path in map(os.path.realpath, given):
@@ -73,6 +75,8 @@ class Folders(Folder):
             try:
                 if _owner_of(part) != str(self._root):
                     part.replace(_OTHERS, os.fsencode(signature))
+                if not os.path.exists(part._root / _MARKED):
+                    part.replace(_MARKED, b"")
             except OSError:  # A drive that is full or has failed must not stop the server.
                 if self._is_anothers(part):
                     raise
@@ -82,7 +86,7 @@ class Folders(Folder):
         """They are written once, so a purge of old files would take them before any save."""
         if not self._is_private:
             return
-        for part, name in itertools.product(self._parts("versions"), (NODE_FILE, _OTHERS)):
+        for part, name in itertools.product(self._parts("versions"), (NODE_FILE, _OTHERS, _MARKED)):
             with contextlib.suppress(OSError), part._entry(name) as (root, _):
                 if part.age(name) > older_than:
                     os.utime(name, dir_fd=root, follow_symlinks=False)
