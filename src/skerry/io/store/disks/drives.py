@@ -72,15 +72,18 @@ class Folders(Folder):
         if kept != listed or ((kept or owner) and (owner, mark) != (str(self._root), own_mark)):
             self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature, _OWNER + own_mark])))
         for part in (Folder(x, self._is_private) for x in kept if os.path.realpath(x) in locked):
-            try:
-                if _owner_of(part) != str(self._root):
-                    part.replace(_OTHERS, os.fsencode(signature))
-                if not os.path.exists(part._root / _MARKED):
-                    part.replace(_MARKED, b"")
-            except OSError:  # A drive that is full or has failed must not stop the server.
-                if self._is_anothers(part):
-                    raise
+            self._sign(part, signature)
         return gone
+
+    def _sign(self, part: Folder, signature: str) -> None:
+        try:
+            if _owner_of(part) != str(self._root):
+                part.replace(_OTHERS, os.fsencode(signature))
+            if not os.path.exists(part._root / _MARKED):
+                part.replace(_MARKED, b"")
+        except OSError:  # A drive that is full or has failed must not stop the server.
+            if self._is_anothers(part):
+                raise
 
     def renew_own_files(self, older_than: float) -> None:
         """They are written once, so a purge of old files would take them before any save."""
