@@ -93,7 +93,7 @@ def test_a_manifest_that_goes_with_its_version_raises_no_alarm(tmp_path, monkeyp
 
     save(store := store_at(tmp_path, "ABC"), 1)
     monkeypatch.setattr(Catalog, "record_risk", save_first)
-    with store.catalog() as catalog:
+    with contextlib.closing(store), store.catalog() as catalog:
         version, state = commands._look_at(catalog, catalog.find("x"), deep=True)
         assert (state, version.folder) == (commands._SAFE, catalog.find("x").folder)
 

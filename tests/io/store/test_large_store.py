@@ -26,11 +26,13 @@ from tests.io.store.test_standalone import servers  # noqa: F401
 
 
 @pytest.fixture
-def calls(monkeypatch):
-    """Each disk and method that this process has asked for."""
+def calls(monkeypatch, tmp_path):
+    """Each disk and method that this process has asked for, but for earlier tests' folders."""
 
     def call(fleet, disk, method, *arguments, real=Fleet.call, **more):
-        made.append((disk, method))
+        address = str(fleet.addresses.get(disk))
+        if f"{tmp_path}/" in address or f"{tmp_path.parent}/" not in address:
+            made.append((disk, method))
         return real(fleet, disk, method, *arguments, **more)
 
     made = []
