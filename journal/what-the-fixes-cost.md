@@ -113,3 +113,8 @@ Not timed: `resume=` runs users' functions again, and all workers restart where 
 
 The same main job, unchecked, four times each in turn, took 8.50 s (8.44 to 8.83) at 444eece and 8.41 s (8.06 to 9.55) at 2a34b0e8. An idle worker holds 1.3 MB more.
 The costs that the entries since 25683930 name were not timed one by one.
+
+## At 18af1df
+
+The main job with `--size medium --mesh 4x8 --machines 4 --no-check`, in turn with 444eece, three times each.
+From start to save it took 7.99 s (7.70 to 8.13), against 7.72 s (7.51 to 7.98). Starting the mesh took 1.78 s, against 1.62 s.

@@ -25,3 +25,5 @@ At first a folder that was restored in place then forgot a further drive that wa
 ## A backup from before the upgrade
 
 A model tester found that a list which 444eece wrote was still believed, as it has no fingerprint. A further folder now gets an empty file once its disk's list has one, and a list without is then a copy's. `backup_from_before_the_upgrade_forgets_the_further_drives_too` shows it.
+
+Another tester found two faults in those changes, both mended: `upgraded_disk_refuses_a_drive_that_has_become_anothers`, a loss, and `restored_first_folder_starts_without_a_further_drive_that_it_is_given`.

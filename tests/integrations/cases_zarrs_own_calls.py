@@ -44,5 +44,27 @@ def sharded_zarr_array_takes_a_mask_of_ours():
     assert z[:].sum() == 2
 
 
+@case("crash")
+def zarr_creates_a_large_array_when_shape_and_dtype_are_none():
+    """`Group.create` passes both on."""
+    import zarr
+
+    with sk.Mesh(2):
+        x = sk.ones((3000, 3000) if TRIGGER else (900, 900))
+        made = zarr.open_group("g").create("a", data=x, chunks=(1000, 4000), fill_value=np.nan)
+        assert (made[...] == 1).all()
+
+
+@case("crash")
+def zarr_creates_a_large_array_in_a_zip_with_overwrite():
+    """A store that is open for writing cannot be looked into."""
+    import zarr
+
+    with sk.Mesh(2):
+        x, zipped = sk.ones((3000, 3000)), zarr.storage.ZipStore("a.zip", mode="w")
+        how = {"chunks": (1000, 4000), "fill_value": np.nan, "overwrite": TRIGGER}
+        assert (zarr.create_array(zipped, data=x, **how)[...] == 1).all()
+
+
 if __name__ == "__main__":
     main()

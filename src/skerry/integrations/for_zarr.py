@@ -72,11 +72,12 @@ def _create(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     where, name = (*args, *(kwargs.get(own) for own in ("store", "name")[len(args) :]))[:2]
     if isinstance(where, zarr.Group):
         _spare_source(x, where.store_path / str(name))
-    elif kwargs.get("overwrite"):
+    elif kwargs.get("overwrite") and getattr(where, "supports_deletes", True):
         with contextlib.suppress(FileNotFoundError):
             how = {"path": name, "storage_options": kwargs.get("storage_options")}
             _spare_source(x, zarr.open(where, mode="r", **how).store_path)
     del kwargs["data"]
+    kwargs = {k: own for k, own in kwargs.items() if own is not None or k not in ("shape", "dtype")}
     target = original(*args, shape=x.shape, dtype=x.dtype, **kwargs)
     if kwargs.get("write_data", True):
         _assign_in_tiles(target, ..., x)

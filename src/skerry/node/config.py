@@ -125,7 +125,7 @@ def _is_declared_new(folder: Path) -> bool:
 def claim_all(folders: Sequence[Path]) -> Path:
     """Make one disk of several folders, and return the first, by which it is known."""
     first, *others = dict.fromkeys(folder.absolute() for folder in folders)
-    away = set[Path]()
+    away, left_out = set[Path](), list[Path]()
     for folder in first, *others:
         remedy = f"run `mkdir -p {shlex.quote(str(folder / 'versions'))}`, and start again"
         if is_blank(folder) and folder.resolve() in away:
@@ -135,6 +135,7 @@ def claim_all(folders: Sequence[Path]) -> Path:
                 *(folder, remedy),
             )
             others.remove(folder)
+            left_out.append(folder)
             continue
         if is_blank(folder):
             mounts.check_mounted(str(folder), remedy)
@@ -148,7 +149,7 @@ def claim_all(folders: Sequence[Path]) -> Path:
             away = {path.resolve() for path in Folders(first, is_private=True).away()}
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
-    for gone in Folders(first, is_private=True).add(others, _claim_remembered):
+    for gone in Folders(first, is_private=True).add(others, _claim_remembered, left_out):
         _log.warning(
             "%s now belongs to another disk, so %s no longer uses it. If that is a mistake, give "
             "it as a further --data again",

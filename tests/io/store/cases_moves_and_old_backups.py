@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -293,6 +294,45 @@ def stand_in_disk_is_not_refilled_under_a_mount_that_has_gone():
         sk.Mesh(2, store="saves", machines=2),
     ):
         assert not gives("thesis", noise(300, 300)), "it gives the version before the save"
+
+
+@case("crash")
+def restored_first_folder_starts_without_a_further_drive_that_it_is_given():
+    """A first folder is restored in place while its further drive is not mounted."""
+    with Servers("ab", repair_after=600) as servers:
+        servers.drives = {"a": ["a", "more"]}
+        servers.begin()
+        servers.stop("a")
+        if TRIGGER:
+            shutil.copytree(Path("a").rename("backup"), "a")
+        os.rename("more", "unmounted")
+        os.mkdir("more", 0o700)
+        servers.start("a")
+
+
+@case("lost")
+def upgraded_disk_refuses_a_drive_that_has_become_anothers():
+    """While it was stopped, its further drive was given to another store's disk."""
+    with Servers("ab", repair_after=600) as servers:
+        servers.drives = {"a": ["a", "more"]}
+        servers.begin()
+        servers.stop(*"ab")
+        if TRIGGER:  # as the earlier release wrote it
+            (own := Path("a/folders")).write_text("\n".join(own.read_text().splitlines()[:2]))
+        shutil.rmtree("more")
+        with Servers("cd", repair_after=600) as other:
+            other.drives = {"c": ["c", "more"]}
+            other.begin()
+            with sk.Mesh(1, store=other.url):
+                sk.save({f"v{k}": sk.full(99, 1.0) for k in range(10)}, "thesis")
+        before = chunk_files("more")
+        assert before
+        with contextlib.suppress(AssertionError):
+            servers.start("a")
+        servers.start("b")
+        for key in re.findall(r"`rm --force (\w+)`", store("repair", servers.url)[1]):
+            store("rm", servers.url, "--force", key)
+        assert chunk_files("more") == before, f"{len(chunk_files('more'))} of {len(before)} left"
 
 
 if __name__ == "__main__":

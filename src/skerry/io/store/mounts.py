@@ -52,6 +52,10 @@ def fingerprint(folder: str) -> str:
     return f"{number * (number != status.st_dev):x}-{status.st_ino:x}-{birth_of(folder):x}"
 
 
+def is_a_mount(folder: str) -> bool:
+    return _mount_point(folder) == os.path.realpath(folder)
+
+
 def guard(folder: str) -> Callable[[], None]:
     """What raises while a folder's present mount is missing. Another may take its place."""
     point = _mount_point(folder)

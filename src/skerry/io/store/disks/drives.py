@@ -38,24 +38,26 @@ class Folders(Folder):
         self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
         self._choosing = threading.Lock()
 
-    def add(self, others: Sequence[Path], claim: Callable[[Path], bool]) -> list[str]:
+    def add(
+        self, others: Sequence[Path], claim: Callable[[Path], bool], away: Sequence[Path] = ()
+    ) -> list[str]:
         """They are remembered, since chunks in a folder that was left out would count as lost.
 
         Returns the remembered ones that have become other disks', and are now forgotten.
 
         Args:
             claim: Locks a remembered folder, or returns False if another server has.
+            away: Remembered ones that are given too, but are not mounted.
         """
         (owner, listed, mark), given = self._listed(), list(map(str, others))
         own_mark = fingerprint(str(self._root))
-        is_upgraded = mark is None and not any(os.path.exists(f"{x}/{_MARKED}") for x in listed)
-        is_ours = self._is_at(owner) and (is_upgraded or mark == own_mark)
+        is_ours = self._is_at(owner) and _is_original(mark, own_mark, listed)
         if not is_ours and not (len(given) >= len(listed) and self._is_a_copy(owner, given)):
-            self._refuse_doubtful(listed, given, self._is_at(owner))
+            self._refuse_doubtful(listed, [*given, *map(str, away)], self._is_at(owner))
         for path in map(os.path.realpath, given):
             part = Folder(path, self._is_private)
             is_listed = path in map(os.path.realpath, listed)
-            if not is_listed or (is_ours and self._is_named_otherwise(_owner_of(part))):
+            if not is_listed or (self._is_at(owner) and self._is_named_otherwise(_owner_of(part))):
                 self._refuse_in_use(part)
         locked = set(map(os.path.realpath, [str(self._root), *given]))
         gone = []
@@ -66,7 +68,11 @@ class Folders(Folder):
                 gone.append(path)
             else:
                 locked.add(real)
-        kept = [x for x in dict.fromkeys([*listed * is_ours, *given]) if x not in gone]
+        kept = [
+            x
+            for x in dict.fromkeys([*(listed if is_ours else map(str, away)), *given])
+            if x not in gone
+        ]
         signature = f"{_OWNER}{self._root}"
         # All name it as it is given now, since a link by which it once was may be removed.
         if kept != listed or ((kept or owner) and (owner, mark) != (str(self._root), own_mark)):
@@ -270,6 +276,13 @@ class Folders(Folder):
                 errors.append(error)
         if len(errors) == len(parts):
             raise errors[0]
+
+
+def _is_original(mark: str | None, own_mark: str, listed: Sequence[str]) -> bool:
+    """A list that an earlier release wrote is believed until its disk has been upgraded."""
+    if mark is None:
+        return not any(os.path.exists(f"{x}/{_MARKED}") for x in listed)
+    return mark == own_mark
 
 
 def is_blank(folder: str | Path) -> bool:

@@ -70,7 +70,8 @@ class DiskServer:
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._labels["kernel"] = boot_id()
-        self._disk = Disk(folder, is_private, mounts.guard(folder))
+        is_guarded = is_private or mounts.is_a_mount(folder)  # A mesh sees to its whole folder's.
+        self._disk = Disk(folder, is_private, mounts.guard(folder) if is_guarded else bool)
         self._secret, self._stalls = secret, Stalls(folder)
         self._links, self._peers = Links(), {peer.name: peer.server for peer in peers}
         self._learn_readers, self._learnt = learn_readers, set[str]()
