@@ -16,6 +16,8 @@ A restarting disk was credited only with the files whose `homes` name it.
 
 Repair chooses disks in a fixed order for each file. If a restarting disk is the first choice, it is taken to have the file, and is waited for. That does not apply while a lost disk's files are yet to be copied, which no restart may hold up. The repairing server notes on its disk which lost ones it has finished with.
 
+The case still failed now and then, as in 2 of 20 runs at once. The logs showed a deputy's repair making the copies. A disk that went after a pass had begun was not waited for. It now is, in a store without racks.
+
 ## Cost
 
 A file that a save sent round a slow disk is still copied to that disk, if its holder restarts. That cannot be told from a file which the disk has lost.

@@ -12,6 +12,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import chunks, places, repair, standalone
+from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.hurry import Hurry
 from skerry.io.store.protocol import membership
@@ -207,8 +208,21 @@ def test_repair_goes_on_while_a_disk_restarts_and_leaves_its_copies_be(tmp_path)
     assert others() == whole
 
 
-@pytest.mark.parametrize("was_mended", [True, False])
-def test_a_restarting_disk_is_awaited_only_for_what_repair_may_have_given_it(tmp_path, was_mended):
+@pytest.mark.parametrize(
+    ("was_mended", "goes_midway"), [(True, False), (False, False), (True, True)]
+)
+def test_a_restarting_disk_is_awaited_only_for_what_repair_may_have_given_it(
+    tmp_path, monkeypatch, was_mended, goes_midway
+):
+    def refuse(disk, *request, real=Disk.call, **more):
+        if disk._where == str(tmp_path / given):
+            raise ConnectionRefusedError
+        return real(disk, *request, **more)
+
+    def lose_it_and_repair(catalog, real=repair.repair, **options):
+        monkeypatch.setattr(Disk, "call", refuse)
+        return real(catalog, **options)
+
     def one_pass(*away):
         store = store_at(tmp_path, [x for x in "ABCDEFG" if x not in away])
         begun = threading.Event()
@@ -231,5 +245,7 @@ def test_a_restarting_disk_is_awaited_only_for_what_repair_may_have_given_it(tmp
         for file in set(chunk_files(tmp_path)) - first:
             file.unlink()
         (tmp_path / ".skerry-absences").write_text(lost)
-    one_pass(gone, given)
+    if goes_midway:
+        monkeypatch.setattr(repair, "repair", lose_it_and_repair)
+    one_pass(gone, *[given] * (not goes_midway))
     assert len(chunk_files(tmp_path)) == len(first)

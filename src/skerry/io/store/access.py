@@ -82,6 +82,7 @@ class Access:
         self.excused = frozenset[str]()  # If these disks are away, their copies are not made again.
         # These are away, and may have any file for which they are the first choice.
         self.awaited = frozenset[str]()
+        self.awaited_if_gone = frozenset[str]()  # So are these, if they go during this operation.
         self.census = records.Census({}, set(), set(), set())  # that of the latest listing
         self._site: tuple[View, Site] | None = None
         # While it has this, only the voters are surveyed, and the view has no other disks.

@@ -92,7 +92,12 @@ class _Copier:
     ) -> str | None:
         near = {*saved.homes[saved.block_of(index)], *self._site.group_of(taken[0])}
         size, barred = saved.file(index).size, refused | self._catalog.fleet.silent
-        awaited = self._catalog.awaited
+        gone = (
+            x
+            for x, e in self._catalog.fleet.errors.copy().items()
+            if isinstance(e, ConnectionError)
+        )
+        awaited = self._catalog.awaited | self._catalog.awaited_if_gone.intersection(gone)
         near |= {x for x in awaited if not self._site.group_of(x)}  # A small store is one group.
         for disks in self._site.choices(taken, near, awaited.union(self._room), wanted):
             if fit := {x for x in disks if self._room.get(x, -1) >= size and x not in barred}:

@@ -598,6 +598,8 @@ class Scrubber:
         self._is_refilling = not all(held.values()) or (self._is_refilling and not self._was_safe)
         if self._is_refilling:  # What is missing may have been on a disk that is now empty.
             catalog.awaited = frozenset()
+        elif not (unmended or view.racks):
+            catalog.awaited_if_gone = catalog.excused
         start, longest = time.thread_time(), 10 * _INTERVAL
         try:
             self._was_safe, lost = False, [x for x in view.absent if x not in restarting]
