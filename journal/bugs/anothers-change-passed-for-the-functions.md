@@ -27,3 +27,8 @@ By reading, a cache that is changed during the very call that wrote it is missed
 
 In `tests/shipping/cases_scratch.py`: `cache_that_the_function_has_once_written_has_one_version` and `file_that_is_mapped_for_writing_and_only_read_has_one_version`.
 This fails: `file_that_another_edits_through_a_map_has_one_version`.
+
+## A regression
+
+The fix made `test_a_database_that_the_function_writes_to_may_be_shared_by_reads_of_the_same_rows` fail by chance. A file that is opened in C is watched only after the block, so the kernel could report another worker's writes and none of this one's.
+With a pause of 20 ms there, it failed 34 times in 80. The kernel is no longer asked about such a file, and with that pause it passed 80 times.

@@ -132,7 +132,8 @@ class _Block:
         return self.has_started or (self.written >= max(1, size) and path not in self.by_others)
 
     def may_have_edited(self, path: str) -> bool:
-        return self.has_started or not self.own_changes.only_others_write(path)
+        is_late = path not in self.stamps  # Only a trace showed it, after the block's own writes.
+        return self.has_started or is_late or not self.own_changes.only_others_write(path)
 
     def note(self, path: str, flags: int) -> None:
         was_read = not self.opened.get(path, _WRITES) & _WRITES
