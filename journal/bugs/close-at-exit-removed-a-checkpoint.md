@@ -15,3 +15,9 @@ Python does not tell such a handler the script's status, so a close at exit keep
 ## Tests
 
 `tests/driver/recovery/cases_closing_at_exit.py`.
+
+## In an excepthook
+
+A model developer followed up a lead that `sys.excepthook` has the same gap. Python sets `sys.last_value` before it calls that, so a mesh now heeds it, except at a prompt or in a notebook, which outlive their errors.
+
+`close_in_an_excepthook_keeps_the_checkpoint` and `close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error`.

@@ -24,5 +24,32 @@ def close_at_exit_keeps_the_checkpoint_of_a_script_that_failed():
     assert b"resume/job" in listing, "the checkpoint has been removed"
 
 
+def is_kept(lines, *options):
+    opening = [
+        "import sys, skerry as sk",
+        "mesh = sk.Mesh(2, machines=2, store='store', resume='job')",
+        "x = sk.arange(9) + 1",
+        "assert mesh.release()",
+    ]
+    code = "\n".join([*opening, *lines, ""])
+    said = subprocess.run([sys.executable, *options], input=code, capture_output=True, text=True)
+    assert "a mistake" in said.stderr, said.stderr
+    listing = subprocess.check_output([sys.executable, "-m", "skerry", "store", "ls", "store"])
+    return b"resume/job" in listing
+
+
+@case("promise")
+def close_in_an_excepthook_keeps_the_checkpoint():
+    """`sys.exc_info()` is empty there too."""
+    hook = "sys.excepthook = lambda *error: (mesh.close(), sys.__excepthook__(*error))"
+    assert is_kept([hook * TRIGGER, "raise OSError('a mistake')"])
+
+
+@case("promise")
+def close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error():
+    """P222. That error did not lead there."""
+    assert not is_kept(["raise OSError('a mistake')", "mesh.close()"], "-i")
+
+
 if __name__ == "__main__":
     main()
