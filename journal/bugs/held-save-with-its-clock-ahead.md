@@ -37,6 +37,9 @@ A save that cannot tell raises. That needs two clocks which surely disagree.
 `tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_a_later_one`. It stands in for the clock and for the hold-up.
 `test_a_late_save_whose_clock_is_ahead_spares_a_later_one` and `test_a_late_save_passes_an_earlier_one_that_was_held_up_too`.
 
+A store object at first kept one wait for each name. So a save committed without its own if another of that name had taken a place behind it, and the held save then replaced it. Each save now has its own:
+`test_a_late_save_spares_a_later_one_that_had_another_waiting_behind_it`.
+
 ## Still failing
 
 - `tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_another_machines`

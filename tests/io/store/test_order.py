@@ -71,6 +71,16 @@ def test_a_late_save_whose_clock_is_ahead_spares_a_later_one(tmp_path, disks, ta
         assert load(store) == number
 
 
+def test_a_late_save_spares_a_later_one_that_had_another_waiting_behind_it(tmp_path):
+    save(store := store_at(tmp_path, "A"), 0)
+    start, other = an_hour_ahead(), store_at(tmp_path, "A")
+    place, _ = other.take_place("x"), other.take_place("x")
+    save(other, 2, place=lambda: place)
+    with pytest.raises(sk.StoreError, match="must not replace"):
+        save(store, 1, place=lambda: start)
+    assert load(store) == 2
+
+
 @pytest.mark.parametrize("disks", ["A", "ABC"])
 @pytest.mark.parametrize(("lead", "begin"), [(0, Start.now), (600, an_hour_ahead)])
 def test_a_late_save_passes_an_earlier_one_that_was_held_up_too(tmp_path, disks, lead, begin):
