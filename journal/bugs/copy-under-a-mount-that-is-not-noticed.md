@@ -31,9 +31,16 @@ At first this also refused `sk.explain`, whose sandbox may show the store throug
 `tests/io/store/cases_copies_left_behind.py`: `open_mesh_notices_that_its_mount_has_left_a_copy` and `missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point`.
 Also `save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp` and `drive_that_a_store_has_left_is_refused_in_the_new_ones_place`.
 
+## A machine that missed the move
+
+A model tester of the fix got an old version there, as each machine heeded only its own sightings. Now every machine that has been on this very folder and drive is a witness, and their latest sighting counts. So `skerry store init` after a move back serves them all.
+
+To heed every machine would refuse ordinary work: a file server and its clients know one folder by unlike marks, and machines may each have a copy on a drive of their own. So a move that no one machine has seen both ends of, among the note's last 16 sightings, cannot be told from those.
+
+The cost is that a needless refusal, such as the one below, reaches the other machines too, until the note is deleted.
+
+`tests/io/store/cases_moves_and_old_backups.py`: `drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move` and `machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back`.
+
 ## Still failing
 
-A model tester of the fix found what follows. No fix has been tried.
-
-- `drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move` gives an old version, as each machine heeds only its own sightings.
-- `store_is_taken_again_after_its_backup_was_checked_at_the_same_path` is a needless refusal that the fix brought.
+`store_is_taken_again_after_its_backup_was_checked_at_the_same_path`, by the same tester, is a needless refusal that the fix brought. No fix has been tried.

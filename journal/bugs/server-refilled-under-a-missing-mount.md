@@ -1,6 +1,6 @@
 # A running server was refilled under a mount that had gone
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -22,6 +22,11 @@ A server looks before and after each request, except those for pieces of chunks,
 
 A model tester of the fix found that a local mesh's disks had no guard. To guard them all spoilt a load that had met a missing mount of the whole store, so only those that are mounts themselves have one: `stand_in_disk_is_not_refilled_under_a_mount_that_has_gone`.
 
-## Still failing
+## Further drives
 
-`running_server_does_not_save_to_the_copy_under_a_further_drives_mount`, by the same tester. Only the first folder is guarded. No fix has been tried: a server must go on without a further drive, so the same guard will not do.
+The same tester found that a save went to an old copy of a further folder, which a missing mount had uncovered. Only the first folder was guarded.
+Each further one now has a guard too, and counts as a failed drive while that objects. So the server goes on without it. That costs the same few system calls for each drive.
+
+A model developer found the same loss at a server's start, for a further folder that is remembered and not given. It is now checked as a given one is, so the server refuses to start on the copy.
+
+`tests/io/store/cases_moves_and_old_backups.py`: `running_server_does_not_save_to_the_copy_under_a_further_drives_mount` and `server_does_not_start_on_the_copy_under_a_remembered_drives_mount`.

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
+from skerry.errors import StoreError
 from skerry.io.store import mounts
 from skerry.io.store.disks.drives import NODE_FILE, Folders, is_blank, is_further_drive
 from skerry.io.store.disks.tree import NotPrivate
@@ -108,10 +109,16 @@ def _lock(data: Path) -> bool:
 
 def _claim_remembered(data: Path) -> bool:
     """A drive that has failed must not stop a server which was not told to use it."""
-    with contextlib.suppress(OSError):
+    try:
+        if not _is_declared_new(data):
+            mounts.check(str(data), "disk", "", socket.gethostname())
         Folder(data, is_private=True).make_folder("")
+        mounts.remember(str(data), "disk", socket.gethostname())
         return _lock(data)
-    return True
+    except StoreError:
+        raise
+    except OSError:
+        return True
 
 
 def _is_declared_new(folder: Path) -> bool:

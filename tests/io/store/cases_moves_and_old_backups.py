@@ -57,7 +57,6 @@ def store_is_taken_again_after_its_backup_was_checked_at_the_same_path():
         assert gives("x", new), loaded("x")
 
 
-@known_bug
 @case("wrong")
 def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
     """Two machines share a home. The store moves to a new drive at the same mount point, and one
@@ -66,7 +65,7 @@ def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
     saving.md: "A folder store is also refused on a drive that it has moved from." Got: the old
     version, with no error, though the note at home shows the move.
 
-    Cause: `_has_gone_back` in io/store/mounts.py looks only at this host's sightings.
+    Cause: `_has_gone_back` in io/store/mounts.py looked only at this host's sightings.
     """
     at_home()
     if ctypes.CDLL(None).unshare(0x04000000):
@@ -235,7 +234,6 @@ def one_disk_that_a_move_of_two_left_behind_is_refused():
             assert gives("thesis", noise(300, 300)), loaded("thesis")
 
 
-@known_bug
 @case("lost", seconds=200)
 def running_server_does_not_save_to_the_copy_under_a_further_drives_mount():
     """Further folders were copied to drives that are mounted over the old files. Those mounts go
@@ -244,7 +242,7 @@ def running_server_does_not_save_to_the_copy_under_a_further_drives_mount():
     own-disks.md: "A server does without a further drive that is not mounted". Got: the save is
     LOST. The control keeps the mounts.
 
-    Cause: `DiskServer` (disks/server.py) gives `mounts.guard` only the first folder.
+    Cause: `DiskServer` (disks/server.py) gave `mounts.guard` only the first folder.
     """
 
     def save(value):
@@ -271,6 +269,56 @@ def running_server_does_not_save_to_the_copy_under_a_further_drives_mount():
             servers.start(*"ab")
             status, said = store("verify", servers.url)
             assert not status and "thesis" in said, said
+
+
+@case("lost", seconds=200)
+def server_does_not_start_on_the_copy_under_a_remembered_drives_mount():
+    """The same, but the mounts are missing as the servers start, with only their first folders."""
+
+    def save(value):
+        servers.start(*"ab")
+        with sk.Mesh(2, store=servers.url):
+            sk.save({f"v{k}": sk.full(99, value) for k in range(40)}, "thesis")
+        servers.stop(*"ab")
+
+    with Servers("ab", repair_after=600) as servers:
+        servers.drives = {x: [x, f"more-{x}/skerry"] for x in "ab"}
+        servers.begin()
+        servers.stop(*"ab")
+        servers.drives = {}
+        for x in "ab":
+            copy(f"more-{x}", f"drive-{x}")
+        with drive_at("more-a", "drive-a"), drive_at("more-b", "drive-b"):
+            save(1)
+        if TRIGGER:
+            with contextlib.suppress(AssertionError):  # A refusal to start is right.
+                save(2)
+            servers.stop(*list(servers.running))
+        with drive_at("more-a", "drive-a"), drive_at("more-b", "drive-b"):
+            servers.start(*"ab")
+            status, said = store("verify", servers.url)
+            assert not status and "thesis" in said, said
+
+
+@case("promise")
+def machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back():
+    """Neither is a drive that the store has left, whatever another machine has seen."""
+
+    def use(host, drive):
+        socket.sethostname(host)
+        with drive_at("data", drive), sk.Mesh(1, store="data/saves"):
+            sk.save(sk.ones(9), "x")
+
+    at_home()
+    if ctypes.CDLL(None).unshare(0x04000000):
+        raise Skipped("it needs a host name of its own")
+    use("n1", "old")
+    copy("old", "new")
+    for host, drive in [("n2", "new"), ("n1", "old"), ("n3", "old"), ("n1", "new"), ("n3", "new")]:
+        use(host, drive)
+    with drive_at("data", "old"):
+        assert not store("init", "data/saves")[0]
+    use("n3", "old")
 
 
 @case("lost")

@@ -72,11 +72,23 @@ def guard(folder: str) -> Callable[[], None]:
 def _has_gone_back(root: str, noted: list[Any], is_a_disk: bool) -> bool:
     """Whether another drive has come to light at the same point, or one that the store had left
     is there again. A disk may be put back, since the others bring it up to date."""
-    if not (own := [Sighting(*x) for x in noted if x[0] == socket.gethostname()]):
+    if not (seen := [Sighting(*x) for x in noted]):
         return False
     now = Sighting.of(root)
-    is_back = now in own and not is_a_disk
-    return now.is_apart_from(own[-1]) and (is_back or now.depth < own[-1].depth)
+    latest = {x.host: x for x in seen}.get(now.host, now)
+    is_uncovered = now.is_apart_from(latest) and now.depth < latest.depth
+    return is_uncovered or (not is_a_disk and _was_left(now, seen))
+
+
+def _was_left(now: Sighting, seen: list[Sighting]) -> bool:
+    """Only a machine that has been here can tell, as two may know one folder by unlike marks."""
+    witnesses, latest = set[str](), now
+    for sighting in seen:
+        if sighting.host in witnesses:
+            latest = sighting
+        elif (sighting.folder, sighting.drive) == (now.folder, now.drive):
+            witnesses.add(sighting.host)
+    return now.is_apart_from(latest)
 
 
 def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:

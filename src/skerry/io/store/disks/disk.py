@@ -71,6 +71,8 @@ class Disk:
     ) -> None:
         self._need_mount = need_mount
         self._where, self._volume = where, _volume_at(where, is_private)
+        if is_private and isinstance(self._volume, Folders):
+            self._volume.note_mounts()
         self._documents = StoredDocuments(self._volume, is_private)
         self._voter = Voter(self._documents, arrivals.noted)
         self._at = ""

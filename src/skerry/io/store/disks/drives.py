@@ -14,7 +14,7 @@ from typing import Any
 from skerry.io.store.disks import beneath
 from skerry.io.store.disks.keys import VERSION, draft_of
 from skerry.io.store.disks.volume import Append, Bytes, Folder
-from skerry.io.store.mounts import fingerprint
+from skerry.io.store.mounts import fingerprint, guard
 from skerry.units import GiB
 
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
@@ -22,6 +22,23 @@ _OTHERS = "folders"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 _MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
+
+
+class _Further(Folder):
+    """It counts as failed while its mount is missing, since an old copy may lie under that."""
+
+    def __init__(self, root: str, is_private: bool) -> None:
+        super().__init__(root, is_private)
+        self._need_mount: Callable[[], object] = bool
+        with contextlib.suppress(OSError):  # A drive that has failed must not stop the rest.
+            self._need_mount = guard(root)
+
+    def _has_failed(self) -> bool:
+        try:
+            self._need_mount()
+        except OSError:
+            return True
+        return super()._has_failed()
 
 
 class Folders(Folder):
@@ -227,11 +244,17 @@ class Folders(Folder):
         """The further folders whose drives have failed, or are not mounted."""
         return [part._root for part in self._all[1:] if _is_away(part)]
 
+    def note_mounts(self) -> None:
+        """The first request may come only after a further drive's has gone."""
+        with contextlib.suppress(OSError):  # That request will say what is wrong.
+            _ = self._all
+
     @cached_property
     def _all(self) -> list[Folder]:
         owner, listed, _ = self._listed()
         others = listed if owner is None or self._is_at(owner) else ()
-        return [Folder(path, self._is_private) for path in (str(self._root), *others)]
+        further = (_Further(path, self._is_private) for path in others)
+        return [Folder(self._root, self._is_private), *further]
 
     def _listed(self) -> tuple[str | None, list[str], str | None]:
         """The path where the list was written, the further folders, and the first's fingerprint."""
