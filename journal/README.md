@@ -292,6 +292,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A first folder that was refilled under its server forgot the further drives](bugs/refilled-disk-forgot-its-further-drives.md)
 - [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
@@ -819,6 +820,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)

@@ -159,6 +159,33 @@ def save_twice_around(copy):
     return value
 
 
+@case("promise")
+def backup_passes_its_check_once_both_lines_are_repeated():
+    """saving.md, "Backing up", and P50. The first run copies a job's pin, and the job saves over
+    that version before its chunks are reached. A reader of the copy itself must still count."""
+    with sk.Mesh(2, store="saves"):
+        sk.save(sk.asarray(noise(2000)), "state")
+        held = sk.load("state")
+        assert not store("verify", "./saves")[0]
+        subprocess.run(rsync(*["--exclude=data/c*"] * TRIGGER, "saves/", "backup/"), check=True)
+        sk.save(sk.asarray(held.to_numpy() + 1), "state")
+        del held
+        until(lambda: len(os.listdir("saves/.skerry/versions")) == 1)
+    subprocess.run(rsync("saves/", "backup/"), check=True)
+    status, said = store("verify", "./backup")
+    assert not status and "LOST" not in said, said
+    os.rename("saves", "aside")
+    os.rename("backup", "saves")
+    with sk.Mesh(2, store="saves"):
+        held = sk.load("state")
+        chunks = list(Path("saves/state").resolve().glob("data/c*"))
+        save_over_from_another_script()
+        for chunk in chunks:
+            chunk.unlink()
+        status, said = store("verify", "./saves")
+        assert status and "LOST" in said, (said, held.shape)
+
+
 @case("lost")
 def opening_a_backup_clears_away_its_only_whole_version():
     """A store is backed up by `rsync -a`, which deletes nothing. Its disk dies during the second

@@ -300,6 +300,35 @@ def server_does_not_start_on_the_copy_under_a_remembered_drives_mount():
             assert not status and "thesis" in said, said
 
 
+@case("lost", seconds=200)
+def server_whose_first_drive_was_replaced_as_it_ran_remembers_the_others():
+    """P49. The first drives are replaced in turn, and each is refilled. The servers, given
+    only their first folders, are later restarted. Got: they forget the others, and saves are LOST.
+    """
+    with contextlib.ExitStack() as stack:
+        for x in "abc":
+            stack.enter_context(drive_at(f"first-{x}", f"old-{x}"))
+        servers = stack.enter_context(Servers("abc", repair_after=600))
+        servers.drives = {x: [f"first-{x}/sk", f"further-{x}"] for x in "abc"}
+        servers.begin()
+        name = Path("first-a/sk/.node").read_text()
+        for x in "abc" * TRIGGER:
+            as_root("umount", "-l", f"first-{x}")
+            stack.enter_context(drive_at(f"first-{x}", f"new-{x}"))
+            os.makedirs(f"first-{x}/sk/versions", exist_ok=True)
+            status, said = store("repair", servers.url)
+            assert not status, said
+        with sk.Mesh(2, store=servers.url):
+            sk.save({f"v{k}": sk.full(99, 1) for k in range(40)}, "thesis")
+        servers.stop(*"abc")
+        name_before_the_restart = "".join(x.read_text() for x in Path("first-a/sk").glob(".node"))
+        servers.drives = {x: [f"first-{x}/sk"] for x in "abc"}
+        servers.start(*"abc")
+        status, said = store("verify", servers.url)
+        assert not status and "thesis" in said, said
+        assert name_before_the_restart == name
+
+
 @case("promise")
 def machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back():
     """Neither is a drive that the store has left, whatever another machine has seen."""

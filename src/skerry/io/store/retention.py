@@ -175,6 +175,16 @@ class Retention(Access):
             doubtful.setdefault(pinned_version(name), []).append(name)
         return doubtful
 
+    def pinned_elsewhere(self) -> set[str]:
+        """The versions whose pins all came with this copy. Their readers use the original."""
+        roster, seats = self.view()
+        copied, own = set[str](), set[str]()
+        for disk, names in self.fleet.ask(roster.members, "pins").items():
+            brought = set(seats.get(disk, {}).get("copied_pins", ()))
+            copied.update(map(pinned_version, brought))
+            own.update(map(pinned_version, names.keys() - brought))
+        return copied - own
+
     def spread_pins(self, versions: Container[str]) -> None:
         """Bring these versions' pins to the voters that lack them, as their drivers may be asleep.
 

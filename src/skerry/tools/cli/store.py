@@ -312,9 +312,10 @@ def _old_versions(
     chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
     retired = {version.folder: _inspect(catalog, version, deep) for version in chosen}
     let_go = catalog.persist("list the store", catalog.doubtfully_pinned) if retired else {}
+    copied = catalog.persist("list the store", catalog.pinned_elsewhere) if retired else set()
     for version, age in catalog.retired():  # again, since one that has gone meanwhile is not lost
         if (health := retired.get(version.folder)) and not (
-            health.short and version.folder in let_go
+            health.short and version.folder in {*let_go, *copied}
         ):
             note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
             yield version, _state(health), note

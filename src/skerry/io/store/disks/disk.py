@@ -72,7 +72,7 @@ class Disk:
         self._need_mount = need_mount
         self._where, self._volume = where, _volume_at(where, is_private)
         if is_private and isinstance(self._volume, Folders):
-            self._volume.note_mounts()
+            self._volume.note_at_start()
         self._documents = StoredDocuments(self._volume, is_private)
         self._voter = Voter(self._documents, arrivals.noted)
         self._at = ""
@@ -130,6 +130,8 @@ class Disk:
             seat = seat | {"lacks_a_drive": True}
         if self._documents.lacking():
             seat = seat | {"lacks_records": True}
+        if copied := self._documents.copied_pins():
+            seat = seat | {"copied_pins": copied}
         return seat
 
     def _place(self) -> str:

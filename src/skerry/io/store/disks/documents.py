@@ -77,6 +77,16 @@ class StoredDocuments:
                 return max(0, count - len(list(self.names())))
         return 0
 
+    def copied_pins(self) -> list[str]:
+        """In a copy of a folder, those that came with it, and that nobody has renewed here."""
+        copied = []
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            if (folder := self.counted) and not folder.is_original(_path(SEAT)):
+                for name in folder.names("pins"):
+                    with contextlib.suppress(FileNotFoundError):
+                        copied += [] if folder.is_original(f"pins/{name}") else [name]
+        return copied
+
     @staticmethod
     def _outgrowing(folder: Folder, key: str, text: bytes) -> bytes:
         """rsync passes over a file whose size and second are as they were. So spaces make each

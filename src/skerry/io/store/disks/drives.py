@@ -18,7 +18,7 @@ from skerry.io.store.mounts import fingerprint, guard
 from skerry.units import GiB
 
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
-_OTHERS = "folders"
+_OTHERS, _ROSTER = "folders", "records/roster"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 _MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
@@ -54,6 +54,7 @@ class Folders(Folder):
         # Each process begins its turns at another drive.
         self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
         self._choosing = threading.Lock()
+        self._name: Bytes = b""  # as in `NODE_FILE`, if this is its server
 
     def add(
         self, others: Sequence[Path], claim: Callable[[Path], bool], away: Sequence[Path] = ()
@@ -93,7 +94,7 @@ class Folders(Folder):
         signature = f"{_OWNER}{self._root}"
         # All name it as it is given now, since a link by which it once was may be removed.
         if kept != listed or ((kept or owner) and (owner, mark) != (str(self._root), own_mark)):
-            self.replace(_OTHERS, os.fsencode("\n".join([*kept, signature, _OWNER + own_mark])))
+            self._write_list(kept)
         for part in (Folder(x, self._is_private) for x in kept if os.path.realpath(x) in locked):
             self._sign(part, signature)
         return gone
@@ -207,6 +208,8 @@ class Folders(Folder):
 
     def replace(self, key: str, data: Bytes) -> None:
         holders = [part for part in self._parts(key) if (part._root / key).exists()]
+        if key == _ROSTER and self._is_private and not holders:
+            self._restore_own_files()
         for part in holders or [self._choose(key, len(data))]:
             Folder.replace(part, key, data)
 
@@ -244,10 +247,22 @@ class Folders(Folder):
         """The further folders whose drives have failed, or are not mounted."""
         return [part._root for part in self._all[1:] if _is_away(part)]
 
-    def note_mounts(self) -> None:
-        """The first request may come only after a further drive's has gone."""
+    def note_at_start(self) -> None:
+        """A drive may go, or be replaced, before its server's first request."""
         with contextlib.suppress(OSError):  # That request will say what is wrong.
             _ = self._all
+            self._name = self.read(NODE_FILE)
+
+    def _restore_own_files(self) -> None:
+        """A first folder that was emptied under its server must be the same disk once restarted."""
+        if self._name and not os.path.lexists(self._root / NODE_FILE):
+            self.replace(NODE_FILE, self._name)
+        if self._all[1:] and not os.path.lexists(self._root / _OTHERS):
+            self._write_list([str(part._root) for part in self._all[1:]])
+
+    def _write_list(self, others: Sequence[str]) -> None:
+        own = f"{_OWNER}{self._root}", _OWNER + fingerprint(str(self._root))
+        self.replace(_OTHERS, os.fsencode("\n".join([*others, *own])))
 
     @cached_property
     def _all(self) -> list[Folder]:

@@ -216,6 +216,9 @@ class Tree:
                     fd = stack.enter_context(beneath.opened(folder, name, flags, mode))
                     if inherits:
                         rights.inherit(fd, folder)
+                    if inherits and is_empty:  # or its later time of change would be a copy's
+                        with contextlib.suppress(OSError):
+                            os.utime(fd)
                     break
                 with contextlib.suppress(FileNotFoundError):
                     fd = stack.enter_context(beneath.opened(folder, name, os.O_WRONLY))
