@@ -7,6 +7,7 @@ Found by a model tester.
 ## How it showed
 
 A store was backed up and moved. One disk was then restored to its first path, and every load was refused, which 444eece does not do.
+Another model tester found the same with no move, for a disk that was backed up under 444eece and restored at another path.
 
 ## Cause
 
@@ -16,6 +17,9 @@ The seats and places are just those of [a used backup beside one of the store's 
 
 None seems possible without bringing that loss back.
 
+For the second, a disk that has noted no company was tried as no witness. The model checker then let a used copy's disks pass for the store's, and so did `test_disks_of_a_copy_are_refused_where_they_lie`, whose seats are the same as these. That is a loss, so it was undone.
+
 ## Tests
 
 `tests/tools/cli/cases_scripts_and_disks.py`: `moved_store_takes_a_disk_from_a_backup_that_was_never_served`.
+`tests/io/store/cases_moves_and_old_backups.py`: `disk_backed_up_before_the_upgrade_is_restored_on_another_drive`.

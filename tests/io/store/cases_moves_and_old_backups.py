@@ -11,6 +11,8 @@ import sys
 from pathlib import Path
 
 import skerry as sk
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.volume import Folder
 from tests.io.store.cases_copies_left_behind import (
     check_that_the_thesis_stays,
     copy,
@@ -204,6 +206,32 @@ def store_that_has_moved_back_takes_a_disk_from_its_backup():
             servers.start("c")
             with sk.Mesh(1, store=servers.url, deadline=3):
                 assert gives("later", noise(300, 300)), loaded("later")
+
+
+@known_bug
+@case("promise", seconds=200)
+def disk_backed_up_before_the_upgrade_is_restored_on_another_drive():
+    """P209, P217. Got: the whole store stops. The control's backup is made after the upgrade.
+
+    Cause: `"company" not in other`, in `_knew_a_double` (protocol/company.py).
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "data"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("data/c", "restored")
+        if TRIGGER:  # as 444eece wrote it
+            seat = (documents := StoredDocuments(Folder("restored", True), True)).get("roster")
+            earlier = seat.keys() - {"places", "company", "met_from"}
+            documents.put("roster", {k: seat[k] for k in earlier})
+        with serving(servers, "data", "ab"):
+            save_to(servers, "later")
+            servers.drives["c"] = ["restored"]
+            servers.start("c")
+            with sk.Mesh(1, store=servers.url, deadline=3):
+                assert gives("later", noise(300, 300)), loaded("later")
+            status, said = store("repair", servers.url)
+            assert not status, said
 
 
 @case("lost", seconds=200)
