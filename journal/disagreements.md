@@ -1,7 +1,10 @@
 # Where the pages disagreed
 
 A model that listed the promises at 444eece found 26 places where two pages, or a page and docs/promises.md, said different things.
-No row's sentence was weakened to settle one. Where a page still makes an exception, the row says **Weakened**, and the stronger promise binds.
+No row's sentence was weakened to settle one. Where a page still makes an exception, the row says *Excepted*, or **Broken** if that is a known issue, and the stronger promise binds.
+
+Four exceptions contradict their rows, and have neither a case nor a line among the known issues: the wait for a cut link (P6), the gathering of 1 GiB (P19),
+a kept array that crowds out later work (P61), and a damaged index that crashes a worker (P75 and P196).
 
 | | Subject | How it stands |
 |---|---|---|
@@ -10,7 +13,7 @@ No row's sentence was weakened to settle one. Where a page still makes an except
 | D3 | A suspended driver | A save that was cleared away starts again when its driver wakes, which was tried in a folder. saving.md gives `repair`'s 5 s. P21 is marked for the lease |
 | D4 | A job that Slurm ends | It is reported at once, and only a recovery waits for the reason |
 | D5 | Templates | data.md names them as the one new file that opens |
-| D6 | One hung file | open-bugs.md has gone, and this is not among the known issues |
+| D6 | One hung file | [The library was fixed](bugs/write-to-a-silent-store.md), and data.md gives the time that it allows |
 | D7 | A damaged NetCDF index | reliability.md allows a crash only where data.md does. P75 is marked |
 | D8 | Moves that hold two shards | The table stands, and memory.md calls the exceptions known issues |
 | D9 | What a peak counts | The README says "shards of arrays", and memory.md what `peak_bytes` leaves out |

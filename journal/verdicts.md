@@ -1,13 +1,13 @@
 # Verdicts on the bugs and suspicions that were known at 444eece
 
 A model listed them as K1 to K86 and S1 to S26, from the pages, the journal and the developers' notes. "Fixed" means that the cases named here
-pass. Some rows described more than their cases show, and that part has no verdict. The tries behind "not reproduced" were model testers', at 444eece.
+pass. Those of an open row are expected to fail, unless it says otherwise. Some rows described more than their cases show, and that part has no verdict. The tries behind "not reproduced" were model testers', at 444eece.
 
 | Row | Verdict | Cases, or the reason |
 |---|---|---|
-| K1 | Fixed | `save_under_a_missing_mount_from_an_account_with_no_note`, `up_begins_a_second_store_under_a_missing_mount` |
+| K1 | **Partly open** | `save_under_a_missing_mount_from_an_account_with_no_note` and `up_begins_a_second_store_under_a_missing_mount` pass. [Some mount points](bugs/first-save-under-an-unlisted-mount.md) are still not told |
 | K2 | Fixed | `containers_on_one_host_are_given_both_copies` |
-| K3 | Fixed | `disk_of_a_copy_brings_the_copys_removal_with_it` |
+| K3 | Fixed | `disk_of_a_copy_brings_the_copys_removal_with_it`. A copy under the very same paths still cannot be told, and [the check refuses some sound disks](bugs/disk-of-a-checked-backup-is-refused.md) |
 | K4 | Fixed | `restored_disk_gives_a_mesh_an_older_version_than_it_has_saved` |
 | K5 | Fixed | `save_returns_though_rm_has_removed_it` |
 | K6 | Impossible | One machine can hold no copy that outlives it |
@@ -19,7 +19,7 @@ pass. Some rows described more than their cases show, and that part has no verdi
 | K12 | **Open** | `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed` |
 | K13 | **Open** | `file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version` |
 | K14 | Fixed | `resolver_of_pyyaml_does_not_reach_the_workers` |
-| K15 | Fixed | `default_audit_passes_any_function_that_adds_a_little_noise` |
+| K15 | **Partly open** | `default_audit_passes_any_function_that_adds_a_little_noise` passes. [A block of over 20 s](bugs/slow-block-is-not-audited.md) is still not audited |
 | K16 | Fixed | `older_kernel_misses_a_file_in_c_beside_one_in_python` |
 | K17 | Fixed | `a_float_that_overflows_its_stored_type_raises` |
 | K18 | Fixed | `a_numpy_variable_beside_ours_does_not_wrap` |
