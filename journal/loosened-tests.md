@@ -76,4 +76,18 @@ A model that wrote none of these changes read them.
 | `test_time_limit.py`, cb562148 | As strict. The old test makes the same two assertions on the same times, with the status's new fields, and one test is new |
 | `cases_held_saves.py`, up to f56f3432 | As strict. Marks went, cases came, and no assertion or timing changed. Its first case takes 0.6 s to be enough for the other script to begin its save, so a starved machine could fail it wrongly |
 | `cases_copies_and_logs.py` and `cases_resume_names.py`, since 682b5826 | As strict. Eleven marks went, and two docstrings follow renamed functions |
-| 03a429b9, which tried a marked case twelve times | Stricter, as all twelve had to pass. It was not steered, but at one escape in three it would pass by chance once in 500,000 runs. f56f3432 fixed the bug, and replaced the loop by a test that has no race |
+| 03a429b9, which tried a marked case twelve times | Stricter, as all twelve had to pass. It was not steered, but at one escape in three it would pass by chance once in 500,000 runs. f56f3432 replaced the loop, and 686a2947 put it back as it undid that fix |
+
+## The store's tests, up to d390d9e2
+
+Another model that wrote none of them read every change since 444eece to four files of `tests/io/store/`.
+
+| Change | Verdict |
+|---|---|
+| `test_format.py`, 700119dc and 18af1df7 | As strict. The refused protocols are still those on both sides of the present one, and 4 is that of 444eece. A store is closed after its assertion |
+| `test_large_store.py`, 18af1df7 | As strict. `calls` leaves out only addresses in other tests' folders. Calls to any server, or to the test's own folder, still count |
+| `test_large_store.py`, cac2635e and 65102ddb | Stricter. One test is new, and its first two sets of parameters do as they did. The third was run, and fails with the source from before 65102ddb |
+| `model.py`, 705f3b48, dcd74045, 4ae2317c, 19044544 and f56f3432 | As strict, with more actors and checks. A save may now also end in `Unordered`. That is a refusal, like `NoQuorum`, and no invariant changed. The model does not show that such a refusal was needed |
+| `test_identity.py`, cac2635e | **Slightly weaker, with reason.** Three disks' records were compared as bytes, and are now compared in every field but `times`, which is each disk's own. Every field that 444eece had is still compared |
+| `model.py` and `test_identity.py`, 686a2947 | **Weaker than its parent, though not than 444eece.** With a fix that was undone, it deleted the model's check that a disk of an unchanged copy does no harm, and `test_a_disk_of_a_backup_that_was_only_served_is_brought_up_to_date`. [The bug](bugs/disk-of-a-checked-backup-is-refused.md) has an expected failure. That does not try a linked disk, or a load without another disk after the repair, so a fix should bring both checks back |
+| `test_identity.py`, all else | Only new tests |
