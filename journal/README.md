@@ -1031,6 +1031,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A dataset of scalars in a writable Icechunk session was refused](bugs/scalars-of-a-writable-session.md)
 - [`unique` of a small array held more than its dry run said](bugs/scratch-of-a-short-sort.md)
 - [A cancelled Slurm job sometimes printed `Terminated` in the notebook](bugs/shell-says-terminated.md)
+- [A file of Slurm's defaults was read in the locale's encoding](bugs/slurm-defaults-read-by-the-locale.md)
 - [A short pause of a disk or of the head failed a save](bugs/short-pause-fails-a-save.md)
 - [A redistribution just after other work held two shards](bugs/spare-pages-in-a-redistribution.md)
 - [In a job that had lost a node, the next mesh still set its spares aside](bugs/spare-set-aside-twice.md)

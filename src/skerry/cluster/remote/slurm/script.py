@@ -97,8 +97,8 @@ def _defaults() -> dict[str, object]:
     ):
         try:
             if os.path.exists(path):
-                options = _overruled(options, tomllib.loads(path.read_text()))
-        except tomllib.TOMLDecodeError as error:
+                options = _overruled(options, tomllib.loads(path.read_text("utf-8-sig")))
+        except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
             raise ValueError(f"{path} cannot be read: {error}") from None
     if account := os.environ.get("SLURM_JOB_ACCOUNT"):  # of the job that the driver is in
         options.setdefault("account", account)
