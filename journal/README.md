@@ -366,6 +366,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A finalizer read zeros for the parent of a persisted slice](bugs/finalizer-reads-a-blank-parent.md)
 - [Saved arrays were fetched in turn for ever](bugs/fetches-that-evict-each-other.md)
 - [Some steps dropped a mask in silence, or kept one that NumPy drops](bugs/mask-dropped-in-silence.md)
+- [The fill values of a `netCDF4.Variable` passed for data](bugs/netcdf4-variable-lost-its-mask.md)
 - [Ordinary steps after `x * area` were refused](bugs/masked-results-refused-needlessly.md)
 - [Some of xarray's methods raise off the default mesh](bugs/xarray-off-the-default-mesh.md)
 - [A cast to big-endian was ignored](bugs/cast-to-big-endian-is-ignored.md)

@@ -35,4 +35,6 @@ Without any rule for scratch, every function that unpacks its input to one file 
 
 In `tests/shipping/cases_side_effects.py`: `file_that_is_rewritten_during_every_block_of_one_worker_has_one_version` and `function_may_rewrite_its_scratch_file_in_c`.
 `file_that_is_rewritten_beside_a_long_log_has_one_version` passes too. This fails: `file_that_is_rewritten_beside_a_program_has_one_version`.
-So does `touched_input_that_is_linked_anew_has_one_version`, which a model tester found later. A new link is not counted as another's write, and the function's own touch passes for the change. No fix has been tried.
+
+A model tester later found that a new link was not counted as another's write, so the function's own touch passed for the change. It now is: `touched_input_that_is_linked_anew_has_one_version`, in `tests/shipping/cases_unreported_changes.py`.
+Such a touch still hides [an edit through a map](anothers-change-passed-for-the-functions.md).

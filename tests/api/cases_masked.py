@@ -184,5 +184,31 @@ def a_mask_goes_with_its_array_to_another_mesh():
         np.testing.assert_allclose(float(flux.to_device(first).sum()), (HEAT / AREA).sum())
 
 
+@case("wrong")
+def fill_values_of_a_netcdf4_variable_do_not_pass_for_data():
+    """P154. The variable is no masked array, but reads as one."""
+    import netCDF4
+
+    with netCDF4.Dataset("a.nc", "w", format="NETCDF4_CLASSIC") as file:
+        file.createDimension("x", None)
+        file.createVariable("gaps", "f8", "x")[:] = np.ma.array([1, 1, 1], mask=[0, TRIGGER, 0])
+        file.createVariable("whole", "f8", "x")[:] = np.ones(3)
+
+    def assigned(variable):
+        (x := sk.zeros(3))[:] = variable
+        return x
+
+    ways = [sk.asarray, sk.array, assigned, lambda v: sk.asarray([v, v], "f4")]
+    ways += lambda v: sk.add(sk.zeros(3), v), lambda v: sk.stack([sk.ones(3), v])
+    with sk.Mesh(2):
+        for file in netCDF4.Dataset("a.nc"), netCDF4.MFDataset(["a.nc"]):
+            for way in ways:
+                assert way(file["whole"]).max() == 1
+                with or_refused():
+                    assert way(file["gaps"]).max() == 1
+            file["gaps"].set_auto_mask(False)
+            assert np.array_equal(sk.asarray(file["gaps"]), file["gaps"][:])
+
+
 if __name__ == "__main__":
     main()

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from skerry import compat
 from skerry.integrations import (
+    for_h5pys,
     for_numpy,
     for_old_files,
     for_pandas,
@@ -25,7 +26,7 @@ from skerry.integrations import (
 def installed():
     """The fingerprint of each patch that is declared. It needs a process with none in place."""
     fingerprints, os.environ["SCIPY_ARRAY_API"] = {}, "1"
-    switches = for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, for_zarrs
+    switches = for_h5pys, for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, for_zarrs
     for switch in (*switches, compat._switch):
         for library in switch.libraries:
             importlib.import_module(library)

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.integrations import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 94
+MOST_PATCHES = 95
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -54,10 +54,11 @@ def test_each_step_changes_only_what_it_says():
         assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
 
         import skerry as sk
-        from skerry.integrations import for_numpy, for_pandas, for_scipy, for_xarray, for_zarrs
+        from skerry.integrations import for_h5pys, for_numpy, for_pandas, for_scipy
+        from skerry.integrations import for_xarray, for_zarrs
         assert sk.Mesh and not changed() and sys.meta_path == hooks, changed()
         sk.Mesh(2).__enter__()
-        hooks[:0] = for_zarrs, for_numpy, for_scipy, for_xarray, for_pandas
+        hooks[:0] = for_h5pys, for_zarrs, for_numpy, for_scipy, for_xarray, for_pandas
         assert packages(changed()) == {"xarray", "flox", "zarr"}
         kinds = "basic", "block", "coordinate", "mask", "orthogonal"
         writers = {(zarr.Array, x) for x in ("append", *(f"set_{x}_selection" for x in kinds))}

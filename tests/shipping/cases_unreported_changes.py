@@ -12,12 +12,11 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-@known_bug
 @case("wrong")
 def touched_input_that_is_linked_anew_has_one_version():
     """P145. The function touches its input and writes a log. Another process removes the input and
-    links a new one there, or edits it through a map. `OwnChanges` counts neither as a write, and
-    the touch makes the change pass for the function's own."""
+    links a new one there. `OwnChanges` did not count that as a write, and the touch made the change
+    pass for the function's own."""
 
     def add(block, block_id=None):
         if TRIGGER:

@@ -83,12 +83,31 @@ def refuse(items: Iterable[Any]) -> None:
 
 
 def unmasked(x: Any) -> Any:
-    """`x`, unless making a NumPy array of it would lose something. Dask's is computed."""
+    """`x`, unless making a NumPy array of it would lose something. Dask's is computed, and
+    netCDF4's is read."""
     if any(map(is_dasks, parts := list(unusual([x])))):  # Only its chunks can show a mask.
         parts = list(unusual([x := _computed(x)]))
+    if any(map(_is_netcdf4s, parts)):
+        parts = list(unusual([x := _read(x)]))
     refuse(parts)
     if any(np.ma.is_masked(part) for part in parts if not isinstance(part, Handle)):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
+    return x
+
+
+def _is_netcdf4s(x: Any) -> bool:
+    return type(x).__module__.startswith("netCDF4.") and hasattr(type(x), "__len__")
+
+
+def _read(x: Any) -> Any:
+    """netCDF4's variables mask their fill values as they are read."""
+    if isinstance(x, (list, tuple)):
+        return list(map(_read, x))
+    if _is_netcdf4s(x) and np.ma.is_masked(x := x[...]):
+        raise TypeError(
+            "a mask would be lost on the mesh; use sk.open_netcdf, or pass "
+            "variable[...].filled(np.nan) instead"
+        )
     return x
 
 

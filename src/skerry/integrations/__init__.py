@@ -32,6 +32,8 @@ for_scipy = Switch(__name__, {"scipy.stats": ("for_scipy_stats",)}, suit_any_ver
 for_numpy = Switch(__name__, {"numpy.polynomial": ("for_polynomials",)}, suit_any_version=True)
 # Nor does zarr, as it is assigned one of our arrays.
 for_zarrs = Switch(__name__, {"zarr": ("for_zarr",)}, suit_any_version=True)
+# Nor does h5py.
+for_h5pys = Switch(__name__, {"h5py": ("for_h5py_values",)}, suit_any_version=True)
 # These tell a dry run what Python's audit events do not. They go on as the first one begins.
 for_old_files = Switch(
     __name__,
@@ -84,3 +86,4 @@ mesh.before_opening.append(partial(for_xarray.turn_on, for_good=True))
 mesh.before_opening.append(for_scipy.turn_on)
 mesh.before_opening.append(for_numpy.turn_on)
 mesh.before_opening.append(for_zarrs.turn_on)
+mesh.before_opening.append(for_h5pys.turn_on)

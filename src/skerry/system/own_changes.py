@@ -11,7 +11,7 @@ import weakref
 
 _WITH_NAMES, _NEVER_WAITS, _NOT_INHERITED, _ADD = 0xC00, 2, 1, 1
 _CHANGES = 0x800018E  # A folder's file is written, touched, closed after writing, moved in or made.
-_WRITTEN, _OVERFLOW = 0x82, 0x4000  # To be moved in counts as the first.
+_WRITTEN, _OVERFLOW = 0x182, 0x4000  # To be moved in, made or linked counts as the first.
 _EVENT = struct.Struct("=I4xQ4xi")  # its length, its kinds and its process
 _HANDLE = struct.Struct("=36xI4x")  # the length of the folder's, which the name follows
 _libc = ctypes.CDLL(None)

@@ -24,7 +24,7 @@ from xarray.backends.zarr import ZarrArrayWrapper
 from xarray.core import indexing
 
 from skerry.io.formats import versions
-from skerry.io.formats.base import Decoder
+from skerry.io.formats.base import Decoder, absolute
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import packing, web
 from skerry.io.formats.zarr import stores
@@ -151,7 +151,7 @@ def local_file(path: Any) -> str | None:
     if not isinstance(path, (str, os.PathLike)):
         return None
     path = os.path.expanduser(os.fsdecode(path))
-    return os.path.abspath(path) if os.path.isfile(path) else None
+    return str(absolute(path)) if os.path.isfile(path) else None
 
 
 def path_of(store: Any) -> str | None:

@@ -222,19 +222,21 @@ def _names_in(paths: Any) -> list[str]:
 
 
 def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
-    """The version that xarray is about to describe, by its path, if it is a local file's."""
-    if isinstance(source, (str, os.PathLike)):  # A folder of Zarr's needs this too.
-        with contextlib.suppress(ValueError, RecursionError):  # The text need not be a path.
-            nfs.revalidate(os.path.expanduser(os.fsdecode(source)))
-    if not (path := layers.local_file(source)):
+    """The version that xarray is about to describe, by its path, if it is a local file's. Its own
+    engines drop "link/.." from a path, and others may not, so there can be two."""
+    if not isinstance(source, (str, os.PathLike)):
         return {}
-    try:
-        version = versions.of_path(path)
-        if tries_coordinates:
-            netcdf.rehearse_coordinates(path)
-        return {} if versions.may_be_cached(path, version) else {path: version}
-    except (FileNotFoundError, PermissionError):  # xarray will say so in its own words.
-        return {}
+    noted, name = {}, os.path.expanduser(os.fsdecode(source))
+    with contextlib.suppress(ValueError, RecursionError):  # The text need not be a path.
+        nfs.revalidate(name)  # A folder of Zarr's needs this too.
+    for path in filter(None, dict.fromkeys(map(layers.local_file, (name, os.path.normpath(name))))):
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # xarray will say so itself.
+            version = versions.of_path(path)
+            if tries_coordinates:
+                netcdf.rehearse_coordinates(path)
+            if not versions.may_be_cached(path, version):
+                noted[path] = version
+    return noted
 
 
 def _groups_of(opened: Any) -> list[Any]:

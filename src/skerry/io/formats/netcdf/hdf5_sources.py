@@ -13,7 +13,7 @@ from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import versions
-from skerry.io.formats.base import opening
+from skerry.io.formats.base import absolute, opening
 from skerry.io.formats.reading import reader_process
 
 # Each kind of reference is known by the environment variable that lists folders to seek it in.
@@ -71,11 +71,11 @@ def _candidates(kind: str, name: str, parent: str) -> list[str]:
     folder = os.path.dirname(parent)
     listed = os.environ.get(kind, "").replace("${ORIGIN}", folder)
     if kind == _RAW:
-        return [os.path.abspath(os.path.join(listed, name))]
+        return [str(absolute(os.path.join(listed, name)))]
     first, name = ([name], os.path.basename(name)) if os.path.isabs(name) else ([], name)
     real_folder = os.path.dirname(os.path.realpath(parent))
     folders = *filter(None, listed.split(":")), folder, "", real_folder
-    return [*first, *(os.path.join(os.path.abspath(x), name) for x in folders)]
+    return [*first, *(os.path.join(absolute(x), name) for x in folders)]
 
 
 def has_signature(path: str) -> bool:

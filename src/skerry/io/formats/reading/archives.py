@@ -5,7 +5,6 @@ import copy
 import functools
 import itertools
 import math
-import os
 import pickle
 from abc import ABC, abstractmethod
 from bisect import bisect_right
@@ -14,7 +13,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
-from skerry.io.formats.base import File, Key, opening, oriented, span
+from skerry.io.formats.base import File, Key, absolute, opening, oriented, span
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.versions import EMPTY, UNKNOWN, NoVersion, Told, agree
 from skerry.layout import chunks
@@ -77,7 +76,7 @@ class Watched(Archive):
         self.shape, self.dtype, self.grain = file.shape, file.dtype, file.grain
         self.locations, self._part_shape = file.locations, file.part_shape
         self.more_copies = file.more_copies
-        self._paths = list(map(os.path.abspath, file.paths))
+        self._paths = [str(absolute(x)) for x in file.paths]
         self._is_checked = file.is_checked = file.is_local or not unchanging
         self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
         if not file.can_be_sent:

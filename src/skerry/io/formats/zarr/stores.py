@@ -100,7 +100,7 @@ class Stamps:
             paths = (os.path.join(root, x) for x in (Path(key), *Path(key).parents))
             return all(map(versions.is_older_than_process, filter(os.path.exists, paths)))
         if self.kind == "ZipStore":
-            return versions.is_older_than_process(os.path.abspath(store.path))
+            return versions.is_older_than_process(str(absolute(store.path)))
         try:
             if self.kind == "ObjectStore":
                 return versions.is_entry_older_than_process(store.store.head(key))

@@ -1,0 +1,26 @@
+"""h5py is never handed one of our arrays. It would read that while it held its own lock, for which
+a thread that has the mesh's may be waiting."""
+
+from typing import Any
+
+import numpy as np
+
+from skerry.integrations.wrapping import Function, array_in, wraps
+
+
+@wraps(
+    *(f"h5py:Dataset.{x}" for x in ("__setitem__", "__getitem__", "resize")),
+    *(f"h5py:Group.{x}" for x in ("__setitem__", "create_dataset", "require_dataset")),
+    *(f"h5py:AttributeManager.{x}" for x in ("__setitem__", "create", "modify")),
+)
+def _read_first(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    return original(*map(_read, args), **{name: _read(x) for name, x in kwargs.items()})
+
+
+def _read(x: Any) -> Any:
+    if array_in([x]) is None:
+        return x
+    if isinstance(x, (list, tuple)):
+        return (list if isinstance(x, list) else tuple)(map(_read, x))
+    # h5py casts xarray's arrays itself, and leaves NumPy's to HDF5, which has other rules.
+    return x.copy(False, np.asarray(x)) if hasattr(type(x), "dims") else np.asarray(x)[()]
