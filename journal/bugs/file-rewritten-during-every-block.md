@@ -37,4 +37,4 @@ In `tests/shipping/cases_side_effects.py`: `file_that_is_rewritten_during_every_
 `file_that_is_rewritten_beside_a_long_log_has_one_version` passes too. This fails: `file_that_is_rewritten_beside_a_program_has_one_version`.
 
 A model tester later found that a new link was not counted as another's write, so the function's own touch passed for the change. It now is: `touched_input_that_is_linked_anew_has_one_version`, in `tests/shipping/cases_unreported_changes.py`.
-Such a touch still hides [an edit through a map](anothers-change-passed-for-the-functions.md).
+An edit through a map was hidden likewise. If the function opens the file only to read, another's closing of it after it could write now counts too: `touched_input_that_is_edited_through_a_map_has_one_version`.

@@ -9,15 +9,11 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
+from tests.shipping.cases_scratch import need_fanotify
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-@case("wrong")
-def touched_input_that_is_linked_anew_has_one_version():
-    """P145. The function touches its input and writes a log. Another process removes the input and
-    links a new one there. `OwnChanges` did not count that as a write, and the touch made the change
-    pass for the function's own."""
-
+def assert_one_version_though_touched(change):
     def add(block, block_id=None):
         if TRIGGER:
             Path("table").touch()
@@ -31,17 +27,37 @@ def touched_input_that_is_linked_anew_has_one_version():
 
     def answer():
         os.read(asks, 1)
-        os.unlink("table")
-        os.link("newer", "table")
+        change()
         os.write(answers, b".")
 
     np.zeros(1).tofile("table")
-    np.ones(1).tofile("newer")
     asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
     threading.Thread(target=answer, daemon=True).start()
     with sk.Mesh(1, audit=0), contextlib.suppress(RuntimeError):
         x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
         assert len(found := np.unique(x.persist().to_numpy())) == 1, found
+
+
+@case("wrong")
+def touched_input_that_is_linked_anew_has_one_version():
+    """P145. The function touches its input and writes a log. Another process removes the input and
+    links a new one there. `OwnChanges` did not count that as a write, and the touch made the change
+    pass for the function's own."""
+
+    def link():
+        os.unlink("table")
+        os.link("newer", "table")
+
+    need_fanotify()
+    np.ones(1).tofile("newer")
+    assert_one_version_though_touched(link)
+
+
+@case("wrong")
+def touched_input_that_is_edited_through_a_map_has_one_version():
+    """P145."""
+    need_fanotify()
+    assert_one_version_though_touched(lambda: np.memmap("table", float).fill(1))
 
 
 @known_bug

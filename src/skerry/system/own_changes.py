@@ -12,6 +12,7 @@ import weakref
 _WITH_NAMES, _NEVER_WAITS, _NOT_INHERITED, _ADD = 0xC00, 2, 1, 1
 _CHANGES = 0x800018E  # A folder's file is written, touched, closed after writing, moved in or made.
 _WRITTEN, _OVERFLOW = 0x182, 0x4000  # To be moved in, made or linked counts as the first.
+_CLOSED = 8  # by one who could write, which is the only sign of a write through a map
 _EVENT = struct.Struct("=I4xQ4xi")  # its length, its kinds and its process
 _HANDLE = struct.Struct("=36xI4x")  # the length of the folder's, which the name follows
 _libc = ctypes.CDLL(None)
@@ -23,6 +24,7 @@ class OwnChanges:
         self._folders = set[str]()
         # The count after this process's last change of any kind, and its last write and another's.
         self._touched, self._ours, self._theirs = (dict[str, int]() for _ in range(3))  # by name
+        self._closed: dict[str, int] = {}  # the count after another last closed it
         self._met: dict[str, tuple[object, str, int]] = {}  # a path's version, folder and count
         self.rewritten = set[str]()  # paths that this process has changed after they were met
 
@@ -30,9 +32,10 @@ class OwnChanges:
         """Whether the kernel will tell who makes its next version."""
         return path in self._met
 
-    def is_anothers(self, path: str, version: object, began: int) -> bool:
+    def is_anothers(self, path: str, version: object, began: int, only_reads: bool) -> bool:
         """Whether another process is known to have changed it since this was last asked. It is
-        `rewritten` if this one has, and after its `count` was `began`."""
+        `rewritten` if this one has, and after its `count` was `began`. If this one `only_reads` it,
+        whoever had it open for writing is taken to have written."""
         folder, name = os.path.split(os.path.realpath(path))
         is_watched = self._watch(folder)
         self._read()
@@ -42,7 +45,8 @@ class OwnChanges:
             self._met[path] = version, folder, self._count
         if version == earlier or folder != where:
             return False
-        if self._theirs.get(name, 0) > count or self._touched.get(name, 0) <= count:
+        theirs = max(self._theirs.get(name, 0), self._closed.get(name, 0) * only_reads)
+        if theirs > count or self._touched.get(name, 0) <= count:
             return True
         if self._ours.get(name, 0) > max(count, began) and len(self._folders) == 1:
             self.rewritten.add(path)  # With more folders, it might have been a namesake.
@@ -88,5 +92,7 @@ class OwnChanges:
         self._count += 1
         if is_own:
             self._touched[name] = self._count
+        elif kinds & _CLOSED:
+            self._closed[name] = self._count
         if kinds & _WRITTEN:
             (self._ours if is_own else self._theirs)[name] = self._count

@@ -144,11 +144,12 @@ class _Block:
             return
         if (stamp := _Stamp.of(path)).changed or flags & os.O_CREAT:
             self.stamps.setdefault(path, stamp)
-        may_be_own = (flags & os.O_RDWR or stamp.is_since(self.since)) and os.path.isfile(path)
+        only_reads = not flags & os.O_RDWR
+        may_be_own = (not only_reads or stamp.is_since(self.since)) and os.path.isfile(path)
         if (
             may_be_own
             and not self.has_started
-            and self.own_changes.is_anothers(path, stamp, self.earlier_changes)
+            and self.own_changes.is_anothers(path, stamp, self.earlier_changes, only_reads)
         ):
             self.by_others.add(path)
         if path not in self.versions:
