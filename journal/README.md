@@ -380,6 +380,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
+- [A date from a big-endian array had swapped ticks](bugs/time-scalar-kept-its-byte-order.md)
+- [An empty group of integers summed to -9223372036854775808](bugs/empty-group-summed-to-the-least-integer.md)
+- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md)
+- [`x * TimedeltaIndex` and `np.maximum(series, x.mean())` raised](bugs/our-numbers-beside-pandas-raised.md)
+- [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
+- [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
+- [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
 - [`RegularGridInterpolator` raised for latitudes that fall](bugs/grid-interpolator-keeps-our-array.md)

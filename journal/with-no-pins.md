@@ -24,7 +24,7 @@ The machine had three tasks to a core. 10,544 passed and 33 failed, and five fil
 
 These used the installed wheel, with later source copied over it, on four busy cores. The tests that the table names all pass there.
 At 3bdd34cb, the files of tests/api, chaos, compat, integrations, io/formats and shipping that had changed since 03a429b9 ran too, with two on dry runs, but for their measured tests.
-839 passed, 13 failed as expected, and one is **open**:
+839 passed, 13 failed as expected, and one failed, which is now [fixed](bugs/concat-with-the-newest-dask.md):
 
 - `dask_operand_from_a_replaced_store_is_not_decoded_with_the_old_scale`. Dask 2027.1 has a namespace of the Array API, so `xr.concat` of its array and ours raises `TypeError`, "Mixed array types".
 

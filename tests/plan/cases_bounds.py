@@ -748,6 +748,15 @@ def a_cap_on_data_lowers_any_limit_that_it_leaves_no_room_for():
             assert sk.ones(4).sum() == 4
 
 
+@case("crash")
+def a_limit_just_under_a_cap_on_data_leaves_room_for_code():
+    resource.setrlimit(resource.RLIMIT_DATA, (2**30, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    with sk.Mesh(1, memory_limit="1020 MiB", spill=False):
+        with contextlib.suppress(sk.PlanError):
+            sk.arange(1000.0 * MiB / 8).persist()
+        assert sk.ones(4).sum() == 4
+
+
 @known_bug
 @case("promise", seconds=120, measured=True)
 def adding_a_transpose_on_two_by_eight_passes_two_shards():

@@ -132,7 +132,7 @@ def hide_infinite(a: Any, b: Any, result: Array) -> Array:
 
 def with_gaps(x: Masked) -> Array:
     """A plain array with NaN for whatever is masked, as xarray makes it."""
-    is_widened = type(x) is Masked and x._hidden is not None and x.dtype.kind in "iu"
+    is_widened = type(x) is Masked and x.dtype.kind in "iu"
     dtype = np.result_type(x.dtype, "f4") if is_widened else x.dtype
     return x.__array_namespace__().asarray(with_nan_beneath(x.astype(dtype)))
 

@@ -8,7 +8,7 @@ import datetime
 import functools
 import inspect
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -33,7 +33,14 @@ from skerry.api.functions.padding import pad
 from skerry.api.functions.sharing import base_of
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.placing import redistribute
-from skerry.api.time_array import as_numpys, held_as, ticks_of, time_dtype, with_dtype
+from skerry.api.time_array import (
+    as_numpys,
+    held_as,
+    in_native_order,
+    ticks_of,
+    time_dtype,
+    with_dtype,
+)
 from skerry.api.ufuncs import array_ufunc
 from skerry.api.wrappers import is_dasks
 from skerry.shipping.capture import WithConstants
@@ -96,7 +103,15 @@ def _array(x: Any) -> Any:
 
 def _ticks(x: Any, dtype: np.dtype) -> Any:
     """What the mesh would hold of `x`, if that were converted to `dtype`."""
+    if isinstance(x, Array) and not dtype.isnative:
+        x = x[...]  # A scalar would stay native.
     return ticks_of(x.astype(dtype, copy=False) if isinstance(x, Array) else np.asarray(x, dtype))
+
+
+def _typed(ticks: Array, dtype: np.dtype) -> Array:
+    """As in NumPy, a scalar has no byte order."""
+    x = with_dtype(ticks, dtype)
+    return cast(Array, in_native_order(x)) if x._is_scalar else x
 
 
 def _moved(call: _Call) -> Any:
@@ -107,7 +122,7 @@ def _moved(call: _Call) -> Any:
     moved = call(**{call.first: ticks_of(x)})
     if isinstance(moved, tuple):
         return tuple(with_dtype(ticks, x.dtype) for ticks in moved)
-    return None if moved is None else with_dtype(moved, x.dtype)
+    return None if moved is None else _typed(moved, x.dtype)
 
 
 def _padded(call: _Call) -> Any:
@@ -157,16 +172,19 @@ def _cast(call: _Call) -> Array:
     x = x if isinstance(x, Array) else np.asarray(wrappers.unmasked(x), dtype)
     casting = call.get("casting", "unsafe")
     dtype = np.empty(0, x.dtype).astype(x.dtype if dtype is None else dtype, casting=casting).dtype
+    is_scalar = call.function is creation.astype and isinstance(x, Array) and x._is_scalar
+    dtype = dtype.newbyteorder() if is_scalar and not dtype.isnative else dtype
     if dtype != x.dtype:
         if casting == "same_value":
             raise call.refusal("cannot check the values of")
-        x = _each(functools.partial(np.asarray, dtype=dtype), x)
+        x = _each(functools.partial(np.asarray, dtype=dtype), x)._as_scalar(is_scalar)
     return with_dtype(call(**{call.first: ticks_of(x)}, dtype=held_as(dtype)), dtype)
 
 
 def _viewed(call: _Call) -> Array:
     dtype = call["x"].dtype if call["dtype"] is None else np.dtype(call["dtype"])
-    return with_dtype(call(x=ticks_of(call["x"]), dtype=held_as(dtype)), dtype)
+    ticks = call(x=ticks_of(call["x"]), dtype=held_as(dtype))
+    return _typed(ticks[()] if call["x"]._is_scalar else ticks, dtype)
 
 
 def _filled(call: _Call) -> Array:
@@ -205,7 +223,7 @@ def _each(
     (out,) = out if isinstance(out, tuple) else (out,)
     if out is None:
         return result if where is True else elementwise.where(where, result, np.zeros_like(result))
-    ticks = ticks_of(result.astype(out.dtype, casting="same_kind"))
+    ticks = ticks_of(result[...].astype(out.dtype, casting="same_kind"))
     if not isinstance(out, Array):
         # NumPy takes a list of numbers for their truth, and refuses an array of them.
         where = np.asarray(where, where.dtype if isinstance(where, (Array, np.ndarray)) else bool)

@@ -280,6 +280,8 @@ def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype
             return None
 
     usual, empty = tried(1, 1), tried(1, 2)
+    if func == "sum" and usual.dtype.kind in "iu" and options.get("fill_value") is not None:
+        empty = usual.dtype.type(options["fill_value"])  # Its stand-in for NaN may be left there.
     all_nan = tried(np.nan, 2) if dtype.kind == "f" else None
     return (usual if empty is None else empty).dtype, empty, all_nan
 

@@ -1,6 +1,7 @@
 """`scipy.interpolate`. An interpolator along an axis is only a recipe: each worker builds SciPy's
 own for a block of lines, and evaluates it at once."""
 
+import abc
 import functools
 import operator
 import pkgutil
@@ -199,8 +200,13 @@ def _reading_class(kind: Any) -> type:
     def __init__(self: Any, *args: Any, **kwargs: Any) -> None:
         _reading(kind.__init__, self, *args, **kwargs)
 
+    def counts_as_ours(cls: type, other: type) -> Any:
+        return (cls is ours and kind in other.__mro__) or NotImplemented
+
     members = {"__init__": __init__, "__doc__": kind.__doc__, "__module__": __name__}
-    return type(kind.__name__, (kind,), members)
+    members["__subclasshook__"] = classmethod(counts_as_ours)
+    ours = abc.ABCMeta(kind.__name__, (kind,), members)
+    return ours
 
 
 def _interpn(call: Call) -> Any:

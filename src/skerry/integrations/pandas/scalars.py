@@ -123,13 +123,16 @@ def _reading_arguments(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     return original(*map(_with_scalars_read, args), **named)
 
 
-def _are_our_times(args: tuple[Any, ...], _: Any) -> bool:
-    return bool(args) and isinstance(args[0], TimeArray) and args[0].ndim > 0
+def _is_operand_to_read(args: tuple[Any, ...], _: Any) -> bool:
+    if not (args and isinstance(x := args[0], Array)):
+        return False
+    return x.ndim > 0 if isinstance(x, TimeArray) else not x.mesh.dry_run
 
 
-@wraps("pandas.core.ops.common:item_from_zerodim", applies=_are_our_times)
-def _reading_times(original: Function, /, *args: Any) -> Any:
-    """Each operand passes through here. Any of times but NumPy's is taken for one of pandas's."""
+@wraps("pandas.core.ops.common:item_from_zerodim", applies=_is_operand_to_read)
+def _reading_operand(original: Function, /, *args: Any) -> Any:
+    """Each operand passes through here. Any of times but NumPy's is taken for one of pandas's,
+    and its durations cannot hold what they make of our numbers."""
     return original(*map(_read, args))
 
 

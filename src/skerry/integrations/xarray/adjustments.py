@@ -68,6 +68,12 @@ def _manager(original: Function, *args: Any) -> Any:
     return original(array_in(args))
 
 
+@wraps("xarray.compat.array_api_compat:get_array_namespace", "xarray.ufuncs:get_array_namespace")
+def _namespace(original: Function, *args: Any) -> Any:
+    """Our functions take Dask's arrays, which have a namespace of their own from 2027.1."""
+    return original(*(x for x in args if mesh_of(x) or not hasattr(type(x), "__dask_graph__")))
+
+
 def _is_ours_to_chunk(args: Any, kwargs: Any) -> bool:
     return array_in((*args, *kwargs.values())) is not None or opening.is_for_a_mesh(kwargs)
 
