@@ -827,6 +827,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md)
 - [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)

@@ -3,8 +3,8 @@
 A model that listed the promises at 444eece found 26 places where two pages, or a page and docs/promises.md, said different things.
 No row's sentence was weakened to settle one. Where a page still makes an exception, the row says **Weakened**, or **Broken** if that is a known issue, and the stronger promise binds.
 
-Four exceptions contradict their rows, and have neither a case nor a line among the known issues: the wait for a cut link (P6), the gathering of 1 GiB (P19),
-a kept array that crowds out later work (P61), and a damaged index that crashes a worker (P75 and P196).
+Two exceptions contradict their rows, and have neither a case nor a line among the known issues, as another promise needs each:
+the wait for a cut link (P6, against P14), and the gathering of 1 GiB (P19, against P173).
 
 | | Subject | How it stands |
 |---|---|---|

@@ -51,3 +51,9 @@ Expected to fail: `a_damaged_coordinate_does_not_end_the_script_that_opens_it`, 
 ## With a mesh open
 
 [File versions](../file-versions.md): once a mesh has opened, the wrapper of xarray's openers has the reader process read the coordinates and the ends of dates first. The open case has no mesh yet, so none of our code runs before the crash.
+
+## In a bucket
+
+A file that xarray reads through a file object is still read in the worker, which a damaged index kills. That is a `MeshError`.
+Each answer of the server is checked there against the file's version, so that check would have to move to the sandbox with the read. No fix has been tried.
+Expected to fail: `a_damaged_netcdf_index_in_a_bucket_does_not_end_the_mesh`.

@@ -785,15 +785,34 @@ def a_persisted_dataset_may_replace_its_source():
     assert np.array_equal(stored("ocean.zarr").tos, values)
 
 
-@case("crash", seconds=60)
-def a_damaged_netcdf_index_does_not_end_the_mesh():
-    """Four zeroed bytes in a NetCDF 4 file's index of chunks cost that array, and no other."""
+def file_with_a_damaged_index():
     encoding = {"sst": {"chunksizes": (4, 200), "fletcher32": True}}
     dataset(sst=noise(12, 600)).to_netcdf("ocean.nc", encoding=encoding)
     content = bytearray(Path("ocean.nc").read_bytes())
     first_size = content.index(b"TREE\1") + 24
     content[first_size : first_size + 4] = bytes(4)
-    Path("ocean.nc").write_bytes(content)
+    return bytes(content)
+
+
+@known_bug
+@case("crash", seconds=120)
+def a_damaged_netcdf_index_in_a_bucket_does_not_end_the_mesh():
+    """P75, P196. The next case, for a file that xarray reads through a file object."""
+    import s3fs
+
+    with s3_server(), sk.Mesh((2,)):
+        s3fs.S3FileSystem().pipe("ocean/a.nc", file_with_a_damaged_index())
+        other = sk.arange(10).persist()
+        with contextlib.suppress(sk.StoreError):
+            ds = xr.open_dataset("s3://ocean/a.nc", engine="h5netcdf", chunks={}, **SKERRY)
+            float(ds.sst.sum())
+        assert int(other.sum()) == 45
+
+
+@case("crash", seconds=60)
+def a_damaged_netcdf_index_does_not_end_the_mesh():
+    """Four zeroed bytes in a NetCDF 4 file's index of chunks cost that array, and no other."""
+    Path("ocean.nc").write_bytes(file_with_a_damaged_index())
     with sk.Mesh((2,)):
         other = sk.arange(10).persist()
         with contextlib.suppress(sk.StoreError):
