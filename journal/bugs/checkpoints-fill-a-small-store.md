@@ -15,7 +15,12 @@ A periodic checkpoint asks only for room for itself twice over. Once it is made,
 
 ## Fix
 
-None has been tried. A live mesh may rely on its checkpoint, with its lineage cut, and a dead job's may be another person's days of work. So the store would have to know which may go.
+That look for room counted only the live arrays, though a checkpoint also holds up to 128 MiB that the script has read. One with no large array took 85 MiB. The reads now count:
+`test_a_checkpoint_asks_room_for_what_the_script_has_read`.
+
+The seed still breaks `never_hangs`, with checkpoints of 61, 40 and 35 MiB. Every sixth round, the lane copies each disk's contents onto that same disk, to roll back to. So the room goes after the checkpoints have been made. Only taking it back would do, and that has not been tried.
+
+A live mesh may rely on its checkpoint, with its lineage cut, and a dead job's may be another person's days of work. So the store would have to know which may go.
 Until then, `make chaos` can report this in its `resume` lane.
 
 ## Still failing

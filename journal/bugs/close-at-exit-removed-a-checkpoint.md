@@ -19,5 +19,6 @@ Python does not tell such a handler the script's status, so a close at exit keep
 ## In an excepthook
 
 A model developer followed up a lead that `sys.excepthook` has the same gap. Python sets `sys.last_value` before it calls that, so a mesh now heeds it, except at a prompt or in a notebook, which outlive their errors.
+A model tester found that an error from before the mesh then kept every checkpoint, as under pytest. Only `close()` now heeds it, and only if it is newer: `finished_job_leaves_no_checkpoint_after_an_earlier_error`.
 
 `close_in_an_excepthook_keeps_the_checkpoint` and `close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error`.

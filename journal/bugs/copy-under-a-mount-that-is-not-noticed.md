@@ -35,7 +35,7 @@ Also `save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp` and `
 
 A model tester of the fix got an old version there, as each machine heeded only its own sightings. Now every machine that has been on this very folder and drive is a witness, and their latest sighting counts. So `skerry store init` after a move back serves them all.
 
-To heed every machine would refuse ordinary work: a file server and its clients know one folder by unlike marks, and machines may each have a copy on a drive of their own. So a move that no one machine has seen both ends of, among the note's last 16 sightings, cannot be told from those.
+Another model tester found that 16 later machines pushed the move out of the note. Those that have seen a change now stay: `old_drive_is_refused_after_sixteen_machines_have_used_the_new`.
 
 The cost is that a needless refusal, such as the one below, reaches the other machines too, until the note is deleted.
 
@@ -43,4 +43,5 @@ The cost is that a needless refusal, such as the one below, reaches the other ma
 
 ## Still failing
 
-`store_is_taken_again_after_its_backup_was_checked_at_the_same_path`, by the same tester, is a needless refusal that the fix brought. No fix has been tried.
+- `old_drive_is_refused_though_later_jobs_ran_elsewhere` gives an old version, as no one machine has seen both drives. To heed the latest sighting by any machine was tried. The case passed, but machines that each have a copy on a drive of their own were refused: their note is the same. By reading, so would a file server and its clients be, which know one folder by unlike marks.
+- `store_is_taken_again_after_its_backup_was_checked_at_the_same_path` is a needless refusal that the fix brought. No fix has been tried.

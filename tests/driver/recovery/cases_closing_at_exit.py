@@ -24,14 +24,14 @@ def close_at_exit_keeps_the_checkpoint_of_a_script_that_failed():
     assert b"resume/job" in listing, "the checkpoint has been removed"
 
 
-def is_kept(lines, *options):
+def is_kept(lines, *options, first=""):
     opening = [
         "import sys, skerry as sk",
         "mesh = sk.Mesh(2, machines=2, store='store', resume='job')",
         "x = sk.arange(9) + 1",
         "assert mesh.release()",
     ]
-    code = "\n".join([*opening, *lines, ""])
+    code = "\n".join([first, *opening, *lines, ""])
     said = subprocess.run([sys.executable, *options], input=code, capture_output=True, text=True)
     assert "a mistake" in said.stderr, said.stderr
     listing = subprocess.check_output([sys.executable, "-m", "skerry", "store", "ls", "store"])
@@ -49,6 +49,13 @@ def close_in_an_excepthook_keeps_the_checkpoint():
 def close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error():
     """P222. That error did not lead there."""
     assert not is_kept(["raise OSError('a mistake')", "mesh.close()"], "-i")
+
+
+@case("promise")
+def finished_job_leaves_no_checkpoint_after_an_earlier_error():
+    """pytest, Tk and `code` set `sys.last_value` too, and go on."""
+    first = "import code; code.InteractiveInterpreter().runsource('raise OSError(\"a mistake\")')"
+    assert not is_kept(["mesh.close()"], first=first)
 
 
 if __name__ == "__main__":

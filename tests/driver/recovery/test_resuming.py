@@ -503,6 +503,15 @@ def test_a_long_run_of_calls_that_is_needed_after_all_goes_in_several_batches(
         assert mesh._supervisor.current.sent > sent + 8
 
 
+def test_a_checkpoint_asks_room_for_what_the_script_has_read(tmp_path, monkeypatch, caplog):
+    with rerun(tmp_path) as mesh, mesh._program.lock, monkeypatch.context() as patch:
+        read, own = sk.arange(2**20).to_numpy(), mesh._program.checkpoints
+        patch.setattr(own, "_has_room", lambda nbytes: nbytes <= read.nbytes)
+        patch.setattr(own, "_is_due", lambda *_: True)
+        own._periodic()
+        assert "too little room" in caplog.text
+
+
 def test_an_idle_notebook_checkpoints(tmp_path, monkeypatch):
     with rerun(tmp_path) as mesh:
         x = start(sk).persist()

@@ -83,6 +83,36 @@ def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
         assert not gives("x", noise(100)), "it gives the version before the last save"
 
 
+def check_a_move_that_is_used_on(hosts):
+    at_home()
+    if ctypes.CDLL(None).unshare(0x04000000):
+        raise Skipped("it needs a host name of its own")
+    socket.sethostname("n1")
+    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+        assert saves(noise(100), "x")
+    copy("old", "new")
+    for host in hosts:
+        socket.sethostname(host)
+        with drive_at("data", "new"), sk.Mesh(1, store="data/saves"):
+            assert saves(noise(100, seed=1), "x")
+    socket.sethostname("n1")
+    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+        assert not gives("x", noise(100)), "it gives the version before the last save"
+
+
+@case("wrong", seconds=300)
+def old_drive_is_refused_after_sixteen_machines_have_used_the_new():
+    """The note kept only its last 16 sightings, and so forgot the old drive."""
+    check_a_move_that_is_used_on([f"n{k + 1}" for k in range(17 if TRIGGER else 3)])
+
+
+@known_bug
+@case("wrong")
+def old_drive_is_refused_though_later_jobs_ran_elsewhere():
+    """No machine has seen both drives, which `_was_left` in io/store/mounts.py needs."""
+    check_a_move_that_is_used_on(["n2" if TRIGGER else "n1"])
+
+
 @case("lost", seconds=200)
 def disks_of_a_copy_are_refused_though_they_have_changed_the_roster():
     """Two disks are put back from a backup in which a name was removed. They are up for longer than

@@ -361,13 +361,17 @@ class CheckpointPolicy:
             self._supervisor.current,
             nodes,
             job.checkpoint if job and is_for_a_rerun else self.secure,
+            job.bytes_read if job and job.may_checkpoint else 0,
         )
 
-    def _timed(self, session: Session, nodes: Collection[Node], copy: Callable[[], bool]) -> bool:
-        """Make a checkpoint that is due, if there is room, and learn what one costs."""
+    def _timed(
+        self, session: Session, nodes: Collection[Node], copy: Callable[[], bool], reads: int = 0
+    ) -> bool:
+        """Make a checkpoint that is due, if there is room, and learn what one costs. A named job's
+        also holds what its script has read, which is `reads` bytes."""
         began, is_made = time.monotonic(), False
         # The job's own save, or the next checkpoint, must still fit beside this one.
-        has_room = partial(self._has_room, 2 * sum(x.spec.nbytes for x in nodes))
+        has_room = partial(self._has_room, 2 * (sum(x.spec.nbytes for x in nodes) + reads))
         if not self.restartable(has_room):
             _log.warning("skerry: the store has too little room for this job to checkpoint")
         elif (is_made := copy()) and session is self._supervisor.newest:  # with no fault in it

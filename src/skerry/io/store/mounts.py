@@ -11,6 +11,7 @@ import json
 import os
 import random
 import socket
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,7 +23,7 @@ from skerry.system.watchdog import comes_true
 _FOUNDING = 2.0  # seconds for another save to fill the folder that it has just made
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
-_MOST_SIGHTINGS = 16  # in one note
+_MOST_SIGHTINGS = 16  # in one note, and as many more of machines that have seen a change
 
 
 class Sighting(NamedTuple):
@@ -212,7 +213,7 @@ def _write_note(root: str, identity: str, note: Path) -> None:
             seen = [Sighting(*x) for x in old[5:] if old[:3] == head[:3]]
         if [x for x in seen if x.host == now.host][-1:] != [now]:
             seen.append(now)
-        text = json.dumps([*head, os.stat(root).st_ino, *seen[-_MOST_SIGHTINGS:]])
+        text = json.dumps([*head, os.stat(root).st_ino, *_trimmed(seen)])
         if note.exists() and note.read_text() == text:
             return
         note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -221,6 +222,13 @@ def _write_note(root: str, identity: str, note: Path) -> None:
         draft.replace(note)
         for other in random.SystemRandom().sample(others, min(len(others), _CLEARED)):
             _clear_if_deleted(other)
+
+
+def _trimmed(seen: list[Sighting]) -> list[Sighting]:
+    """Machines that have seen only one folder must not crowd out those that saw it move."""
+    counts = Counter(x.host for x in seen)
+    earlier = [x for x in seen[:-_MOST_SIGHTINGS] if counts[x.host] > 1]
+    return earlier[-_MOST_SIGHTINGS:] + seen[-_MOST_SIGHTINGS:]
 
 
 def _clear_if_deleted(note: Path) -> None:

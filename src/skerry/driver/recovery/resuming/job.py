@@ -61,7 +61,7 @@ class Job:
         assert root
         self._root = root.bits
         self._steps = weakref.WeakKeyDictionary[Step, keys.Digest | None]()
-        self._calls, self._reads, self._bytes_read = bytearray(), dict[bytes, bytes](), 0
+        self._calls, self._reads, self.bytes_read = bytearray(), dict[bytes, bytes](), 0
         self._forget_earlier_run()
         self._is_catching_up, self._is_sending_ahead = True, False
         self.claim, self.has_name = Claim(self._store, name), True
@@ -105,7 +105,7 @@ class Job:
 
     def read(self, value: Value, download: Callable[[Value], np.ndarray]) -> np.ndarray:
         nbytes = value.spec.nbytes
-        if not value.node.key or nbytes > max(_TINY, _MOST_READ - self._bytes_read):
+        if not value.node.key or nbytes > max(_TINY, _MOST_READ - self.bytes_read):
             return download(value)
         elements = self._recalled([value], lambda: download(value).tobytes(), b"read")
         return np.frombuffer(elements, value.dtype).reshape(value.shape).copy()
@@ -186,7 +186,7 @@ class Job:
         if (answer := self._earlier.reads.get(key := keys.joined(*own, kind))) is None:
             answer = ask()
         if key not in self._reads:
-            self._reads[key], self._bytes_read = answer, self._bytes_read + len(answer)
+            self._reads[key], self.bytes_read = answer, self.bytes_read + len(answer)
         return answer
 
     def send_ahead(self, wanted: list[Node], send: Callable[[list[Node]], None]) -> None:
