@@ -230,12 +230,12 @@ def a_program_that_fits_in_21_mb_is_refused_in_27():
 @known_bug
 @case("promise")
 def functions_result_that_was_kept_unasked_leaves_room_for_later_work():
-    """P61. Under 24 MB the function's result is never whole. Under 32 it is kept, and stays."""
+    """P61. Under 24 MB the function's result is never whole. Under 42 it is kept, and stays."""
     import xarray as xr
 
-    with sk.Mesh(1, memory_limit=32_000_000 if TRIGGER else 24_000_000, spill=False):
-        field = xr.DataArray(sk.random.default_rng(0).normal(size=(240, 360, 30)))
-        field = field.chunk(dim_0=2, chunked_array_type="skerry")
+    with sk.Mesh(1, memory_limit=42_000_000 if TRIGGER else 24_000_000, spill=False):
+        data = sk.random.default_rng(0).normal(size=(240, 360, 30))
+        field = xr.DataArray(data).chunk(dim_0=2, chunked_array_type="skerry")
         doubled = xr.apply_ufunc(lambda x: x * 2, field, dask="parallelized", output_dtypes=[float])
         assert float(doubled.data.sum()) != float(doubled.data.max())
         later = sk.random.default_rng(1).normal(size=2_800_000).persist(copy=False)
