@@ -870,7 +870,8 @@ def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
                 key, fields = key_of(name, "bob"), ([512], "int8", 1, [1], [1], [disks[:2]] * 512)
                 arrays = [[str(k), [f"{key}-{stamp}/{k}", *fields]] for k in range(600)]
                 record = dict(name=name, owner="bob", version=stamp, arrays=arrays)
-                assert fleet.ask(disks, "accept", roster, key, stamp, record)
+                for disk in disks:  # `ask` would leave one at work, during Ann's listing
+                    assert fleet.call(disk, "accept", roster, key, stamp, record)
             """
         assert not (said := lab.python(BOB, BOBS + textwrap.dedent(code))), said
         cost = cost_of_listing()
