@@ -18,6 +18,17 @@ Workers report when the function last wrote each file, and a later version makes
 
 Cost: without `fanotify`, a function that touches its own cache of over 1 MiB in each block is refused. With it, that works: `function_may_touch_the_cache_that_it_has_made`. A tester saw one that hard-links its cache refused even so.
 
+## A failed attempt
+
+`write_bytes` in `/proc/self/io` counts the pages that a process makes dirty, through a map too. So the worker synced a file as the function opened it with `"r+"`, and took a change for another's if that count then stood still.
+On a quiet ext4 the failing case passed 40 times in 40, and the shared output still worked. But the count is of every file, and only of the first write to each page:
+
+- Beside another process's syncs, on ext4 with no journal, the answer was still wrong 21 times in 40.
+- Of two jobs that filled separate parts of one mapped output, one was refused in 120 runs. Without the change, none was.
+- tmpfs counts nothing, so the shared output was refused 8 times in 8.
+
+It was undone. To count another's closing of the file, as [for one that is only read](file-rewritten-during-every-block.md), would not tell a stranger from the next worker.
+
 ## Still failing
 
 The kernel reports no write that is made through a map, or on another machine. To take such a change for another's would refuse every function that fills a mapped output, as `workers_may_share_a_cache_and_a_mapped_output` does.

@@ -2,6 +2,7 @@
 
 import os
 import uuid
+from datetime import UTC, datetime
 from pathlib import Path
 
 from fsspec import AbstractFileSystem
@@ -25,6 +26,17 @@ class Server(AbstractFileSystem):
 
     def cat_file(self, path, start=None, end=None, **_):
         return Path(path).read_bytes()[start:end]
+
+
+class WholeSeconds(Server):
+    """Its `header` is "mtime", as over SFTP, or "modify", as over FTP, which may count only
+    "minutes"."""
+
+    def info(self, path, **_):
+        date = datetime.fromtimestamp(int(os.stat(path).st_mtime), UTC)
+        text = f"{date:%b %d %H:%M}" if self.header == "minutes" else f"{date:%Y%m%d%H%M%S}"
+        marks = {"mtime": date} if self.header == "mtime" else {"modify": text}
+        return super().info(path) | marks
 
 
 class LazyReferences(LazyReferenceMapper):

@@ -5,6 +5,7 @@ import ctypes
 import http.server
 import os
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -20,6 +21,7 @@ from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 from tests.support.scenes.mishaps import (
     noise,
 )
+from tests.support.servers import WholeSeconds
 
 warnings.simplefilter("ignore")
 
@@ -261,6 +263,22 @@ def silent_server_fails_later_reads_from_a_sound_one():
             assert np.array_equal(sk.open_zarr(f"{mirror}/sst").to_numpy(), sst)
         finally:
             is_down = False
+
+
+@case("wrong")
+def file_whose_server_counts_whole_seconds_is_not_read_in_two_versions():
+    """P1. FTP gave one version to two of the same size that were written in one second."""
+    for k in range(2):
+        xr.Dataset({"v": ("x", np.full(1000, k))}).to_netcdf(f"{k}.nc", engine="h5netcdf")
+    with sk.Mesh(2):
+        for key in ("mtime", "modify", "minutes") * 2:
+            time.sleep(1.05 - time.time() % 1)  # which leaves most of a second for both writes
+            file = WholeSeconds(key).open(shutil.copy("0.nc", os.path.abspath("a.nc")))
+            x = xr.open_dataset(file, engine="h5netcdf", chunks={}, chunked_array_type="skerry").v
+            if TRIGGER:
+                shutil.copy("1.nc", "a.nc")
+            with contextlib.suppress(*[sk.StoreError] * TRIGGER):
+                assert not x.values.any(), key
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ Only a clear "not found" means absent. Any other failure to tell raises, or give
 import contextlib
 import email.utils
 import os
+import re
 import sys
 import time
 import zlib
@@ -85,9 +86,19 @@ def of_path(path: str, revalidated: set[str] | None = None) -> int:
 
 
 def of_entry(entry: Mapping[str, Any]) -> int:
-    """`in_entry`, once a further change would show. A web server's ETag may be only its date."""
+    """`in_entry`, once a further change would show. A web server's ETag may be only its date, and
+    FTP and SFTP count whole seconds too."""
     if date := email.utils.parsedate_tz(entry.get("Last-Modified") or ""):
         let_second_pass(email.utils.mktime_tz(date))
+    elif isinstance(when := entry.get("mtime"), datetime) and not when.microsecond:
+        let_second_pass(int(when.timestamp()))
+    elif text := str(entry.get("modify", "")):
+        # Some of FTP's servers give only "Jan 9 16:17", in a zone that they do not name.
+        days = (email.utils.formatdate(time.time() + 86400 * k).split() for k in (-1, 0, 1))
+        if any(re.match(rf"{month} 0?{int(day)} \d+:", text) for _, day, month, *_ in days):
+            raise NoVersion(f"{entry.get('name')} is new, and its server counts only minutes")
+        with contextlib.suppress(ValueError):
+            let_second_pass(int(datetime.fromisoformat(f"{text[:8]}T{text[8:]}Z").timestamp()))
     return in_entry(entry)
 
 
