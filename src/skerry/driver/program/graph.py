@@ -101,8 +101,9 @@ class Value:
 
     def __init__(self, program: "Program", node: Node) -> None:
         graph = program.graph
+        drop = partial(graph.released.append, node)  # first, since Ctrl-C may land as it returns
         graph.hold(node)
-        self._drop = partial(graph.released.append, node)
+        self._drop = drop
         self.program, self.node, self.spec = program, node, node.step.results[0]
         self.deferred: Deferred | None = None
         self.origin: Origin | None = None  # where its elements lay, if a large move made it
@@ -171,18 +172,27 @@ class Graph:
         return nodes
 
     def hold(self, node: Node) -> None:
-        """Operands are counted first, so a Ctrl-C in here can waste memory but never free any."""
+        """Ctrl-C undoes it. Operands are counted first, so a second one never frees any."""
         if not node.holds and node.name is None:
             woken = [node]
             for x in node.operands:
                 if not x.holds and x.name is None:
                     woken = ancestors(woken, lambda x: x.holds > 0 or x.name is not None)
                     break
-            for own in woken:
-                if not own.holds and own.name is None:
-                    for x in own.operands:
-                        x.holds += 1
-                    self.pending[own] = None
+            counted: list[Node] = []
+            try:
+                for own in woken:
+                    if not own.holds and own.name is None:
+                        for x in own.operands:
+                            x.holds += 1
+                            counted.append(x)
+                        self.pending[own] = None
+            except BaseException:
+                for x in reversed(counted):
+                    x.holds -= 1
+                for own in (x for x in woken if not x.holds):
+                    self.pending.pop(own, None)
+                raise
         node.holds += 1
 
     def pin(self, node: Node) -> None:
