@@ -389,6 +389,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
+- [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
 - [`RegularGridInterpolator` raised for latitudes that fall](bugs/grid-interpolator-keeps-our-array.md)
@@ -667,6 +668,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file that was replaced after opening is decoded with the old scale](bugs/stale-description.md)
 - [A function runs with other code or settings than the script has](bugs/stale-settings.md)
 - [A zip file that fsspec opens can be replaced unnoticed](bugs/stamp-of-a-size-alone.md)
+- [A file on an FTP server that was rewritten within a second kept its version](bugs/ftp-counts-whole-seconds.md)
 - [A function forgets what the script's caches, contexts and registries hold](bugs/state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bugs/stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bugs/tempdir-is-not-sent.md)
