@@ -714,6 +714,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [Saves wait while an empty disk is given its records](bugs/refill-holds-up-saves.md). **Open.**
 - [A busy web server's `Retry-After` outlasts our limit](bugs/retry-after-outlasts-our-limit.md)
 - [xarray's opening of a Zarr store waits for a silent web server](bugs/xarray-waits-for-a-silent-zarr-server.md)
 - [Opening a `file://` or `disks://` store waited on a hung mount](bugs/opening-a-store-on-a-hung-mount.md)

@@ -17,6 +17,8 @@ The pin counted as that of a reader of the backup.
 In a copy of a folder that has kept its files' dates, a disk says which pins came with it and have not been renewed there. An incomplete old version that has only such pins is not reported.
 They still keep their versions, since the store may have been moved under a reader who is asleep. The cost is that damage to that reader's old version goes unreported until it wakes.
 
+A model tester of the fix found that after `chmod -R` the store's own pins passed for copies. So a pin now goes by its birth, and by its time of change only where the file system gives none: `verify_tells_of_a_live_readers_loss_after_a_chmod`.
+
 ## Tests
 
 `tests/io/store/cases_backups.py`: `backup_passes_its_check_once_both_lines_are_repeated`.

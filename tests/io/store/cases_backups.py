@@ -17,6 +17,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.system.linux import birth_of
 from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.mishaps import (
     mounted,
@@ -182,6 +183,23 @@ def backup_passes_its_check_once_both_lines_are_repeated():
         save_over_from_another_script()
         for chunk in chunks:
             chunk.unlink()
+        status, said = store("verify", "./saves")
+        assert status and "LOST" in said, (said, held.shape)
+
+
+@case("promise")
+def verify_tells_of_a_live_readers_loss_after_a_chmod():
+    """P50. The store's own pin passed for one that had been copied."""
+    if not birth_of("."):
+        raise Skipped("it needs a file system that says when a file was made")
+    with sk.Mesh(2, store="saves"):
+        sk.save(sk.asarray(noise(2000)), "state")
+        held = sk.load("state")
+        chunk = next(Path("saves/state").resolve().glob("data/c*"))
+        save_over_from_another_script()
+        chunk.unlink()
+        if TRIGGER:
+            subprocess.run(["chmod", "-R", "g+rX", "saves"])
         status, said = store("verify", "./saves")
         assert status and "LOST" in said, (said, held.shape)
 

@@ -84,7 +84,7 @@ class StoredDocuments:
             if (folder := self.counted) and not folder.is_original(_path(SEAT)):
                 for name in folder.names("pins"):
                     with contextlib.suppress(FileNotFoundError):
-                        copied += [] if folder.is_original(f"pins/{name}") else [name]
+                        copied += [name] * folder.is_copied(f"pins/{name}")
         return copied
 
     @staticmethod

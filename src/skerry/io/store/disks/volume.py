@@ -20,6 +20,7 @@ from skerry.io.store.disks.stalls import STUCK_AFTER, advance, stuck
 from skerry.io.store.disks.tree import Tree
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
+from skerry.system.linux import birth_of
 from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import KiB, MiB
 
@@ -279,6 +280,12 @@ class Folder(Tree):
         with self._entry(key) as (folder, name):
             status = os.lstat(name, dir_fd=folder)
         return status.st_mtime_ns == status.st_ctime_ns
+
+    def is_copied(self, key: str) -> bool:
+        """`chmod` and `ln` give another time of change too, but only a copy is younger than its
+        date. Not every file system can say."""
+        born = birth_of(path := str(self._root / key))
+        return born > os.lstat(path).st_mtime_ns if born else not self.is_original(key)
 
     def room(self) -> float:
         disk = os.statvfs(self._nearest())
