@@ -766,6 +766,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
 - [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
 - [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **Partly fixed.**
+- [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md). **Open.**
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bugs/batch-script-ends-a-sound-job.md)
@@ -832,6 +833,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
 - [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md)
+- [`save_mfdataset` of very many files runs out of descriptors](bugs/many-files-saved-at-once.md). **Open.**
+- [A write to Icechunk 2 at a relative path failed after a change of folder](bugs/icechunk-at-a-relative-path.md)
+- [An append failed the readers of variables that lack its dimension](bugs/append-failed-readers-of-cell-areas.md). **Open.**
 - [A module that a function is the first to import can be refused needlessly](bugs/first-import-refused-needlessly.md)
 - [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)

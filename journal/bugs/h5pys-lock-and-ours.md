@@ -14,7 +14,7 @@ h5py holds its lock while it reads our array, which needs the mesh's. An operati
 
 ## Fix
 
-`integrations/for_h5py_values.py` wraps the nine methods by which h5py takes values, keys and attributes, and reads our arrays before h5py takes its lock. The plain pool hung without that, and ends with it.
+`integrations/for_h5py_values.py` wraps the nine methods by which h5py takes values, keys and attributes, and reads our arrays before h5py takes its lock. The plain pool hung without that, and ends with it. A model tester found that it missed slices, and keys that begin with a number, which it now searches too.
 
 So h5py now converts our arrays as it does NumPy's. It used to wrap 300 to 44 in an `int8` dataset, where HDF5 clips NumPy's to 127.
 The cost is one more patch, and h5py's own error where HDF5 has no conversion, as from floats to booleans or complex numbers.

@@ -20,4 +20,8 @@ A model followed these. "By reading" means that nothing was run.
 | `dask.array.store` wraps values into an int16 NumPy array | [Fixed](../bugs/filters-and-assignments-wrap.md). 444eece wrapped them too |
 | Big-endian coordinates meet pandas's error on byte order | Reproduced, and kept. `sel`, `swap_dims` and `groupby` raise just the same for NumPy's big-endian coordinates. 444eece escaped by dropping the byte order |
 | Dask's dates with NaT, as int32 with no `_FillValue`, are refused for NetCDF 3 | Reproduced, and kept: int32 cannot hold that gap, and the error asks for a `_FillValue`. 444eece stored doubles instead, and in NetCDF 4 turned the gap into a date |
-| SFTP's times count whole seconds; a virtual source that only a worker cannot open; headers of over 2 GiB; one stalled GET through obstore | Not tried |
+| `sk.asarray` of a `netCDF4.Variable` drops its mask | [Fixed](../bugs/netcdf4-variable-lost-its-mask.md) |
+| SFTP's times count whole seconds | [Fixed](../bugs/ftp-counts-whole-seconds.md). It gave wrong values over FTP |
+| A virtual source that only a worker cannot open | It raises, as `virtual_source_that_workers_may_not_open_is_read_as_zeros` shows |
+| Headers of over 2 GiB | By reading: a worker's reply stops at 4 MiB, and the driver opens the other files as it would alone |
+| One stalled GET through obstore fails the mesh before obstore tries again | Not run again. A model tester saw an error after 15 s, and no loss or wrong value |

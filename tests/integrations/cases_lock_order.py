@@ -45,7 +45,9 @@ def threads_may_give_h5py_our_arrays_as_values_keys_and_attributes():
     def work(k):
         out[k] = xr.DataArray(sk.asarray(grid) * k)
         file[f"copy-{k}"] = sk.asarray(grid)
-        out.attrs[f"range-{k}"] = [sk.asarray(grid).min(), k]
+        out.attrs[f"range-{k}"] = [k, sk.asarray(grid).min()]
+        assert out[k, sk.asarray(grid).argmax()] == k
+        assert grid[sk.asarray(grid).argmax() :].all()
         return grid[sk.arange(2)].sum()
 
     with sk.Mesh(2), h5py.File("ocean.h5", "w") as file, ThreadPoolExecutor(4) as pool:
@@ -53,7 +55,7 @@ def threads_may_give_h5py_our_arrays_as_values_keys_and_attributes():
         out = file.create_dataset("out", (50, 8), "f8")
         assert sum(pool.map(work, range(50))) == 100
         assert out[:, 0].tolist() == list(range(50)) and file["copy-7"][...].all()
-        assert out.attrs["range-7"].tolist() == [1, 7]
+        assert out.attrs["range-7"].tolist() == [7, 1]
 
 
 @case("wrong")

@@ -358,7 +358,10 @@ def _to_icechunk(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
     forked = IcechunkTarget(target, state)
     if not forked.can_read(tuple(side.start for side in ranges)):
         return False
-    receipts = write_by_workers(x, forked, ranges)
+    try:
+        receipts = write_by_workers(x, forked, ranges)
+    except NotShared:
+        return False
     if not forked.can_read_back(receipts):
         return False
     session.merge(*(forked.fork(changed) for changed, _ in receipts))

@@ -1,6 +1,7 @@
 """Values on their way out to files that already hold something."""
 
 import contextlib
+import resource
 import subprocess
 import sys
 import warnings
@@ -10,7 +11,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.scenes.remote_files import DIMS, SKERRY, web_server
 
 warnings.simplefilter("ignore")
@@ -191,6 +192,48 @@ def a_slow_addition_does_not_undo_a_colleagues_coordinate():
             stored = xr.open_zarr("a.zarr", chunks=None)
             assert stored.depth.values.tolist() == levels, stored.depth.values
             assert ("nitrate" in stored) == (levels == [0, 10])
+
+
+@case("promise")
+def an_append_does_no_harm_to_a_reader_of_cell_areas():
+    """P194. xarray writes again what lacks the dimension, which gave it a new version."""
+
+    def days(first, area=1.0):
+        coords = {"time": first + np.arange(4), "area": (("y", "x"), np.full((6, 8), area))}
+        made = xr.Dataset({"sst": (("time", "y", "x"), np.ones((4, 6, 8)))}, coords)
+        return made.chunk(time=2, y=3, chunked_array_type="skerry")
+
+    with sk.Mesh(2):
+        days(0).to_zarr("a.zarr")
+        ds = xr.open_zarr("a.zarr", chunked_array_type="skerry")
+        days(4).to_zarr("a.zarr", append_dim="time", mode=None if TRIGGER else "a-")
+        assert ds.sst.weighted(ds.area).mean().item() == 1
+        for k, area in enumerate((2.0, np.nan, np.nan, 3.0), 2):  # Gaps have no chunks.
+            days(4 * k, area).to_zarr("a.zarr", append_dim="time")
+            np.testing.assert_array_equal(xr.open_zarr("a.zarr", chunks=None).area, area)
+
+
+@known_bug
+@case("promise")
+def more_files_are_saved_at_once_than_there_are_descriptors_for():
+    """P41. Each file's draft holds two to the end."""
+    if TRIGGER:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    with sk.Mesh(2):
+        ds = xr.Dataset({"a": (("t", "x"), sk.ones((730, 8)))})
+        xr.save_mfdataset([ds.isel(t=[k]) for k in range(730)], [f"{k}.nc" for k in range(730)])
+
+
+@known_bug
+@case("promise")
+def an_append_does_no_harm_to_a_reader_of_large_cell_volumes():
+    """P194. They are too large for the driver to compare."""
+    with sk.Mesh(2):
+        day = xr.Dataset({"sst": ("time", sk.ones(1)), "volume": ("cell", sk.ones(17_000_000))})
+        day.to_zarr("a.zarr")
+        ds = xr.open_zarr("a.zarr", chunked_array_type="skerry")
+        day.to_zarr("a.zarr", append_dim="time", mode=None if TRIGGER else "a-")
+        assert ds.volume.mean().item() == 1
 
 
 if __name__ == "__main__":

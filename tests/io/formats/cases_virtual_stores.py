@@ -1,5 +1,6 @@
 """Stores whose chunks are ranges of other files."""
 
+import contextlib
 import importlib.util
 import json
 import os
@@ -111,6 +112,22 @@ def a_file_behind_icechunks_virtual_chunks_is_not_read_in_two_versions():
             assert TRIGGER
         else:
             assert west == east == 1, f"the halves of one array have means of {west} and {east}"
+
+
+@case("promise")
+def icechunk_at_a_relative_path_is_written_after_a_change_of_folder():
+    """P41. Icechunk 2 keeps the path as it was given, and workers sought it in their own folder."""
+    import icechunk.xarray
+    import xarray as xr
+
+    os.mkdir("run")
+    with sk.Mesh(2), contextlib.chdir("run"):
+        sk.compat.enable()
+        storage = icechunk.local_filesystem_storage("r" if TRIGGER else os.path.abspath("r"))
+        session = icechunk.Repository.create(storage).writable_session("main")
+        ds = xr.Dataset({"a": (("t", "x"), np.ones((6, 8)))})
+        icechunk.xarray.to_icechunk(ds.chunk(t=2, chunked_array_type="skerry"), session)
+        assert xr.open_zarr(session.store, chunks=None, consolidated=False).equals(ds)
 
 
 if __name__ == "__main__":

@@ -6,10 +6,12 @@ given a descriptor's path instead, once we have seen that the name still leads t
 
 import contextlib
 import errno
+import functools
 import os
 import stat
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
@@ -37,13 +39,41 @@ def guarded(opener: Callable[..., Any], path: Any, mode: Any) -> Callable[..., A
     """What to call in place of a library's `opener`. It is that itself, unless the file is ours."""
     if not (isinstance(path, str) and isinstance(mode, str)) or mode == "r":
         return opener
-    if isinstance(opener, Opener):  # A copy of a manager is being unpickled.
+    if isinstance(opener, (Opener, _Mended)):  # A copy of a manager is being unpickled.
         return opener
     draft = drafts.drafts.get(path)
     if draft and (path == draft.shared_path or "scipy" in opener.__module__):  # for its scalars
         return Opener(opener, path)
     final = _destinations.get({}).get(path)
-    return Opener(opener, final) if final else opener
+    return Opener(opener, final) if final else _Mended(opener) if draft else opener
+
+
+@dataclass(frozen=True)
+class _Mended:
+    """A library's opener, whose files can be given up on a full disk without a crash."""
+
+    opener: Any
+
+    def __call__(self, path: str, mode: str, **options: Any) -> Any:
+        is_class = isinstance(opener := self.opener, type)
+        if is_class and opener.__module__.startswith("netCDF4"):
+            opener = _closed_once(opener)
+        return with_scalars_first(opener(path, mode=mode, **options))
+
+
+@functools.cache
+def _closed_once(kind: Any) -> type:
+    """The C library frees a NetCDF 3 file that it fails to close, and netCDF4 would try again."""
+
+    def close(self: Any) -> Any:
+        try:
+            return kind.close(self)
+        except Exception:
+            if self.data_model.startswith("NETCDF3"):  # Any other is really still open.
+                kind._isopen.__set__(self, 0)
+            raise
+
+    return type(kind.__name__, (kind,), {"close": close, "__slots__": ()})
 
 
 class _Identity(NamedTuple):
@@ -88,7 +118,7 @@ class Opener:
     def __call__(self, path: str, mode: str, **options: Any) -> Any:
         path = self._moved or path
         if draft := drafts.drafts.get(path):  # This process has its folder open.
-            opened = with_scalars_first(self._opener(draft.own_path, mode=mode, **options))
+            opened = _Mended(self._opener)(draft.own_path, mode, **options)
             self._note(os.lstat(draft.own_path))
             return opened
         # Another machine may have other links on the way, and so is not held to ours.
@@ -106,7 +136,7 @@ class Opener:
                 raise StoreError(f"{path} was replaced by another program meanwhile; write it anew")
             fd_path = f"/proc/self/fd/{file}"
             try:
-                return with_scalars_first(self._opener(fd_path, mode=mode, **options))
+                return _Mended(self._opener)(fd_path, mode, **options)
             except OSError as error:
                 error.filename = error.filename and path
                 raise

@@ -115,6 +115,8 @@ class IcechunkTarget(Target):
     def open(self) -> None:
         import zarr
 
+        if not self.can_read():  # Its path may be relative.
+            raise NotShared(f"{self.location} is not in a repository that every worker can read")
         self._fork = self.fork(self._session)
         self._array = zarr.open_array(self._fork.store, path=self._path, mode="r+")
 

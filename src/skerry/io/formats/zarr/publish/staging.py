@@ -27,12 +27,14 @@ from skerry.io.formats.zarr import filters, stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
+from skerry.units import MiB
 
 Region = tuple[range, ...]
 Index = tuple[int, ...]
 
 # In a draft: its chunks, and an empty file for each chunk that is to be deleted.
 _CHUNKS, _ABSENT = "chunks", "absent"
+_MOST_COMPARED = 128 * MiB  # The driver reads it twice, while other writers wait.
 
 
 class SyncedStore(RevalidatingStore):
@@ -307,6 +309,22 @@ class ChunkDraft:
         )
         self._has_only_chunks = self._chunks == listed[0]
         self._tree.check_may_publish(self._folder, self._chunks)
+
+    def changes_nothing(self) -> bool:
+        """Whether all that `check_is_whole` has found is known to be in place, byte for byte."""
+        if self.array.nbytes > _MOST_COMPARED:
+            return False
+        keys, same = self._chunks | self._absent, set[str]()
+
+        def compare(key: str) -> None:
+            ours = self._tree.read(join(self.key, _CHUNKS, key))
+            is_as_listed = (ours is not None) == (key in self._chunks)
+            if is_as_listed and ours == self._tree.read(join(self._folder, key)):
+                same.add(key)
+
+        with contextlib.suppress(PermissionError):
+            in_threads(compare, keys)
+        return same == keys
 
     def publish(self) -> None:
         """Of what `check_is_whole` has found."""

@@ -296,9 +296,12 @@ class MetadataLast(Wrapper):
         for folder in grown.keys() - self._drafts.keys():  # the arrays of a template
             self._drafts[folder] = self._blanking(folder, grown[folder])
         drafts = list(self._drafts.values())
-        with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
+        is_append = any(x is not None for x in grown.values())
+        with _prepared(self.tree, changes, is_append) as write:
             for draft in drafts:
                 draft.check_is_whole()
+            if is_append:  # xarray writes the other arrays again, which would fail their readers.
+                drafts = [x for x in drafts if x.array.path in grown or not x.changes_nothing()]
             publish_steps.begin_publishing()
             self._move_in(drafts, write, grown)
 
