@@ -43,8 +43,24 @@ def an_empty_group_of_integers_sums_to_its_fill_value():
         for dtype in "i8", "i2", "u1", bool:
             counts = np.array([1, 0, 1], dtype)
             x = xr.DataArray((sk if TRIGGER else da).asarray(counts), {"z": [0, 1, 5]})
-            sums = x.groupby_bins("z", [-1, 2, 4, 6]).sum(fill_value=0)
-            assert sums.values.tolist() == [1, 0, 1], sums.values
+            bins = x.groupby_bins("z", [-1, 2, 4, 6])
+            for skipna in None, True:
+                assert bins.sum(skipna=skipna, fill_value=0).values.tolist() == [1, 0, 1]
+                assert bins.prod(skipna=skipna, fill_value=1).values.tolist() == [0, 1, 1]
+
+
+@case("wrong")
+def first_of_an_empty_day_of_integers_is_a_gap():
+    """As with Dask, or without flox. With no day empty they stay integers."""
+    times = pd.to_datetime(["2000-01-01 00:00", "2000-01-01 01:00", "2000-01-03 00:00"])
+    with sk.Mesh(1):
+        for dtype, wide in ("i8", "f8"), ("i2", "f4"), ("u1", "f4"):
+            x = xr.DataArray((sk if TRIGGER else da).arange(1, 4, dtype=dtype), {"t": times})
+            days = x.resample(t="D")
+            for ends, end in (days.first(), 1), (days.last(), 2), (days.first(skipna=True), 1):
+                expected = np.array([end, np.nan, 3], wide)
+                np.testing.assert_array_equal(ends.values, expected, strict=True)
+            assert x.resample(t="2D").first().dtype == dtype
 
 
 @case("wrong")

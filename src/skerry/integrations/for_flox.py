@@ -63,6 +63,7 @@ def _reduce(
     if options.get("min_count") is None:  # flox's default, which depends on what it was given
         filling = options.get("fill_value") is not None and expected_groups is not None
         options["min_count"] = int(filling or len(axes) < codes.ndim)
+    x = _able_to_lack(x, func, options.get("fill_value"), codes, axes, shape)
     ours = isinstance(func, str) and func.removeprefix("nan") in STATISTICS
     way: Function = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
     if func in ("any", "all") and x.dtype.kind in "fc":
@@ -128,6 +129,14 @@ def _may_lack(codes: Any, axes: Any, shape: tuple[int, ...]) -> bool:
     """Whether some group may have no members."""
     is_known = not isinstance(codes, Array) and len(axes) == codes.ndim
     return not (is_known and _sizes(codes, math.prod(shape)).all())
+
+
+def _able_to_lack(x: Array, func: Any, fill: Any, *grouping: Any) -> Array:
+    """An empty group's first or last is NaN, which flox casts back to integers if not for Dask."""
+    is_end = str(func).endswith(("first", "last")) and fill is flox.xrdtypes.NA
+    if is_end and x.dtype.kind in "iu" and _may_lack(*grouping):
+        return x.astype(np.result_type(x.dtype, "f4"))
+    return x
 
 
 def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, list[Any]]:
@@ -267,12 +276,12 @@ def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype
         dtype = np.result_type(bool, fill)  # flox's plain engine refuses to widen these
         return dtype, dtype.type(fill), None
 
-    def tried(last: Any, groups: int) -> Any:
+    def tried(last: Any, groups: int, **more: Any) -> Any:
         sample = np.array([1] * max(3, options["min_count"]) + [last], dtype)
         labels = np.array([0] * (len(sample) - 1) + [int(last != last)])
         try:
             with warnings.catch_warnings(action="ignore"):
-                given = options | {"expected_groups": np.arange(groups), "engine": "numpy"}
+                given = options | more | {"expected_groups": np.arange(groups), "engine": "numpy"}
                 return flox.groupby_reduce(sample, labels, func=func, **given)[0][-1]
         except ValueError:
             if groups == 1:
@@ -280,8 +289,10 @@ def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype
             return None
 
     usual, empty = tried(1, 1), tried(1, 2)
-    if func == "sum" and usual.dtype.kind in "iu" and options.get("fill_value") is not None:
-        empty = usual.dtype.type(options["fill_value"])  # Its stand-in for NaN may be left there.
+    if func in ("sum", "nansum", "nanprod") and options.get("fill_value") is not None:
+        # With no `min_count`, only Dask's get the fill. NumPy's get a stand-in for NaN, as -2**63.
+        with contextlib.suppress(OverflowError):
+            empty = tried(1, 2, min_count=1)
     all_nan = tried(np.nan, 2) if dtype.kind == "f" else None
     return (usual if empty is None else empty).dtype, empty, all_nan
 
