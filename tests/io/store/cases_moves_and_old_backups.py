@@ -11,6 +11,8 @@ import sys
 from pathlib import Path
 
 import skerry as sk
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.volume import Folder
 from tests.io.store.cases_copies_left_behind import (
     check_that_the_thesis_stays,
     copy,
@@ -206,6 +208,32 @@ def store_that_has_moved_back_takes_a_disk_from_its_backup():
                 assert gives("later", noise(300, 300)), loaded("later")
 
 
+@known_bug
+@case("promise", seconds=200)
+def disk_backed_up_before_the_upgrade_is_restored_on_another_drive():
+    """P209, P217. Got: the whole store stops. The control's backup is made after the upgrade.
+
+    Cause: `"company" not in other`, in `_knew_a_double` (protocol/company.py).
+    """
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "data"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("data/c", "restored")
+        if TRIGGER:  # as 444eece wrote it
+            seat = (documents := StoredDocuments(Folder("restored", True), True)).get("roster")
+            earlier = seat.keys() - {"places", "company", "met_from"}
+            documents.put("roster", {k: seat[k] for k in earlier})
+        with serving(servers, "data", "ab"):
+            save_to(servers, "later")
+            servers.drives["c"] = ["restored"]
+            servers.start("c")
+            with sk.Mesh(1, store=servers.url, deadline=3):
+                assert gives("later", noise(300, 300)), loaded("later")
+            status, said = store("repair", servers.url)
+            assert not status, said
+
+
 @case("lost", seconds=200)
 def one_disk_that_a_move_of_two_left_behind_is_refused():
     """Only a and b get new folders. A name is removed in their old ones, and a then starts on its
@@ -298,6 +326,35 @@ def server_does_not_start_on_the_copy_under_a_remembered_drives_mount():
             servers.start(*"ab")
             status, said = store("verify", servers.url)
             assert not status and "thesis" in said, said
+
+
+@case("lost", seconds=200)
+def server_whose_first_drive_was_replaced_as_it_ran_remembers_the_others():
+    """P49. The first drives are replaced in turn, and each is refilled. The servers, given
+    only their first folders, are later restarted. Got: they forget the others, and saves are LOST.
+    """
+    with contextlib.ExitStack() as stack:
+        for x in "abc":
+            stack.enter_context(drive_at(f"first-{x}", f"old-{x}"))
+        servers = stack.enter_context(Servers("abc", repair_after=600))
+        servers.drives = {x: [f"first-{x}/sk", f"further-{x}"] for x in "abc"}
+        servers.begin()
+        name = Path("first-a/sk/.node").read_text()
+        for x in "abc" * TRIGGER:
+            as_root("umount", "-l", f"first-{x}")
+            stack.enter_context(drive_at(f"first-{x}", f"new-{x}"))
+            os.makedirs(f"first-{x}/sk/versions", exist_ok=True)
+            status, said = store("repair", servers.url)
+            assert not status, said
+        with sk.Mesh(2, store=servers.url):
+            sk.save({f"v{k}": sk.full(99, 1) for k in range(40)}, "thesis")
+        servers.stop(*"abc")
+        name_before_the_restart = "".join(x.read_text() for x in Path("first-a/sk").glob(".node"))
+        servers.drives = {x: [f"first-{x}/sk"] for x in "abc"}
+        servers.start(*"abc")
+        status, said = store("verify", servers.url)
+        assert not status and "thesis" in said, said
+        assert name_before_the_restart == name
 
 
 @case("promise")
