@@ -71,6 +71,28 @@ def xarray_widens_integers_that_have_met_a_masked_array():
         assert (x.dtype, (x * x).values.tolist()) == ("f4", [40_000, 360_000])
 
 
+@case("promise")
+def land_can_be_assigned_after_a_division_by_a_masked_array():
+    """As at 444eece. NumPy unmasks what it assigns, unless the key is itself a masked array."""
+    sst = np.random.default_rng(0).normal(15, 3, (4, 5, 6))
+    sst[:, 2, 3:] = sst[1, 0, 0] = np.nan
+    dx = (np.ma.array if TRIGGER else np.array)(np.full((5, 6), 2.0))
+
+    def run(line, x):
+        g = x / dx
+        twice = g * 2
+        exec(line, {"np": np, "g": g, "x": x})
+        read = [np.ma.asanyarray(np.asanyarray(y)) for y in (g, g.sum(0), g.mean(0), twice)]
+        zeroed = [np.array(g), np.array(g.sum(0))] if "isnan" in line else []
+        return [*(y.filled(np.nan) for y in read), *zeroed]
+
+    lines = "g[np.isnan(g)] = 0", "g[np.isnan(x)] = 0", "g[g > 8] = 8", "g[:, 2] = 1"
+    with sk.Mesh(2):
+        for line in (*lines, "g[[1, 3]] = np.ones(6)", "g[1] = np.nan_to_num(x[0])"):
+            for got, want in zip(run(line, sk.asarray(sst)), run(line, sst), strict=True):
+                np.testing.assert_allclose(got, want, err_msg=line)
+
+
 @known_bug
 @case("wrong")
 def spread_of_a_masked_column_with_nan_is_not_numpys_zero():
