@@ -113,6 +113,10 @@ class Kernel(ABC):
         other is always given the same blocks, and each of those is a cell."""
         return ()
 
+    def scratch_for(self, results: Sequence[Spec]) -> int:
+        """Its `scratch`, if that depends on how its results are split."""
+        return self.scratch
+
     def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
         """How many copies of its result a reduction holds, if its `terms` come in `stretches`."""
         return 0

@@ -130,7 +130,7 @@ class Compute(Step):
 
     def __post_init__(self) -> None:
         kernel = self.kernel
-        self.costly, self.scratch = kernel.costly, kernel.scratch
+        self.costly, self.scratch = kernel.costly, kernel.scratch_for(self.results)
         self.spills_buffers = kernel.spills_buffers
         if kernel.foreign and not self.grid:
             self.grid = kernel.grid(self.results[0])
