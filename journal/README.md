@@ -384,7 +384,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
 - [A date from a big-endian array had swapped ticks](bugs/time-scalar-kept-its-byte-order.md)
 - [An empty group of integers summed to -9223372036854775808](bugs/empty-group-summed-to-the-least-integer.md)
-- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md)
+- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md). **Partly fixed.**
 - [`x * TimedeltaIndex` and `np.maximum(series, x.mean())` raised](bugs/our-numbers-beside-pandas-raised.md)
 - [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)

@@ -1,6 +1,6 @@
 # `DataArray(integers * masked)` stayed integer
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester, as a lead.
 
@@ -24,4 +24,4 @@ Such integers are floats, as NumPy's are.
 
 ## Tests
 
-In `tests/api/cases_beside_other_packages.py`: `xarray_widens_integers_that_have_met_a_masked_array`.
+In `tests/api/cases_beside_other_packages.py`: `xarray_widens_integers_that_have_met_a_masked_array`, and for what is left, `xarray_widens_masked_truths_and_running_totals`.

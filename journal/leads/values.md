@@ -21,3 +21,5 @@ Each was run once beside NumPy, on two workers. Earlier ones are in [the suspect
 | `std` of a column of NaN with `mask=False` | NumPy's 0 is [its own fault](../bugs/references-at-fault.md). It has a case |
 | `isinstance` of SciPy's `RegularGridInterpolator` | [Fixed](../bugs/scipys-interpolator-was-not-ours.md) |
 | `gsw.geo_strf_dyn_height` had not ended after three minutes | No hang showed. For 3, 30 and 300 casts it was right, and took about 9 ms for each |
+
+582 random programs ran at d390d9e2, on seeds from 137000000. None gave a wrong value. Two differed from their dry runs, for [a leak](../bugs/ctrl-c-kept-an-array-alive.md) and for [the panels of `cov`](../bugs/dry-run-missed-covs-panels.md).

@@ -71,6 +71,14 @@ def xarray_widens_integers_that_have_met_a_masked_array():
         assert (x.dtype, (x * x).values.tolist()) == ("f4", [40_000, 360_000])
 
 
+@known_bug
+@case("wrong")
+def xarray_widens_masked_truths_and_running_totals():
+    with sk.Mesh(1):
+        x = XP.arange(2) * np.ma.array([2, 3])
+        assert [xr.DataArray(y).dtype for y in (x > 1, x.cumsum())] == ["f8", "f8"]
+
+
 @case("promise")
 def land_can_be_assigned_after_a_division_by_a_masked_array():
     """As at 444eece. NumPy unmasks what it assigns, unless the key is itself a masked array."""
