@@ -768,7 +768,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
 - [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
 - [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
-- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md). **Open.**
+- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md)
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)

@@ -15,7 +15,7 @@ A function takes 52 s over each worker's only block, on a recovering mesh whose 
 ## The fix
 
 Each sample says how long it took on its worker. `"auto"` leaves out one of over 20 s, unless that is within 1% of the function's time.
-So by default, a function with a few very slow blocks is not audited. A number, or `"all"`, still audits it.
+So by default, a function with a few very slow blocks is not audited. A number, or `"all"`, still audits it. So does [a mesh with `imports=`](slow-block-is-not-audited.md), once.
 
 The same check found that a function of 8 s took 24 s: a second block was begun, since none of the budget had yet gone. One is now begun only if its own time fits.
 

@@ -10,9 +10,19 @@ An operation computes a Dask operand while it holds the mesh's lock, so a task t
 
 ## What has been tried
 
-Dask's own threads are now refused the mesh, with advice. To run the graph again on the caller's thread passed both cases below, but ran finished tasks twice, so a sequential reader gave the next record. That was undone.
+Dask's own threads are now refused the mesh, with advice. To run the graph again on the caller's thread passed the cases, but ran finished tasks twice, so a sequential reader gave the next record. That was undone.
+
+The threads of `Client(processes=False)` do not have the caller's context. So such a task waits for the mesh's lock a second at a time, and is refused once the holder is waiting for the client. That also covers tasks which `persist()` began earlier.
+To run the graph on Dask's own threads instead would have missed those, and broken tasks that call `get_worker()`.
+
+## Cost
+
+A task of another graph on that client is refused too, if it has waited a second for the mesh just then. It might have held the thread that the operand needs.
+
+## Tests
+
+`operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads` and `clients_threads_are_refused_the_mesh_only_while_it_waits_for_them`, in `tests/integrations/cases_tasks_that_use_a_mesh.py`.
 
 ## Still failing
 
-- `operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads`, which needs `--thorough`. That client's threads do not have the caller's context, so they are not refused.
-- `dask_array_that_holds_a_scalar_of_ours_can_be_moved`, which is refused.
+`dask_array_that_holds_a_scalar_of_ours_can_be_moved`, which is refused.

@@ -1,6 +1,6 @@
 # `skerry explain` misses a thread that is not joined
 
-Kind: promise. State: open.
+Kind: promise. State: partly fixed.
 
 Found by a model tester.
 
@@ -14,8 +14,10 @@ It stops counting at the script's last line, and notes only an error that ends t
 
 ## Fix
 
-No code was tried. To join every thread would wait for ever on those of an idle pool.
+A refusal that ends a thread is now noted with its line, through `threading.excepthook`. One that is caught is not, since the script or an adapter may have another way to go on.
+
+For the thread that is not joined, no code was tried. To join every thread would wait for ever on those of an idle pool.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `explain_counts_a_thread_that_run_would_wait_for` and `explain_exits_with_1_for_what_is_refused_in_a_thread`.
+`tests/tools/cli/cases_scripts_and_disks.py`: `explain_counts_a_thread_that_run_would_wait_for`, which still fails, and `explain_exits_with_1_for_what_is_refused_in_a_thread`.

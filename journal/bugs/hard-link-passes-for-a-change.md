@@ -8,6 +8,8 @@ Found by a model tester of 444eece.
 
 After `cp -al`, a read says that the array has changed.
 
+A function that links its own cache of over 1 MiB in each block is refused for the same reason. A smaller file is known by its contents.
+
 ## Cause
 
 A version includes the time of change, which a new link moves.
@@ -23,3 +25,4 @@ None.
 ## Tests
 
 - `snapshot_by_hard_links_fails_the_jobs_that_are_reading`
+- `function_may_link_the_cache_that_it_has_made`

@@ -404,6 +404,37 @@ def test_a_slow_block_is_computed_again_only_if_that_is_asked_for(vectorize, tmp
         assert (tmp_path / str(os.getpid())).exists() == (audit == "all")
 
 
+def test_with_imports_one_slow_block_is_computed_again_and_only_once(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
+
+    def slow(a):
+        with open(tmp_path / str(os.getpid()), "a") as log:
+            log.write("x")
+        time.sleep(0.2)
+        return a
+
+    with sk.Mesh(2, imports=["colorsys"], on_failure="recover") as mesh:
+        y = applied(slow, rows(2, 3))
+        assert y.to_numpy().sum() == 3
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert y.to_numpy().sum() == 3
+    assert (tmp_path / str(os.getpid())).read_text() == "x"
+
+
+def test_a_slow_function_that_does_not_repeat_itself_passes_after_two_calls(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
+
+    def slow(a):
+        with open(tmp_path / str(os.getpid()), "a") as log:
+            log.write("x")
+        time.sleep(0.2)
+        return a + np.random.default_rng().random(a.shape)
+
+    with sk.Mesh(1, imports=["colorsys"]):
+        assert applied(slow, rows(2, 3)).persist().sum() > 3
+    assert (tmp_path / str(os.getpid())).read_text() == "xx"
+
+
 def test_no_second_block_is_begun_that_would_pass_the_budget(mesh, tmp_path):
     def slow(a):
         with open(tmp_path / str(os.getpid()), "a") as log:

@@ -153,15 +153,31 @@ def _two_large_files():
     return [xr.open_mfdataset("?.nc", chunked_array_type=x, **how).v for x in ("dask", "skerry")]
 
 
-@known_bug
 @case("wrong")
 def overlapping_function_gets_one_large_file_at_a_time():
-    """P41. `map_overlap` does not go by parts, as `map_blocks` now does."""
+    """P41. `map_overlap` goes by parts, as `map_blocks` does."""
     with sk.Mesh(3):
         how = {"depth": {0: 1}, "boundary": "none", "dtype": float}
         both = [x.data[3:] for x in _two_large_files()]
         both = [x.map_overlap(lambda b: b - b.mean(0), **how) for x in both]
         assert_array_equal(*(np.asarray(x[:, 0]) for x in both))
+
+
+@case("wrong")
+def blockwise_and_a_gufunc_of_chunks_get_one_large_file_at_a_time():
+    """P41. The gufunc goes by chunks, as another dimension has been given some."""
+    import dask.array as da
+
+    def centred(block):
+        return block - block.mean(0)
+
+    sk.compat.enable()
+    with sk.Mesh(2):
+        x, wanted = _two_large_files()[1].data, np.tile(np.arange(9) - 4, 2)
+        assert_array_equal(da.blockwise(centred, "tx", x, "tx", dtype=float)[:, 0], wanted)
+        halves = x.rechunk({1: 500_000})
+        found = sk.apply_gufunc(centred, "()->()", halves, output_dtypes=float)
+        assert_array_equal(found[:, 0], wanted)
 
 
 @known_bug

@@ -6,9 +6,20 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
+
+MODEL = """
+import time
+def shift(block):
+    X.mesh.wait()
+    return block + float(X.sum())
+def late(block, name):
+    while not X._program.in_operation: time.sleep(0.01)
+    return shift(block)
+"""
 
 
 @known_bug
@@ -24,11 +35,10 @@ def dask_array_that_holds_a_scalar_of_ours_can_be_moved():
         assert sk.asarray(made).to_numpy().tolist() == [2.5] * 6
 
 
-@known_bug
 @case("hang", seconds=60, long=True)
 def operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads():
     """Nothing hangs. `computed_together` gives the graph to the client while it holds the mesh's
-    lock, and that client's threads are in this process but are not refused the mesh."""
+    lock, and that client's threads are in this process but lack the caller's context."""
     import dask.array as da
     import distributed
 
@@ -42,6 +52,26 @@ def operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads():
         shifted = da.zeros(6, chunks=2).map_blocks(model.shift, meta=np.ones(0))
         with contextlib.suppress(RuntimeError):
             assert (sk.ones(6) + shifted).to_numpy().tolist() == [4] * 6
+
+
+@case("hang")
+def clients_threads_are_refused_the_mesh_only_while_it_waits_for_them():
+    import dask.array as da
+    import distributed
+
+    Path("model.py").write_text(MODEL)
+    sys.path.insert(0, os.getcwd())
+    import model
+
+    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
+    with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
+        model.X, zeros = sk.ones(3), da.zeros(3)
+        for use in (model.X.__add__, sk.asarray):
+            begun = zeros.map_blocks(model.late, use.__name__, meta=np.ones(0)).persist()
+            with pytest.raises(RuntimeError, match="uses an array on a mesh"):
+                use(begun)
+        assert zeros.map_blocks(model.shift, meta=np.ones(0)).compute().tolist() == [3] * 3
+        assert (model.X + zeros).to_numpy().tolist() == [1] * 3
 
 
 if __name__ == "__main__":

@@ -6,14 +6,13 @@ import time
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-@known_bug
 @case("wrong", seconds=240)
 def slow_function_that_lacks_its_setup_is_right_or_refused():
     """P40, P112. The script changes a module of `imports=`, and gives no `setup=`. The audit
-    refuses that, unless the function's only block takes over 20 s."""
+    refuses that, though the function's only block takes over 20 s."""
     Path("physics.py").write_text("_gain = [1]\ndef gain(): return _gain[0]\n")
     sys.path.insert(0, os.getcwd())
     import physics

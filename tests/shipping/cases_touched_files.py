@@ -137,5 +137,22 @@ def function_may_touch_the_cache_that_it_has_made():
         assert x.persist().min() == 1
 
 
+@known_bug
+@case("promise")
+def function_may_link_the_cache_that_it_has_made():
+    """A link moves the file's time of change, and the kernel tells its folder only the new name."""
+
+    def add(block, block_id=None):
+        if not os.path.exists("cache"):
+            np.ones(2**18).tofile("cache")
+        let_the_clock_of_files_move_on()
+        (os.link if TRIGGER else os.symlink)("cache", f"link-{block_id[0]}")
+        return block + np.fromfile("cache")[0]
+
+    with sk.Mesh(1, audit=0):
+        x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
+        assert x.persist().min() == 1
+
+
 if __name__ == "__main__":
     main()

@@ -43,6 +43,8 @@ def computed_together(arrays: list[Any], mesh: Any = None, is_moved: bool = Fals
     call = partial(sliced.computed, arrays, scheduler)
     if scheduler == "threads" and running.program:
         call = partial(foreign.without_a_mesh, call, _USES_A_MESH)
+    if running.program and (on_client or any(map(sliced._futures_of, arrays))):
+        call = partial(foreign.without_clients_tasks, running.program, call, _USES_A_MESH)
     if running.program:
         return foreign.watched(call, running.program.look)
     mesh = mesh or current.innermost()

@@ -150,7 +150,7 @@ def blockwise(
 ) -> Array:
     """Dask's `blockwise`: `pairs` are each argument and its dimensions' names, or None for none."""
     given, dims = list(zip(pairs[::2], pairs[1::2], strict=True)), tuple(out_ind)
-    operands = [(asarray(x), tuple(names)) for x, names in given if names is not None]
+    operands = [(labels.in_parts(asarray(x)), tuple(own)) for x, own in given if own is not None]
     constants = {k: x for k, (x, names) in enumerate(given) if names is None}
     grid = shared_chunks(operands)
     if (gone := grid.keys() - set(dims)) and not concatenate:

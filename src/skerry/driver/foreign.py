@@ -5,6 +5,7 @@ a file for the mesh. On the main thread a signal breaks into it. No signal reach
 so a trial there, or the opening of one path, gets a thread of its own, which can be left behind.
 """
 
+import contextlib
 import contextvars
 import itertools
 import queue
@@ -14,7 +15,7 @@ import sys
 import threading
 import traceback
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial, wraps
 from pathlib import Path
 from types import FrameType
@@ -52,6 +53,7 @@ class _BreakIn(NamedTuple):
 _requests: list[_BreakIn] = []
 _endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
 _caller = contextvars.ContextVar[hooks.Around | None]("caller", default=None)  # of a trial's thread
+_awaiting_tasks: dict["Program", Callable[[], object]] = {}  # each with what refuses them
 
 
 def listen() -> bool:
@@ -73,31 +75,71 @@ def watched(call: Callable[[], _T], look: Look) -> _T:
 
 
 def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
-    """For what is no operation, and yet may be called by a function on trial."""
+    """For a method that is no operation, and yet may be called by a function on trial."""
 
     @wraps(function)
     def call(*args: _P.args, **kwargs: _P.kwargs) -> _T:
         if hand_over := _caller.get():
             return cast(_T, hand_over(function, args, kwargs))
-        return function(*args, **kwargs)
+        with lock_of(cast(Any, args[0])._program) if _is_a_task() else contextlib.nullcontext():
+            return function(*args, **kwargs)
 
     return call
 
 
 def without_a_mesh(on_threads: Callable[[], _T], reason: str) -> _T:
     """For a caller that holds a mesh's lock. Threads that have its context are refused any
-    operation, as they would wait for ever. That is raised here, even if they have caught it."""
+    operation, as they would wait for ever."""
+    with (
+        _refusal(reason) as refuse,
+        hooks.setting(hooks.around, refuse),
+        hooks.setting(_caller, refuse),
+    ):
+        return on_threads()
+
+
+def without_clients_tasks(program: "Program", call: Callable[[], _T], reason: str) -> _T:
+    """The same for the tasks of a Dask `Client` in this process, which lack the context."""
+    with _refusal(reason) as _awaiting_tasks[program]:
+        try:
+            return call()
+        finally:
+            _awaiting_tasks.pop(program, None)
+
+
+def lock_of(program: "Program") -> contextlib.AbstractContextManager[object]:
+    return _lock_for_a_task(program) if _is_a_task() else program.lock
+
+
+def _is_a_task() -> bool:
+    """Whether this thread is running one for a Dask `Client`."""
+    worker = sys.modules.get("distributed.worker")
+    return worker is not None and hasattr(getattr(worker, "thread_state", None), "execution_state")
+
+
+@contextlib.contextmanager
+def _lock_for_a_task(program: "Program") -> Iterator[None]:
+    """It may already be waiting when the lock's holder begins to wait for it."""
+    while not program.lock.acquire(timeout=TICK):
+        _awaiting_tasks.get(program, bool)()
+    try:
+        yield
+    finally:
+        program.lock.release()
+
+
+@contextlib.contextmanager
+def _refusal(reason: str) -> Iterator[Callable[..., Any]]:
+    """A function that raises. So does the block then, even if that error has been caught."""
     refused = list[bool]()
 
-    def refuse(operation: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    def refuse(*_: object) -> Any:
         refused.append(True)
         raise RuntimeError(reason)
 
-    with hooks.setting(hooks.around, refuse), hooks.setting(_caller, refuse):
-        result = on_threads()
+    yield refuse
     if refused:
         raise RuntimeError(reason)
-    return result
 
 
 class Lookout:

@@ -308,6 +308,19 @@ def pair_gives_no_older_version_once_the_errors_advice_is_followed():
             assert not (is_old or isinstance(later, FileNotFoundError)), f"{is_old=}; {later!r}"
 
 
+@case("promise", seconds=90)
+def run_gives_a_script_the_names_that_python_does():
+    Path("job.py").write_text("""
+import skerry as sk
+print(__cached__, __builtins__.len("a"), __loader__.name, __spec__, __package__)
+with sk.Mesh(1):
+    print(float(sk.map_blocks(lambda b: b + len(globals()["__name__"]), sk.ones(1))[0]))
+""")
+    for command in [sys.executable, "job.py"], [*SKERRY, "run", "job.py", "--mesh=1"]:
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.stdout == "None 1 __main__ None None\n9.0\n", (done.stdout, done.stderr)
+
+
 LATE = """
 import threading, skerry as sk
 
@@ -340,7 +353,6 @@ def explain_counts_a_thread_that_run_would_wait_for():
     assert "55.9 GiB moved" in done.stdout, done.stdout
 
 
-@known_bug
 @case("promise", seconds=90)
 def explain_exits_with_1_for_what_is_refused_in_a_thread():
     """P231: it exits with 1 if an operation would be refused. The control uses no thread.
@@ -348,7 +360,7 @@ def explain_exits_with_1_for_what_is_refused_in_a_thread():
     Got: "a peak of 0 B", no "Refused", and an exit with 0, for a job that needs 300 times the
     limit. A script that logs each year's errors and goes on gets an exit with 0 too.
 
-    Cause: tools/explaining/running.py notes only a `PlanError` that ends the job's own call.
+    Cause: tools/explaining/running.py noted only a `PlanError` that ends the job's own call.
     """
     text = LATE + "thread.join()" if TRIGGER else LATE.replace(".start()", ".run()")
     assert (done := explain(text, "16M")).returncode == 1, done.stdout

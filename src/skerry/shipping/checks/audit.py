@@ -13,6 +13,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from contextvars import ContextVar
+from operator import is_
 from typing import Any
 
 import numpy as np
@@ -32,8 +33,10 @@ _MAGNIFIED = 16  # how many times further than `_nudged` operands move a result,
 # A difference stands after this many trials in a row that explain none of it, since a sign or a
 # random yes or no may come out the same several times. A quick function gets the larger number.
 _FEWEST_TRIALS, _MOST_TRIALS, _TRYING_SECONDS = 8, 32, 1.0
+_WIDESPREAD = 0.1  # of a slow function's elements. If so many differ, one such trial is enough.
 # Random numbers do not excuse so many elements that are off by so many times their widest range.
 _FEWEST_NOISY, _BEYOND_NOISE = 8, 30
+_RANDOM = "it does not repeat itself. Give its random numbers a seed"
 # Meanwhile Skerry's functions give NumPy's arrays, as they do on a worker.
 is_running = ContextVar("is_running", default=False)
 
@@ -65,8 +68,11 @@ def as_captured(function: Function) -> Function:
     return call
 
 
-def difference(function: Function, operands: Blocks, theirs: Blocks) -> str | None:
+def difference(
+    function: Function, operands: Blocks, theirs: Blocks, is_slow: bool = False
+) -> str | None:
     """How the function's results differ from a worker's, if they do. Raises `Inconclusive`."""
+    function = _repeating(function, operands) if is_slow else function
     with ExitStack() as stack:
         stack.enter_context(warnings.catch_warnings(record=True))  # The workers have shown them.
         for variable, value in (is_running, True), (is_beside_threads, _has_threads()):
@@ -79,12 +85,27 @@ def difference(function: Function, operands: Blocks, theirs: Blocks) -> str | No
             # That call may have loaded another library with threads.
             stack.enter_context(_thread_pools(len(sys.modules)).limit(limits=1))
             function = _completed(function, operands, theirs)
-            return _unexplained(function, operands, _compared(function(*operands), theirs))
+            return _unexplained(function, operands, _compared(function(*operands), theirs), is_slow)
         except snapshots.WouldDisturb:
             raise Inconclusive(
                 "what it uses has changed since it was applied, and putting that back would "
                 "disturb the script's other threads. Call persist() on its result before the change"
             ) from None
+
+
+def _repeating(function: Function, operands: Blocks) -> Function:
+    """For one that is too slow to have its noise measured. It must repeat its first results."""
+    first = list[np.ndarray]()
+
+    def call(*blocks: np.ndarray) -> Blocks:
+        results = function(*blocks)
+        if not first:
+            first.extend(x.copy() for x in results)
+        elif all(map(is_, blocks, operands)) and any(x.count for x in _compared(results, first)):
+            raise Inconclusive(_RANDOM)
+        return results
+
+    return call
 
 
 @functools.lru_cache(maxsize=1)
@@ -146,11 +167,15 @@ def _completed(function: Function, operands: Blocks, theirs: Blocks) -> Function
     return lambda *blocks: list(map(np.where, masks, theirs, function(*blocks)))
 
 
-def _unexplained(function: Function, operands: Blocks, results: list[_Comparison]) -> str | None:
+def _unexplained(
+    function: Function, operands: Blocks, results: list[_Comparison], is_slow: bool
+) -> str | None:
     """The first difference that neither rounding nor the function's own random numbers explain."""
     generator, trials, end = np.random.default_rng(0), 0, time.monotonic() + _TRYING_SECONDS
     while left := sum(x.count for x in results):
-        if trials >= (_MOST_TRIALS if time.monotonic() < end else _FEWEST_TRIALS):
+        is_clear = is_slow and any(x.count > _WIDESPREAD * x.theirs.size for x in results)
+        enough = 1 if is_clear else _MOST_TRIALS if time.monotonic() < end else _FEWEST_TRIALS
+        if trials >= enough:
             return next(str(x) for x in results if x.count)
         try:
             nudged = [x.copy() for x in function(*(_nudged(x, generator) for x in operands))]
@@ -163,7 +188,7 @@ def _unexplained(function: Function, operands: Blocks, results: list[_Comparison
     if any(x.is_random for x in results):
         if found := _beyond_noise(function, operands, results):
             return found
-        raise Inconclusive("it does not repeat itself. Give its random numbers a seed")
+        raise Inconclusive(_RANDOM)
     return None
 
 

@@ -1,5 +1,6 @@
 """Running a script that has no mesh code in it, for `skerry run` and `skerry explain`."""
 
+import builtins
 import runpy
 import sys
 import traceback
@@ -7,6 +8,7 @@ import zipfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -75,7 +77,8 @@ def _run_as_main(script: str) -> dict[str, Any]:
     if script.endswith(".pyc") or zipfile.is_zipfile(script):
         return runpy.run_path(script, run_name="__main__")
     main = sys.modules["__main__"] = ModuleType("__main__")
-    main.__file__ = script
+    vars(main).update(__file__=script, __cached__=None, __builtins__=builtins)
+    main.__loader__ = SourceFileLoader("__main__", script)
     exec(compile(Path(script).read_bytes(), script, "exec", dont_inherit=True), vars(main))
     return vars(main)
 
