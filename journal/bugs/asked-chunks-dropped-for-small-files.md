@@ -32,6 +32,7 @@ Forty-five of xarray's calls were compared with the same calls on small files, a
 ## Cost
 
 `to_zarr` writes the chunks of small files, as it does with Dask. A function of blocks, with halos or without, needs room on a worker for one file.
+So a stencil over four files of 72 MB on three workers is now refused under a limit of 128 MiB, where it ran. With no limit, one run took 4.3 s against 2.2.
 
 ## Tests
 
