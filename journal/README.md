@@ -292,6 +292,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A first folder that was refilled under its server forgot the further drives](bugs/refilled-disk-forgot-its-further-drives.md)
 - [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
@@ -388,6 +389,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
+- [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
 - [`RegularGridInterpolator` raised for latitudes that fall](bugs/grid-interpolator-keeps-our-array.md)
@@ -666,6 +668,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A file that was replaced after opening is decoded with the old scale](bugs/stale-description.md)
 - [A function runs with other code or settings than the script has](bugs/stale-settings.md)
 - [A zip file that fsspec opens can be replaced unnoticed](bugs/stamp-of-a-size-alone.md)
+- [A file on an FTP server that was rewritten within a second kept its version](bugs/ftp-counts-whole-seconds.md)
 - [A function forgets what the script's caches, contexts and registries hold](bugs/state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bugs/stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bugs/tempdir-is-not-sent.md)
@@ -827,6 +830,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
+- [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md)
 - [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
