@@ -841,6 +841,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
 - [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [A collective's documented options could not be given by position](bugs/collectives-options-by-position.md)
 - [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
 - [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
 - [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)

@@ -68,6 +68,15 @@ def test_partials_are_reduced_and_cuts_made_equal_first(mesh):
     np.testing.assert_array_equal(found.to_numpy(), data[:, 5:] ** 2)
 
 
+def test_collectives_take_their_options_by_position(mesh):
+    def model(comm, s):
+        part = comm.reduce_scatter(comm.all_reduce(s, 0, "max"), 0, "min", 1)
+        return comm.all_gather(comm.all_to_all(part, 0, 2, 1), 0, 2)
+
+    x = sk.asarray(data := noise(3, 4, 6), placements=COPIED)
+    np.testing.assert_array_equal(sk.local_map(model, x, placements=COPIED).to_numpy(), data)
+
+
 def test_the_function_cannot_change_a_value(mesh):
     def meddle(comm, shard):
         for attempt in (lambda: shard.fill(0), lambda: shard.setflags(write=True)):

@@ -80,7 +80,7 @@ class Comm:
         self._has_ended = False
 
     @_collective
-    def all_reduce(self, array: ArrayLike, axis: Axis = None, *, op: str = "sum") -> np.ndarray:
+    def all_reduce(self, array: ArrayLike, axis: Axis = None, op: str = "sum") -> np.ndarray:
         """The members' arrays, combined by `op` from the first to the last."""
         data = _checked(array, op)
         members, _ = self._agree("all_reduce", data, axis, f"op={op!r}")
@@ -94,7 +94,7 @@ class Comm:
 
     @_collective
     def reduce_scatter(
-        self, array: ArrayLike, axis: Axis = None, *, op: str = "sum", dim: int = 0
+        self, array: ArrayLike, axis: Axis = None, op: str = "sum", dim: int = 0
     ) -> np.ndarray:
         """This member's part of `all_reduce`, which is cut evenly along `dim`."""
         data = _checked(array, op)
@@ -106,7 +106,7 @@ class Comm:
         return out
 
     @_collective
-    def all_gather(self, array: ArrayLike, axis: Axis = None, *, dim: int = 0) -> np.ndarray:
+    def all_gather(self, array: ArrayLike, axis: Axis = None, dim: int = 0) -> np.ndarray:
         """The members' arrays joined along `dim`, in which their lengths may differ."""
         data = np.atleast_1d(_checked(array))
         dim = normalize_axis_index(dim, data.ndim)
@@ -115,7 +115,7 @@ class Comm:
 
     @_collective
     def all_to_all(
-        self, array: ArrayLike, axis: Axis = None, *, split_dim: int = 0, concat_dim: int = 0
+        self, array: ArrayLike, axis: Axis = None, split_dim: int = 0, concat_dim: int = 0
     ) -> np.ndarray:
         """Cut evenly along `split_dim`, send part k to member k, and join what arrives."""
         data = _checked(array)
