@@ -1,6 +1,6 @@
 # A cleanup that catches its own error during a cancellation can keep a fallback
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: open.
 
 Found by a model tester who wrote none of the library.
 
@@ -9,22 +9,13 @@ Found by a model tester who wrote none of the library.
 With `audit=0`, a function of a declared module was cancelled. Its `finally` met an error for that reason, caught it, and cached a fallback, so the next read gave 0 for 4.
 The cancellation itself still escapes, so `look_for_swallowed` in worker/interrupts.py sees nothing.
 
-## Fix
+## What has been tried
 
-As it raises a cancellation, the worker traces those frames of declared modules that it cuts short. If one stores or calls anything while it handles an error that has taken the cancellation's place, the worker refuses further functions.
-To pass over that error with `pass` or `suppress`, as when a scratch file is not yet there, or to let it escape, is not refused.
+As it raised a cancellation, the worker traced the frames of declared modules that it cut short. It refused further functions if one stored or called anything while it handled an error that had taken the cancellation's place.
+That passed the case, and let `except: pass` and `suppress` through. It was undone, as it guessed from the names of opcodes what a cleanup keeps. A clause that only logs would have been refused, and a `finally` that keeps a fallback with no error still gave 0 for 4.
 
-## Cost
-
-A clause that only logs such an error is refused too, until `mesh.release()`. So is an outer `finally` that does something while the error passes.
-
-## Still failing
-
-`worker_refuses_after_a_cleanup_has_kept_a_fallback_with_no_error`. Nothing tells that from a `finally` that clears a flag or closes a file, so to refuse it would refuse most declared modules after any Ctrl-C.
-To replace the workers each time would end their Slurm job, and cannot be done while they hold an array's only copy.
-
-Nor is a fallback seen if a helper of the cleanup catches the error, if a debugger is tracing, or if the cancellation had to wait for the end of a bare `try` or an import. Python stops tracing there.
+Two ways that need no guess were weighed. To refuse after any cleanup would stop most declared modules after a Ctrl-C. To replace the workers each time cannot be done while they hold an array's only copy.
 
 ## Tests
 
-`worker_refuses_after_a_cleanup_has_caught_its_own_error` in `tests/shipping/cases_exits_and_imports.py`, and `tests/shipping/cases_cancelled_cleanups.py`.
+`tests/shipping/cases_exits_and_imports.py`: `worker_refuses_after_a_cleanup_has_caught_its_own_error`.

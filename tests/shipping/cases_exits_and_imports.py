@@ -220,10 +220,12 @@ with sk.Mesh(1) as mesh, ThreadPoolExecutor(2) as pool:
     assert_prints("10.0", job, eos=eos)
 
 
+@known_bug
 @case("wrong")
 def worker_refuses_after_a_cleanup_has_caught_its_own_error():
     """docs/failures.md: "or you catch the error of a cleanup that it made fail". Also at 444eece.
-    Cause: the cancellation still escapes, so `look_for_swallowed` saw nothing."""
+    Cause: the cancellation still escapes, so `look_for_swallowed` sees nothing. It is the same if
+    an outer `except` keeps a fallback and raises again."""
     job = """
 from concurrent.futures import CancelledError
 import model

@@ -204,11 +204,6 @@ class Snapshot:
         sys.modules.update(hidden)
 
 
-def is_declared(module: object) -> bool:
-    """Whether it is in the `imports=` of the function that is running."""
-    return _current is not None and _current._declared.covers(module)
-
-
 class _Copy(Snapshot):
     """One that has just been taken in this process, so that its state is in place."""
 
