@@ -783,7 +783,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
 - [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
 - [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
-- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md). **Open.**
+- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md)
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
@@ -848,6 +848,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
 - [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [A collective's documented options could not be given by position](bugs/collectives-options-by-position.md)
 - [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
 - [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
 - [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
