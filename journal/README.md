@@ -255,6 +255,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Leads on values](leads/values.md).
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [Leads on functions, dry runs and clusters](leads/functions-and-clusters.md)
+- [Leads that the latest testers left](leads/last-testers.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What changed before 1df7273, and what each fix cost](earlier-changes.md)

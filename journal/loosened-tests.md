@@ -66,7 +66,7 @@ These three changed the library, and not a test's limits.
 | `test_a_hard_spectrum_is_as_accurate_as_lapacks`, and the other tests of `svd` | With NumPy 2.5.5, LAPACK's own values are 65 roundings from the true ones if it finds vectors too, and 12 if not | The same bound, against the second. A model that read it found it as strict |
 | `test_gaps_are_treated_as_they_are_in_numpys_arrays` | SciPy 1.18 gives singles' p-values as singles, so a tiny one is zero | It must have SciPy's dtype and value, relatively. A model that read it found it as strict |
 | `test_a_member_cannot_run_code_as_another`, `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | conda-forge's Python lacks `os.pidfd_open`, and 3.14 does not fork a pool | They use our own call, and ask for a fork. Their assertions are the same |
-| `one_persons_dicts_of_many_arrays_cost_the_others_nothing` | Under load, Ann's listing was charged 1.2 s. Bob's last offer returns once two voters have answered, and a profile showed the third still encoding it | Bob waits for each voter. Its bound is the same |
+| `one_persons_dicts_of_many_arrays_cost_the_others_nothing` | Under load, Ann's listing was charged 1.2 s. Bob's last offer returns once two voters have answered, and a profile showed the third still encoding it | Bob waits for each voter, and its bound is the same. A model that read it found it as strict |
 
 ## A second reading
 

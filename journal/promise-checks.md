@@ -1155,3 +1155,18 @@ A model ran these on four cores that it shared with other tests. See [the loosen
 | 12115 | The campaign's `resume`, for up to 4 minutes, with disks of 160 MB | 642 | 10 | `never_hangs`: [repair had no room](bugs/checkpoints-fill-a-small-store.md). `unreached`: one kind of call |
 | 12254 | The campaign's `slurm`, with only `suspect_falsely` and `wake_beside_successor` | 320 | 6 | `unreached`: four kinds of call, in so short a run. Both paths of recovery were reached |
 | 12182 | The history's `standins`, for 2 minutes, with only `damaged_disk` and `lost_manifests` for machines | 424 | 36 | None |
+
+## At d390d9e2, by another model tester
+
+The two upgrades from 444eece ran at 2fc8c6b2. All shared six busy cores, and took four to six minutes.
+
+| Seed | Checker | World | Calls | Faults | Alarms |
+|---|---|---|--:|--:|---|
+| 930101 | Outside | cluster | 2,012 | 97 | None |
+| 930103 | Outside | racks | 3,024 | 105 | P14 once, for a save that overlapped a removal of its name. P46 three times, for reads after sharing was withdrawn. Both are proper |
+| 930104 | Outside | churn | 1,930 | 96 | P47 twice, for the first reason |
+| 930105 | Outside | stand-ins | 2,555 | 89 | P47 once, for the same |
+| 930102 | `tests/history` | servers, upgraded | 12 | 0 | It did not begin, as it never ran the `init` that 444eece needs. It now does |
+| 930102 | `tests/history` | servers, upgraded | 1,485 | 119 | None |
+| 930106 | `tests/history` | pair, upgraded | 734 | 29 | None |
+| 1, 2 | The tester's own | 3 and 7 servers | 2,081 | 50 | None |

@@ -181,7 +181,9 @@ class Folder:
             raise TimeoutError("`skerry store init` never succeeded")
 
     def save_before_the_upgrade(self):
-        """The release that is running begins the store with its first save."""
+        """A release that has no `init` begins the store with its first save."""
+        if not subprocess.call([*SKERRY, "store", "init", "--help"], stdout=subprocess.DEVNULL):
+            Folder.begin_store(self)  # Racks are named only after the upgrade.
         names = [f"inherited/{k}" for k in range(8)]
         until(self.is_whole, 180)
         self.start_client("earlier_release", probe=[], saves=[*names, "hot", "warm-0"], thrice=[])
