@@ -473,6 +473,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
 - [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Open.**
+- [An input that a function links into a new folder can have two versions](bugs/linked-input-has-two-versions.md). **Open.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -78,6 +79,67 @@ def thread_may_write_scratch_in_two_folders():
     with sk.Mesh(2):
         found = sk.map_blocks(through_scratch, sk.arange(160.0).rechunk(10), dtype=float)
         assert np.array_equal(found.to_numpy(), np.arange(160))
+
+
+def assert_one_version_behind(workers, link):
+    """P145. The function links its input into a new folder for each block, and reads it there."""
+
+    def add(block, block_id=None):
+        with tempfile.TemporaryDirectory(dir=".") as run:
+            link(os.path.abspath("table"), f"{run}/table")
+            value = np.fromfile(f"{run}/table" if TRIGGER else "table")
+        if block_id == (1, 0) and not value:
+            os.write(os.open("asks", os.O_WRONLY), b".")
+            os.read(os.open("answers", os.O_RDONLY), 1)
+        return block + value
+
+    def answer():
+        os.read(asks, 1)
+        np.ones(1).tofile("newer")
+        os.replace("newer", "table")
+        os.write(answers, b".")
+
+    np.zeros(1).tofile("table")
+    asks, answers = (os.mkfifo(x) or os.open(x, os.O_RDWR) for x in ("asks", "answers"))
+    threading.Thread(target=answer, daemon=True).start()
+    with sk.Mesh(workers, audit=0), contextlib.suppress(RuntimeError):
+        x = sk.map_blocks(add, sk.zeros((1600, 1000)).rechunk((100, 1000)), dtype=float)
+        assert len(found := np.unique(x.persist().to_numpy())) == 1, found
+
+
+@case("wrong")
+def symlinked_input_has_one_version_on_one_worker():
+    assert_one_version_behind(1, os.symlink)
+
+
+@case("wrong")
+def symlinked_input_has_one_version_on_two_workers():
+    assert_one_version_behind(2, os.symlink)
+
+
+@known_bug
+@case("wrong")
+def hard_linked_input_has_one_version():
+    assert_one_version_behind(1, os.link)
+
+
+@case("promise")
+def function_may_read_and_write_through_links_of_its_own():
+    def staged(block, block_id=None):
+        with tempfile.TemporaryDirectory(dir=".") as run:
+            for name in "table", "log", "scratch":
+                os.symlink(f"../{name}", f"{run}/{name}")
+            with open(f"{run}/log", "a") as log:
+                log.write(".")
+            (block + np.fromfile(f"{run}/table")[0]).tofile(f"{run}/new")
+            os.replace(f"{run}/new", own := f"{run}/scratch/{os.getpid()}")
+            return np.fromfile(own)
+
+    np.ones(2**18).tofile("table")
+    os.mkdir("scratch")
+    with sk.Mesh(2):
+        found = sk.map_blocks(staged, sk.arange(160.0).rechunk(10), dtype=float)
+        assert found[3] == 4 and np.array_equal(found.to_numpy(), np.arange(160) + 1)
 
 
 if __name__ == "__main__":

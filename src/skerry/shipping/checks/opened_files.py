@@ -48,7 +48,7 @@ _PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own t
 _NOT_DATA, _COMPILED = ("/proc/", "/sys/"), (".pyc", ".nbi", ".nbc", "__pycache__")
 _LISTINGS, _CHANGES = ("os.listdir", "os.scandir"), ("os.rename", "os.remove", "os.mkdir")
 _STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"
-_EVENTS = frozenset(("open", "socket.connect", *_LISTINGS, *_CHANGES, *_STARTS))
+_EVENTS = frozenset(("open", "os.symlink", "socket.connect", *_LISTINGS, *_CHANGES, *_STARTS))
 _WRITES = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 
@@ -121,6 +121,7 @@ class _Block:
     reopened: set[str] = field(default_factory=set)  # in another version
     updated: set[str] = field(default_factory=set)  # read, and then written
     by_others: set[str] = field(default_factory=set)  # that another process has changed
+    links: set[str] = field(default_factory=set)  # the symbolic ones that it has made
     has_connected: bool = False
     has_started: bool = False  # another process
     written: int = 0  # bytes, by its own thread
@@ -134,6 +135,13 @@ class _Block:
     def may_have_edited(self, path: str) -> bool:
         is_late = path not in self.stamps  # Only a trace showed it, after the block's own writes.
         return self.has_started or is_late or not self.own_changes.only_others_write(path)
+
+    def note_with_target(self, path: Path, flags: int, follows: bool) -> None:
+        """A link of its own may have another name in each block, so what it leads to counts too."""
+        self.note(str(path), flags)
+        way, rest = (path, "") if follows else (path.parent, path.name)
+        if self.links and not self.links.isdisjoint(_way_to(str(way))):
+            self.note(str(Path(os.path.realpath(way), rest)), flags)
 
     def note(self, path: str, flags: int) -> None:
         was_read = not self.opened.get(path, _WRITES) & _WRITES
@@ -407,7 +415,11 @@ def _on_event(event: str, arguments: Sequence[Any]) -> None:
             block.has_started |= event in _STARTS
             for name, flags in _names_in(event, arguments):
                 with contextlib.suppress(TypeError, ValueError, OSError):  # It may be a descriptor.
-                    block.note(str(Path(os.fsdecode(name)).absolute()), flags)
+                    path = Path(os.fsdecode(name)).absolute()
+                    if event == "os.symlink":
+                        block.links.add(str(path))
+                    else:
+                        block.note_with_target(path, flags, event == "open")
     finally:
         is_looking.set(False)
 
@@ -416,6 +428,8 @@ def _names_in(event: str, arguments: Sequence[Any]) -> list[tuple[Any, int]]:
     """Each with the flags of an opening that would do as much."""
     if event == "open":
         return [(arguments[0], arguments[2])]
+    if event == "os.symlink":
+        return [(_within(arguments[2], arguments[1]), os.O_WRONLY)]
     if event in _CHANGES:
         count = 1 + (event == "os.rename")
         return [(_within(*x), os.O_WRONLY) for x in zip(arguments[-count:], arguments)]

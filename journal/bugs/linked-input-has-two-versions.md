@@ -1,0 +1,22 @@
+# An input that a function links into a new folder can have two versions
+
+Kind: wrong. State: partly fixed.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+Each block linked the input into a temporary folder, and read it there. The input was replaced meanwhile, and the result had both versions. Files are known by their paths, and each path was read only once.
+
+## Fix
+
+What a block reaches through a symbolic link that it has made is noted under its real path too, in `shipping/checks/opened_files.py`.
+
+## Still failing
+
+A hard link changes the input's own version, so to note that would refuse every such function whose input has over 1 MiB. By reading, a link that another program makes, or that only C opens, is missed too.
+
+## Tests
+
+In `tests/shipping/cases_unreported_changes.py`: `symlinked_input_has_one_version_on_one_worker`, `symlinked_input_has_one_version_on_two_workers` and `function_may_read_and_write_through_links_of_its_own`.
+This fails: `hard_linked_input_has_one_version`.
