@@ -18,7 +18,8 @@ Only arrays that xarray has opened or chunked are joined so. Those that a user h
 
 To label those too was tried. With two files of 96 MB under a limit of 64 MiB, `to_zarr` then spilled everything where it had streamed, and `apply_ufunc` with a core dimension was refused.
 So such a join notes its *parts* beside its labels (`api/chunks.py`). They pass to results by the same rules, but `chunks` does not show them, so no writer sees them.
-`map_blocks`, `map_overlap`, `blockwise`, xrft's segments, and `apply_ufunc` and `sk.apply_gufunc` wherever they go by chunks, turn them into labels. A model tester found that `map_overlap` had been left out. So had `blockwise` and `sk.apply_gufunc`.
+`map_blocks`, `blockwise` and xrft's segments turn them into labels. So do `apply_ufunc`, `apply_gufunc` and `map_overlap` wherever they go by chunks.
+`blockwise` keeps a dimension whole if `adjust_chunks` lists one length for it, as that was worked out from the array's `chunks`.
 
 At first a label hid the parts of its dimension. But xarray makes arrays with the `chunks` that it is shown, such as the mask of `reindex`, and those then hid them. Now only a `rechunk` of that dimension does.
 Forty-five of xarray's calls were compared with the same calls on small files, and gave the same blocks.
@@ -29,12 +30,15 @@ Forty-five of xarray's calls were compared with the same calls on small files, a
 
 `blocks_of_large_files_are_as_their_array_says`, in `tests/integrations/cases_assignments_and_lists.py`: `map_blocks` raises if its `chunks=` were worked out from those that the array shows. That came with the fix, which stays, as the old bug was the worse.
 
+`overlapping_function_gets_one_large_file_at_a_time` in that file, and `dasks_gufunc_gets_one_file_at_a_time` in `tests/integrations/cases_joined_large_files.py`: with no other chunks, `map_overlap` and `apply_gufunc` cut the array anywhere.
+To go by parts passed both, and was undone. A model tester showed that a true stencil over files of 117 MB then needed 449 MiB on each worker, where it had streamed under 100 MB.
+To do so only for Dask's spellings was tried too, and would refuse the same work in ported scripts.
+
 ## Cost
 
-`to_zarr` writes the chunks of small files, as it does with Dask. A function of blocks, with halos or without, needs room on a worker for one file.
-So a stencil over four files of 72 MB on three workers is now refused under a limit of 128 MiB, where it ran. With no limit, one run took 4.3 s against 2.2.
+`to_zarr` writes the chunks of small files, as it does with Dask. A function of blocks needs room on a worker for one file.
 
 ## Tests
 
 `tests/io/formats/test_asked_chunks.py`, and `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.
-In `tests/integrations/cases_assignments_and_lists.py`, `overlapping_function_gets_one_large_file_at_a_time` and `blockwise_and_a_gufunc_of_chunks_get_one_large_file_at_a_time`.
+In `tests/integrations/cases_assignments_and_lists.py`, `blockwise_and_a_gufunc_of_chunks_get_one_large_file_at_a_time`. Also `tests/integrations/cases_joined_large_files.py`.

@@ -17,11 +17,12 @@ To run the graph on Dask's own threads instead would have missed those, and brok
 
 ## Cost
 
-A task of another graph on that client is refused too, if it has waited a second for the mesh just then. It might have held the thread that the operand needs.
+At first any task that waited was refused, and a model tester showed that this failed unrelated jobs. Now one is refused only once every running task has been waiting for a mesh, and none has finished, for a second.
+So the refusal waits for the client's other running tasks. An unrelated task is still refused if the operand gets no thread in that time.
 
 ## Tests
 
-`operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads` and `clients_threads_are_refused_the_mesh_only_while_it_waits_for_them`, in `tests/integrations/cases_tasks_that_use_a_mesh.py`.
+`operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads`, `unrelated_job_of_a_client_waits_its_turn` and `clients_threads_are_refused_the_mesh_only_while_it_waits_for_them`, in `tests/integrations/cases_tasks_that_use_a_mesh.py`.
 
 ## Still failing
 

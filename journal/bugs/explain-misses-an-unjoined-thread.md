@@ -14,7 +14,7 @@ It stops counting at the script's last line, and notes only an error that ends t
 
 ## Fix
 
-A refusal that ends a thread is now noted with its line, through `threading.excepthook`. One that is caught is not, since the script or an adapter may have another way to go on.
+A refusal that ends a thread is now noted with its line, through `threading.excepthook`. One that is caught is not, since the script or an adapter may have another way to go on. Nor is one that goes only to a hook of the script's own.
 
 For the thread that is not joined, no code was tried. To join every thread would wait for ever on those of an idle pool.
 

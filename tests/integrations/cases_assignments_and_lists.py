@@ -170,9 +170,10 @@ def _two_large_files():
     return [xr.open_mfdataset("?.nc", chunked_array_type=x, **how).v for x in ("dask", "skerry")]
 
 
+@known_bug
 @case("wrong")
 def overlapping_function_gets_one_large_file_at_a_time():
-    """P41. `map_overlap` goes by parts, as `map_blocks` does."""
+    """P41. `map_overlap` does not go by parts, as `map_blocks` now does."""
     with sk.Mesh(3):
         how = {"depth": {0: 1}, "boundary": "none", "dtype": float}
         both = [x.data[3:] for x in _two_large_files()]

@@ -12,13 +12,23 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 MODEL = """
-import time
+import threading, time
 def shift(block):
     X.mesh.wait()
     return block + float(X.sum())
 def late(block, name):
     while not X._program.in_operation: time.sleep(0.01)
     return shift(block)
+is_reading, is_asking = threading.Event(), threading.Event()
+def job():
+    is_reading.wait()
+    is_asking.set()
+    return float(X.sum())
+def slow_read(block):
+    is_reading.set()
+    is_asking.wait()
+    time.sleep(3)
+    return block
 """
 
 
@@ -72,6 +82,23 @@ def clients_threads_are_refused_the_mesh_only_while_it_waits_for_them():
                 use(begun)
         assert zeros.map_blocks(model.shift, meta=np.ones(0)).compute().tolist() == [3] * 3
         assert (model.X + zeros).to_numpy().tolist() == [1] * 3
+
+
+@case("promise")
+def unrelated_job_of_a_client_waits_its_turn():
+    import dask.array as da
+    import distributed
+
+    Path("model.py").write_text(MODEL)
+    sys.path.insert(0, os.getcwd())
+    import model
+
+    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
+    with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=4, **where) as client:
+        model.X = sk.ones(3)
+        job, obs = client.submit(model.job), da.ones(3).map_blocks(model.slow_read, meta=np.ones(0))
+        assert (model.X + obs).to_numpy().tolist() == [2] * 3
+        assert job.result() == 3
 
 
 if __name__ == "__main__":

@@ -155,7 +155,11 @@ def blockwise(
     grid = shared_chunks(operands)
     if (gone := grid.keys() - set(dims)) and not concatenate:
         raise NotImplementedError("on a mesh, blockwise needs concatenate=True to drop a dimension")
-    grid |= {own: (sum(grid[own]),) for own in gone}
+    # A caller who lists one length has gone by the array's own `chunks`, which show no parts.
+    shown = shared_chunks([(x, tuple(own)) for x, own in given if own and isinstance(x, Array)])
+    single = {own for own, new in (adjust_chunks or {}).items() if np.shape(new) == (1,)}
+    whole = gone | {own for own in single if len(shown.get(own, ())) == 1}
+    grid |= {own: (sum(grid[own]),) for own in whole}
     sizes = grid | {own: tuple(np.ravel(n).tolist()) for own, n in (new_axes or {}).items()}
     for own, new in (adjust_chunks or {}).items():
         lengths = list(map(new, sizes[own])) if callable(new) else new

@@ -54,6 +54,7 @@ _requests: list[_BreakIn] = []
 _endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
 _caller = contextvars.ContextVar[hooks.Around | None]("caller", default=None)  # of a trial's thread
 _awaiting_tasks: dict["Program", Callable[[], object]] = {}  # each with what refuses them
+_waiting_tasks = set[int]()  # the threads of those that wait for a mesh's lock
 
 
 def listen() -> bool:
@@ -119,9 +120,21 @@ def _is_a_task() -> bool:
 
 @contextlib.contextmanager
 def _lock_for_a_task(program: "Program") -> Iterator[None]:
-    """It may already be waiting when the lock's holder begins to wait for it."""
-    while not program.lock.acquire(timeout=TICK):
-        _awaiting_tasks.get(program, bool)()
+    """It may already be waiting when the lock's holder begins to wait for it. It may also be no
+    part of that graph, so it waits for as long as other tasks get on."""
+    before = None
+    try:
+        _waiting_tasks.add(threading.get_ident())
+        while not program.lock.acquire(timeout=TICK):
+            refuse = _awaiting_tasks.get(program)
+            workers = list(sys.modules["distributed"].Worker._instances)
+            is_stuck = refuse and all(_waiting_tasks >= set(x.active_threads) for x in workers)
+            done = sum(x.state.executed_count for x in workers) if is_stuck else None
+            if refuse and is_stuck and done == before:
+                refuse()
+            before = done
+    finally:
+        _waiting_tasks.discard(threading.get_ident())
     try:
         yield
     finally:

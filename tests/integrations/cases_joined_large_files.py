@@ -1,0 +1,65 @@
+"""Functions over joined files of over 64 MiB that have no chunks."""
+
+import numpy as np
+import xarray as xr
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, known_bug, main
+
+
+def years():
+    parts = [np.random.default_rng(k).random((365, 200, 200)) for k in range(3)]
+    for k, part in enumerate(parts):
+        xr.Dataset({"v": (("time", "y", "x"), part)}).to_netcdf(f"{k}.nc")
+    return np.concatenate(parts)
+
+
+def opened(kind="skerry", length=10):
+    chunks = {} if TRIGGER else {"time": length}
+    return xr.open_mfdataset(
+        "?.nc", chunked_array_type=kind, combine="nested", concat_dim="time", chunks=chunks
+    ).v.data
+
+
+def difference(block):
+    return block - np.roll(block, 1, 2)
+
+
+@case("promise", seconds=240)
+def stencil_over_joined_files_is_streamed():
+    wanted = abs(difference(years())).sum()
+    with sk.Mesh(3, memory_limit="300M"):
+        y = sk.map_overlap(difference, opened(), depth={2: 1}, boundary="periodic", dtype=float)
+        assert np.isclose(float(abs(y).sum()), wanted)
+
+
+@case("promise", seconds=240)
+def blockwise_takes_lengths_worked_out_from_the_arrays_chunks():
+    import dask.array as da
+
+    wanted = years()[:, 0, 0].repeat(2)
+    sk.compat.enable()
+    with sk.Mesh(3):
+        x = opened()
+        new = {"t": tuple(2 * n for n in x.chunks[0])}
+        y = da.blockwise(lambda b: b.repeat(2, 0), "tyx", x, "tyx", dtype=float, adjust_chunks=new)
+        assert np.array_equal(np.asarray(y[:, 0, 0]), wanted)
+
+
+@known_bug
+@case("wrong", seconds=240)
+def dasks_gufunc_gets_one_file_at_a_time():
+    import dask.array as da
+
+    years()
+    sk.compat.enable()
+    with sk.Mesh(3):
+        both = [
+            da.apply_gufunc(lambda b: b - b.mean(0), "()->()", opened(x), output_dtypes=float)
+            for x in ("dask", "skerry")
+        ]
+        np.testing.assert_allclose(*(np.asarray(x[:, 0, 0]) for x in both))
+
+
+if __name__ == "__main__":
+    main()
