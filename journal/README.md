@@ -545,7 +545,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
 - [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md)
-- [An input that a function links into a run folder had two versions](bugs/input-behind-a-functions-link.md)
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
 - [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)

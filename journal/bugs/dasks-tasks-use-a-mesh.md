@@ -27,3 +27,5 @@ So the refusal waits for the client's other running tasks. An unrelated task is 
 ## Still failing
 
 `dask_array_that_holds_a_scalar_of_ours_can_be_moved`, which is refused.
+
+`task_that_uses_the_mesh_from_a_pool_ends`, which hangs. A thread that a task starts cannot be told from one of the script's. To refuse every thread that waits was tried. It passed this case, but failed a script whose own thread only shared the mesh.

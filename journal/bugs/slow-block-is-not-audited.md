@@ -17,7 +17,9 @@ The default audit leaves out a block that took over 20 s and over 1% of the func
 On a mesh with `imports=`, the default audit also takes the quickest of those slow blocks, and logs that it does. It does so even if quick blocks have passed, as those may all be land.
 An application pays once: no later read or replay takes another after that one has passed.
 
-At first a difference then took twenty calls to confirm, which is seven minutes in the case. So a slow function passes as soon as two of its calls differ. If five agree, and over a tenth of the elements differ from the worker's, one trial of rounding is enough.
+At first a difference then took twenty calls to confirm, which is seven minutes in the case. So a slow function passes as soon as two of its calls differ by enough to explain the worker's result. If five agree, and over a tenth of the elements differ from the worker's, one trial of rounding is enough.
+
+A model tester found two faults in that. Any noise at all had let a function pass. And one that raised in the script, as only the workers had run its `setup`, was refused though it had been right. It passes again.
 
 The old hang does not come back, as an audit now counts as work when Skerry judges that the next job would get no further. The mesh then raises, and asks for more time.
 
@@ -32,4 +34,4 @@ The audit is still a sample: see [changes that touch no audited block](insides-o
 
 ## Tests
 
-`slow_function_that_lacks_its_setup_is_right_or_refused` in `tests/shipping/cases_slow_blocks.py`, and `test_with_imports_one_slow_block_is_computed_again_and_only_once` in `tests/api/test_audit.py`.
+`slow_function_that_lacks_its_setup_is_right_or_refused` and the others in `tests/shipping/cases_slow_blocks.py`, and `test_with_imports_one_slow_block_is_computed_again_and_only_once` in `tests/api/test_audit.py`.

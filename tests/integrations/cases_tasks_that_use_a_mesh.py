@@ -13,6 +13,9 @@ from tests.support.cases import TRIGGER, case, known_bug, main
 
 MODEL = """
 import threading, time
+from concurrent.futures import ThreadPoolExecutor
+def in_a_pool(block):
+    return ThreadPoolExecutor(1).submit(shift, block).result(timeout=15)
 def shift(block):
     X.mesh.wait()
     return block + float(X.sum())
@@ -99,6 +102,26 @@ def unrelated_job_of_a_client_waits_its_turn():
         job, obs = client.submit(model.job), da.ones(3).map_blocks(model.slow_read, meta=np.ones(0))
         assert (model.X + obs).to_numpy().tolist() == [2] * 3
         assert job.result() == 3
+
+
+@known_bug
+@case("hang")
+def task_that_uses_the_mesh_from_a_pool_ends():
+    """The task's own thread is taken for one of the script's, and waits for its turn. Only the
+    task's time limit ends that."""
+    import dask.array as da
+    import distributed
+
+    Path("model.py").write_text(MODEL)
+    sys.path.insert(0, os.getcwd())
+    import model
+
+    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
+    with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
+        model.X = sk.ones(3)
+        obs = da.zeros(3).map_blocks(model.in_a_pool if TRIGGER else model.shift, meta=np.ones(0))
+        with contextlib.suppress(RuntimeError):
+            assert (model.X + obs).to_numpy().tolist() == [4] * 3
 
 
 if __name__ == "__main__":

@@ -72,7 +72,7 @@ def difference(
     function: Function, operands: Blocks, theirs: Blocks, is_slow: bool = False
 ) -> str | None:
     """How the function's results differ from a worker's, if they do. Raises `Inconclusive`."""
-    function = _repeating(function, operands) if is_slow else function
+    function = _repeating(function, operands, theirs) if is_slow else function
     with ExitStack() as stack:
         stack.enter_context(warnings.catch_warnings(record=True))  # The workers have shown them.
         for variable, value in (is_running, True), (is_beside_threads, _has_threads()):
@@ -93,8 +93,8 @@ def difference(
             ) from None
 
 
-def _repeating(function: Function, operands: Blocks) -> Function:
-    """For one that is too slow to have its noise measured. It must repeat its first results."""
+def _repeating(function: Function, operands: Blocks, theirs: Blocks) -> Function:
+    """For a slow one. It ends the audit as soon as its noise might explain a worker's results."""
     first = list[np.ndarray]()
 
     def call(*blocks: np.ndarray) -> Blocks:
@@ -102,7 +102,9 @@ def _repeating(function: Function, operands: Blocks) -> Function:
         if not first:
             first.extend(x.copy() for x in results)
         elif all(map(is_, blocks, operands)) and any(x.count for x in _compared(results, first)):
-            raise Inconclusive(_RANDOM)
+            each = zip(first, results, theirs, strict=True)
+            if not any(a.shape == b.shape and _Noise(a).leaves_any(b, c) for a, b, c in each):
+                raise Inconclusive(_RANDOM)
         return results
 
     return call

@@ -48,7 +48,7 @@ _PATIENCE = 10.0  # seconds that a traced block may take, beyond twice its own t
 _NOT_DATA, _COMPILED = ("/proc/", "/sys/"), (".pyc", ".nbi", ".nbc", "__pycache__")
 _LISTINGS, _CHANGES = ("os.listdir", "os.scandir"), ("os.rename", "os.remove", "os.mkdir")
 _STARTS = "subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"
-_EVENTS = frozenset(("open", "socket.connect", "os.symlink", *_LISTINGS, *_CHANGES, *_STARTS))
+_EVENTS = frozenset(("open", "socket.connect", *_LISTINGS, *_CHANGES, *_STARTS))
 _WRITES = os.O_WRONLY | os.O_APPEND | os.O_TRUNC
 _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 
@@ -121,7 +121,6 @@ class _Block:
     reopened: set[str] = field(default_factory=set)  # in another version
     updated: set[str] = field(default_factory=set)  # read, and then written
     by_others: set[str] = field(default_factory=set)  # that another process has changed
-    links: dict[str, str] = field(default_factory=dict)  # that it has made, with their targets
     has_connected: bool = False
     has_started: bool = False  # another process
     written: int = 0  # bytes, by its own thread
@@ -408,15 +407,7 @@ def _on_event(event: str, arguments: Sequence[Any]) -> None:
             block.has_started |= event in _STARTS
             for name, flags in _names_in(event, arguments):
                 with contextlib.suppress(TypeError, ValueError, OSError):  # It may be a descriptor.
-                    block.note(path := str(Path(os.fsdecode(name)).absolute()), flags)
-                    if event == "open" and block.links:  # They may be gone by the next block.
-                        for link in block.links.keys() & _way_to(path):
-                            block.note(block.links[link] + path.removeprefix(link), flags)
-            if event == "os.symlink":
-                with contextlib.suppress(TypeError, ValueError, OSError):
-                    made = Path(os.fsdecode(_within(arguments[2], arguments[1]))).absolute()
-                    target = made.parent / os.fsdecode(arguments[0])
-                    block.links[str(made)] = os.path.normpath(target)
+                    block.note(str(Path(os.fsdecode(name)).absolute()), flags)
     finally:
         is_looking.set(False)
 
