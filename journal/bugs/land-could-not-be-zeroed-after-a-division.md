@@ -14,13 +14,18 @@ Assignment was not among the steps whose effect on a mask is known.
 
 ## Fix
 
-As in NumPy, it unmasks what it assigns, unless the key is a masked array and the value is not. A masked sum whose terms have all been given numbers has NumPy's 0 beneath it.
+If the key is a masked array and the value is not, NumPy writes the numbers and leaves the mask. So do we. A masked sum whose terms have all been given numbers has NumPy's 0 beneath it.
 
-Still refused, as accuracy.md says: a masked value, a plain key for a target that has views, and `diff` or a join of such a quotient.
+Still refused, as accuracy.md says: a masked value, a plain key, and `diff` or a join of such a quotient.
+
+## A failed attempt
+
+Plain keys were allowed too, and unmasked what they assigned. A model tester found that this turned refusals into wrong sums.
+`g.fill(1)` unmasked the land, a hard mask was ignored, and in NumPy `abs(g)`, `np.isnan(g)` and `g.mask` share the very mask that changes. That part was undone, and `tests/api/test_masked.py` has those refusals.
 
 ## Cost
 
-The mask is copied, or the assignment waits to compare the key's mask with it.
+The assignment waits to compare the key's mask with the target's.
 
 ## Tests
 

@@ -223,19 +223,14 @@ def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, An
 
 
 def _assign(call: Function, given: Sequence[Any], x: Any, key: Any, new: Any) -> None:
-    """NumPy unmasks what it assigns, unless the key is a masked array and the value is not."""
-    mask, others = x._hidden if type(x) is Masked else None, list(arrays_among([key, new]))
+    """NumPy leaves the mask alone if the key is a masked array and the value is not. Otherwise it
+    changes that mask, which other arrays may share."""
+    mask = x._hidden if type(x) is Masked else None
     if mask is not None and type(key) is Masked and not _kind([new]):
         is_beside = key._hidden is not None and key.dtype == bool and key.shape == x.shape
         _refuse_any(key._hidden & ~mask if is_beside else key._hidden)
         _refuse(arrays_among([new]))
         call()
-    elif mask is not None and not (_kind([key]) or x._family):  # Its views have their own masks.
-        _refuse(others)
-        mask = mask.copy()  # Other results may share it.
-        mask[key] = False
-        call()
-        x._hidden = mask
     else:
         _unlisted(call, given)
         _take_blank_mask(x, [new])
