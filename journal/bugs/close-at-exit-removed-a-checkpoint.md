@@ -1,6 +1,6 @@
 # Closing a mesh at exit removed a failed script's checkpoint
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -22,3 +22,7 @@ A model developer followed up a lead that `sys.excepthook` has the same gap. Pyt
 A model tester found that an error from before the mesh then kept every checkpoint, as under pytest. Only `close()` now heeds it, and only if it is newer: `finished_job_leaves_no_checkpoint_after_an_earlier_error`.
 
 `close_in_an_excepthook_keeps_the_checkpoint` and `close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error`.
+
+## Still failing
+
+`exit_stack_that_an_excepthook_closes_keeps_the_checkpoint`, which a model tester found. `__exit__` is told that there was no error. The first fix overruled that, and so kept the checkpoints of blocks that had ended well.

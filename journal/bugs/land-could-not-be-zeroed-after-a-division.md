@@ -1,6 +1,6 @@
 # `g[np.isnan(g)] = 0` was refused after a division by a masked array
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -30,3 +30,4 @@ The assignment waits to compare the key's mask with the target's.
 ## Tests
 
 In `tests/api/cases_beside_other_packages.py`: `land_can_be_assigned_after_a_division_by_a_masked_array`.
+Expected to fail: `land_can_be_assigned_in_a_mean_and_through_a_key_from_netcdf4`.

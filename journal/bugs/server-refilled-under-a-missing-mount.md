@@ -30,3 +30,8 @@ Each further one now has a guard too, and counts as a failed drive while that ob
 A model developer found the same loss at a server's start, for a further folder that is remembered and not given. It is now checked as a given one is, so the server refuses to start on the copy.
 
 `tests/io/store/cases_moves_and_old_backups.py`: `running_server_does_not_save_to_the_copy_under_a_further_drives_mount` and `server_does_not_start_on_the_copy_under_a_remembered_drives_mount`.
+
+## A mount that came later
+
+A model tester of that fix found the loss again for a drive, first or further, that was mounted over its folder after the server had started. The guard knew only the mount at the start.
+It now notes each mount that it finds the folder on. `tests/io/store/cases_late_mounts.py` has both cases.

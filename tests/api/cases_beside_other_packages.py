@@ -101,6 +101,32 @@ def land_can_be_assigned_after_a_division_by_a_masked_array():
 
 
 @known_bug
+@case("promise")
+def land_can_be_assigned_in_a_mean_and_through_a_key_from_netcdf4():
+    sst = np.random.default_rng(0).normal(15, 3, (4, 5, 6))
+    sst[:, 2, 3:] = np.nan
+    read = np.ma.array if TRIGGER else np.array
+    dx, depth = read(np.full((5, 6), 2.0)), read(np.nan_to_num(sst[0]))
+
+    def run(line, x):
+        exec(line, names := {"np": np, "x": x, "dx": dx, "depth": depth})
+        return np.array(names["g"])
+
+    refused = []
+    with sk.Mesh(2):
+        for line in (
+            "g = (x / dx).mean(0); g[np.isnan(g)] = 0",
+            "g = (x * dx).std(0); g[np.isnan(x[0])] = 0",
+            "g = x[0] / dx; g[depth < 1] = 0",
+        ):
+            try:
+                np.testing.assert_allclose(run(line, sk.asarray(sst)), run(line, sst))
+            except TypeError:
+                refused.append(line)
+    assert not refused, refused
+
+
+@known_bug
 @case("wrong")
 def spread_of_a_masked_column_with_nan_is_not_numpys_zero():
     """P8. NumPy masks the mean, and so every deviation from it, and then unmasks their sum."""

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 
 @case("promise")
@@ -43,6 +43,18 @@ def close_in_an_excepthook_keeps_the_checkpoint():
     """`sys.exc_info()` is empty there too."""
     hook = "sys.excepthook = lambda *error: (mesh.close(), sys.__excepthook__(*error))"
     assert is_kept([hook * TRIGGER, "raise OSError('a mistake')"])
+
+
+@known_bug
+@case("promise")
+def exit_stack_that_an_excepthook_closes_keeps_the_checkpoint():
+    close = "stack.close()" if TRIGGER else "mesh.close()"
+    lines = [
+        "import contextlib; stack = contextlib.ExitStack(); stack.enter_context(mesh)",
+        f"sys.excepthook = lambda *error: ({close}, sys.__excepthook__(*error))",
+        "raise OSError('a mistake')",
+    ]
+    assert is_kept(lines), "the failed job's checkpoint has been removed"
 
 
 @case("promise")

@@ -58,15 +58,28 @@ def is_a_mount(folder: str) -> bool:
 
 
 def guard(folder: str) -> Callable[[], None]:
-    """What raises while a folder's present mount is missing. Another may take its place."""
-    point = _mount_point(folder)
-    first = Sighting.of(point)
+    """What raises while a mount is missing that the folder is on now, or was on at an earlier call.
+    Another may take its place."""
+    tops: dict[str, Sighting] = {}  # by mount point
+    latest = None
+
+    def note() -> None:
+        now = Sighting.of(point := _mount_point(folder))
+        if now.depth > tops.setdefault(point, now).depth:
+            tops[point] = now
 
     def check() -> None:
-        is_same = os.path.exists(point) and fingerprint(point) == first.drive
-        if not is_same and _depth(point) < first.depth:
-            raise OSError(errno.ENODEV, f"{point} is no longer mounted")
+        nonlocal latest
+        for point, top in list(tops.items()):
+            is_same = os.path.exists(point) and fingerprint(point) == top.drive
+            if not is_same and _depth(point) < top.depth:
+                raise OSError(errno.ENODEV, f"{point} is no longer mounted")
+        with contextlib.suppress(OSError):  # The request will say what is wrong with the folder.
+            if (mount := mount_of(Path(folder))) != latest:
+                note()
+                latest = mount
 
+    note()
     return check
 
 
