@@ -670,6 +670,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function runs with other code or settings than the script has](bugs/stale-settings.md)
 - [A zip file that fsspec opens can be replaced unnoticed](bugs/stamp-of-a-size-alone.md)
 - [A file on an FTP server that was rewritten within a second kept its version](bugs/ftp-counts-whole-seconds.md)
+- [A file's version came from the listing that FTP's client had kept](bugs/ftp-keeps-its-listings.md)
 - [A function forgets what the script's caches, contexts and registries hold](bugs/state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bugs/stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bugs/tempdir-is-not-sent.md)

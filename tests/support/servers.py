@@ -39,6 +39,28 @@ class WholeSeconds(Server):
         return super().info(path) | marks
 
 
+class Listed(Server):
+    """As over FTP, it describes a file from its folder's listing, which it keeps."""
+
+    root_marker, cachable = "/", True
+
+    def ls(self, path, detail=True, **_):
+        if (entries := self.dircache.get(path)) is None:
+            found = [(Server.info(self, str(x)), x.is_dir()) for x in Path(path).iterdir()]
+            entries = [x | {"type": "directory"} if is_folder else x for x, is_folder in found]
+            self.dircache[path] = entries
+        return entries if detail else [x["name"] for x in entries]
+
+    def info(self, path, **_):
+        for entry in self.ls(self._parent(path)):
+            if entry["name"] == path:
+                return entry
+        raise FileNotFoundError(path)
+
+    def invalidate_cache(self, path=None):
+        self.dircache.pop(path, None) if path else self.dircache.clear()
+
+
 class LazyReferences(LazyReferenceMapper):
     """Kerchunk's references in Parquet. Given their folder, fsspec would need fastparquet."""
 

@@ -16,13 +16,14 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from numpy.testing import assert_array_equal
 from obstore.store import HTTPStore
 
 import skerry as sk
 from skerry.driver.data import transfers
 from skerry.io.formats import versions
-from tests.support.servers import Server
+from tests.support.servers import Listed, Server
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -158,6 +159,21 @@ def test_a_store_that_cannot_be_listed_is_read_lazily_and_checked(mesh, tmp_path
         write(tmp_path, 2)
         with pytest.raises(sk.StoreError, match="has changed since it was opened"):
             unread.to_numpy()
+
+
+@pytest.mark.parametrize("way", ["dask", "skerry", "zarr"])
+def test_a_version_does_not_come_from_a_cached_listing(mesh, tmp_path, way):
+    write(tmp_path, 1)
+    if way == "zarr":
+        files = AsyncFileSystemWrapper(Listed("ETag"), asynchronous=True)
+        x = sk.open_zarr(zarr.storage.FsspecStore(files, True, f"{tmp_path}/a.zarr"), "sst")
+    else:
+        file = Listed("ETag").open(f"{tmp_path}/a.nc")
+        x = xr.open_dataset(file, chunks={}, chunked_array_type=way).sst.data
+    assert sk.asarray(x[0]) == 1
+    write(tmp_path, 2)
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        sk.asarray(x[1]).item()
 
 
 def test_a_version_does_not_come_from_a_cached_stat(tmp_path, monkeypatch):

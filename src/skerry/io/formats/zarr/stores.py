@@ -86,6 +86,7 @@ class Stamps:
         if self.kind == "FsspecStore":
             path = posixpath.join(store.path.rstrip("/"), key)
             fresh = {} if self.is_on_the_web else {"refresh": True}  # That client has no cache.
+            _forget_folder_of(store.fs, path)
             return versions.asked_for(
                 lambda: versions.of_entry(sync(store.fs._info(path, **fresh)))
             )
@@ -137,7 +138,7 @@ class Stamps:
         elif self.kind == "FsspecStore":
             top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
             top = top.rstrip("/")
-            store.fs.invalidate_cache()
+            getattr(store.fs, "sync_fs", store.fs).invalidate_cache()
             for path, entry in sync(store.fs._find(top, detail=True)).items():
                 yield path[len(top) :].lstrip("/"), versions.of_entry(entry)
         elif self.kind == "ZipStore":
@@ -726,9 +727,17 @@ def version_of_url(fs: Any, url: str, **options: Any) -> int:
     return versions.asked_for(lambda: versions.of_entry(_entry_of(fs, url, **options)))
 
 
+def _forget_folder_of(fs: Any, path: str) -> None:
+    """FTP's client describes a file from its folder's listing, which it keeps."""
+    if not (fs := getattr(fs, "sync_fs", fs)).async_impl:
+        with contextlib.suppress(KeyError):  # Another thread has just done so.
+            fs.invalidate_cache(fs._parent(path))
+
+
 def _entry_of(fs: Any, url: str, **options: Any) -> Any:
     """`options` are for the client of HTTP, which refuses one that it has already."""
     fs.invalidate_cache(url)
+    _forget_folder_of(fs, url)
     if options:
         from fsspec.asyn import sync as on_its_loop
 
