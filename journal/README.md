@@ -255,6 +255,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Leads on values](leads/values.md).
 - [Suspects on hangs, signals, recovery and clusters](suspects-waiting.md)
 - [Leads on functions, dry runs and clusters](leads/functions-and-clusters.md)
+- [Leads that the latest testers left](leads/last-testers.md)
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What changed before 1df7273, and what each fix cost](earlier-changes.md)
@@ -384,12 +385,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
 - [A date from a big-endian array had swapped ticks](bugs/time-scalar-kept-its-byte-order.md)
 - [An empty group of integers summed to -9223372036854775808](bugs/empty-group-summed-to-the-least-integer.md)
-- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md)
+- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md). **Partly fixed.**
 - [`x * TimedeltaIndex` and `np.maximum(series, x.mean())` raised](bugs/our-numbers-beside-pandas-raised.md)
 - [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
 - [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
+- [`g[np.isnan(g)] = 0` was refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md)
+- [A dry run did not count the panels of `cov`](bugs/dry-run-missed-covs-panels.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
 - [`RegularGridInterpolator` raised for latitudes that fall](bugs/grid-interpolator-keeps-our-array.md)
@@ -716,6 +719,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [Saves wait while an empty disk is given its records](bugs/refill-holds-up-saves.md). **Open.**
 - [A busy web server's `Retry-After` outlasts our limit](bugs/retry-after-outlasts-our-limit.md)
 - [xarray's opening of a Zarr store waits for a silent web server](bugs/xarray-waits-for-a-silent-zarr-server.md)
 - [Opening a `file://` or `disks://` store waited on a hung mount](bugs/opening-a-store-on-a-hung-mount.md)
@@ -782,7 +786,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a second signal could still leave a lock held](bugs/second-signal-kept-a-lock-on-python-3-14.md)
 - [A worker's check of versions passed for the function's own reading](bugs/metadata-passed-for-an-input.md)
 - [Checkpoints of `resume=` can fill a small store](bugs/checkpoints-fill-a-small-store.md). **Open.**
-- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md). **Open.**
+- [A slow function that lacks its `setup=` is wrong in silence](bugs/slow-block-is-not-audited.md)
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
@@ -847,6 +851,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
 - [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [A collective's documented options could not be given by position](bugs/collectives-options-by-position.md)
 - [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
 - [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
 - [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)

@@ -4,4 +4,3 @@ Model testers saw each once, or only read it. None has a case. Those on values h
 
 | Lead | At 444eece |
 |---|---|
-| A function that hard-links its own cache of over 1 MiB in each block is refused | Not tried |
