@@ -19,3 +19,4 @@ The driver reads both copies. So an array of over 128 MiB is still rewritten, as
 ## Tests
 
 `an_append_does_no_harm_to_a_reader_of_cell_areas`, in `tests/io/formats/cases_additions.py`. This fails: `an_append_does_no_harm_to_a_reader_of_large_cell_volumes`.
+So do two that a model tester found later, for which no fix has been tried: `a_delayed_append_does_no_harm_to_a_reader_of_cell_areas`, whose fill lengthens nothing, and `an_append_from_memory_does_no_harm_to_a_reader_of_cell_areas`, which xarray writes alone.

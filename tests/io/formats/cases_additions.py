@@ -236,5 +236,31 @@ def an_append_does_no_harm_to_a_reader_of_large_cell_volumes():
         assert ds.volume.mean().item() == 1
 
 
+def _read_areas_after(append):
+    def step(t):
+        fields = {"v": (("t", "y"), np.ones((2, 16))), "area": ("y", np.arange(16.0))}
+        return xr.Dataset(fields, {"t": [t, t + 1]}).chunk(y=8, chunked_array_type="skerry")
+
+    with sk.Mesh(2):
+        step(0).to_zarr("a.zarr")
+        reader = xr.open_zarr("a.zarr", chunked_array_type="skerry")
+        append(step(2), store="a.zarr", append_dim="t", mode=None if TRIGGER else "a-")
+        assert float((reader.v * reader.area).sum()) == 240
+
+
+@known_bug
+@case("promise")
+def a_delayed_append_does_no_harm_to_a_reader_of_cell_areas():
+    """P194."""
+    _read_areas_after(lambda ds, **how: ds.to_zarr(**how, compute=False).compute())
+
+
+@known_bug
+@case("promise")
+def an_append_from_memory_does_no_harm_to_a_reader_of_cell_areas():
+    """P194."""
+    _read_areas_after(lambda ds, **how: ds.compute().to_zarr(**how))
+
+
 if __name__ == "__main__":
     main()
