@@ -391,7 +391,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
 - [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
-- [`g[np.isnan(g)] = 0` was refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md)
+- [`g[np.isnan(g)] = 0` is refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md)
 - [A dry run did not count the panels of `cov`](bugs/dry-run-missed-covs-panels.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)

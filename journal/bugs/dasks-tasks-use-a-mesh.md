@@ -18,7 +18,8 @@ To run the graph on Dask's own threads instead would have missed those, and brok
 ## Cost
 
 At first any task that waited was refused, and a model tester showed that this failed unrelated jobs. Now one is refused only once every running task has been waiting for a mesh, and none has finished, for a second.
-So the refusal waits for the client's other running tasks. An unrelated task is still refused if the operand gets no thread in that time.
+Another tester found that this hung again if the tasks share a lock: `tasks_that_use_the_mesh_under_a_lock_end`. So a task is also refused once none has finished for 20 s.
+An unrelated task is thus still refused if the operand gets no thread, or has a task as slow as that.
 
 ## Tests
 

@@ -1,33 +1,21 @@
-# `g[np.isnan(g)] = 0` was refused after a division by a masked array
+# `g[np.isnan(g)] = 0` is refused after a division by a masked array
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: open.
 
 Found by a model tester who wrote none of the library.
 
-## How it showed
+## How it showed, and why
 
-With NaN on land and `dx` from netCDF4, any assignment to `g = sst / dx` raised `TypeError`. It ran at 444eece.
+With NaN on land and `dx` from netCDF4, any assignment to `g = sst / dx`, or to its mean, raises `TypeError`. It ran at 444eece, which kept no masks.
+Assignment is not among the steps whose effect on a mask is known.
 
-## Cause
+## Failed attempts
 
-Assignment was not among the steps whose effect on a mask is known.
+Each turned a refusal into a wrong answer, as a model tester showed, and was undone.
 
-## Fix
+1. Unmask what is assigned. Then `g.fill(1)` unmasked the land, and a hard mask was ignored. And in NumPy `abs(g)`, `np.isnan(g)` and `g.mask` share the very mask that changes.
+2. Allow only a masked key with a plain value, for which NumPy leaves the mask alone. Then `g + 273.15` was saved with 273.15 on land, where NumPy's has 0 beneath its mask.
 
-If the key is a masked array and the value is not, NumPy writes the numbers and leaves the mask. So do we. A masked sum whose terms have all been given numbers has NumPy's 0 beneath it.
+## Still failing
 
-Still refused, as accuracy.md says: a masked value, a plain key, and `diff` or a join of such a quotient.
-
-## A failed attempt
-
-Plain keys were allowed too, and unmasked what they assigned. A model tester found that this turned refusals into wrong sums.
-`g.fill(1)` unmasked the land, a hard mask was ignored, and in NumPy `abs(g)`, `np.isnan(g)` and `g.mask` share the very mask that changes. That part was undone, and `tests/api/test_masked.py` has those refusals.
-
-## Cost
-
-The assignment waits to compare the key's mask with the target's.
-
-## Tests
-
-In `tests/api/cases_beside_other_packages.py`: `land_can_be_assigned_after_a_division_by_a_masked_array`.
-Expected to fail: `land_can_be_assigned_in_a_mean_and_through_a_key_from_netcdf4`.
+In `tests/api/cases_beside_other_packages.py`: `land_can_be_assigned_after_a_division_by_a_masked_array` and `land_can_be_assigned_in_a_mean_and_through_a_key_from_netcdf4`.

@@ -11,6 +11,7 @@ Each block linked the input into a temporary folder, and read it there. The inpu
 ## Fix
 
 What a block reaches through a symbolic link that it has made is noted under its real path too, in `shipping/checks/opened_files.py`.
+A model tester found that a link which was then renamed was missed: `input_behind_a_renamed_link_has_one_version`.
 
 ## Still failing
 

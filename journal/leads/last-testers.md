@@ -18,3 +18,6 @@ Model testers reported these at d390d9e2 and after. None has a case.
 | Zarr does not open over FTP, and `to_dask_dataframe` raises a bare `AttributeError` | Run |
 | An append into a chunk that is partly filled fails that chunk's open readers | Run |
 | A wholly transposed `to_netcdf` under spill took 35 s, against 1 s | Run once |
+| A `region="auto"` write fails the readers of an unchanged coordinate of two dimensions | Run |
+| `first` of an empty bin of booleans is True | Run. So it is for NumPy's arrays |
+| h5py's `read_direct` and `write_direct` are not wrapped, and `Store.waits` keeps the entries of failed saves | Read |

@@ -79,6 +79,7 @@ def xarray_widens_masked_truths_and_running_totals():
         assert [xr.DataArray(y).dtype for y in (x > 1, x.cumsum())] == ["f8", "f8"]
 
 
+@known_bug
 @case("promise")
 def land_can_be_assigned_after_a_division_by_a_masked_array():
     """As at 444eece. NumPy unmasks what it assigns, unless the key is itself a masked array."""

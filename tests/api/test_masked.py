@@ -89,7 +89,7 @@ def test_later_steps_mask_what_numpys_do(mesh, program, area):
         *("(y - np.cumsum(y, 0).mean(0)).max()", "z[...] = z * 2", "(1 / y)[z > 0] = 1"),
         "v = x * ma(1.0); v[...] = y; v.mean(0).max()",
         *("x[...] = z", "v = z[0]; z[0] = 1", "x += z", "np.add(z, 1, out=x)", "np.log(x, out=y)"),
-        *("z[0] = 1", "z[k > 4] = y[0, 0]", "z.fill(1)", "z.real[0] = 1"),
+        *("z[0] = 1", "z[k > 4] = y[0, 0]", "z.fill(1)", "z.real[0] = 1", "z[z > 0] = 0"),
         *("v = y[0]; v /= 0", "(k // ma([0, 1, 2, 3])).to_numpy()", "z.ravel('K')"),
         *("np.log(np.cumsum(y, 0))", "y.mean(0).mean()", "xp.log(y, y)", "np.add.reduce(z)"),
     ],

@@ -124,5 +124,28 @@ def task_that_uses_the_mesh_from_a_pool_ends():
             assert (model.X + obs).to_numpy().tolist() == [4] * 3
 
 
+@case("hang")
+def tasks_that_use_the_mesh_under_a_lock_end():
+    """One of a client's threads waits for the mesh, and the other for the lock that it holds."""
+    import threading
+
+    import dask.array as da
+    import distributed
+
+    Path("locked.py").write_text("def shift(x):\n    with LOCK: return x + float(X.sum())")
+    sys.path.insert(0, os.getcwd())
+    import locked
+
+    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
+    with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
+        locked.X = sk.ones(4)
+        locked.LOCK = threading.Lock() if TRIGGER else contextlib.nullcontext()
+        obs = da.zeros(4, chunks=2).map_blocks(locked.shift, meta=np.ones(0))
+        try:
+            assert (locked.X + obs).to_numpy().tolist() == [5] * 4
+        except RuntimeError as error:
+            assert "uses an array on a mesh" in str(error)
+
+
 if __name__ == "__main__":
     main()

@@ -117,6 +117,15 @@ def symlinked_input_has_one_version_on_two_workers():
     assert_one_version_behind(2, os.symlink)
 
 
+@case("wrong")
+def input_behind_a_renamed_link_has_one_version():
+    def link(target, name):
+        os.symlink(target, name + ".new")
+        os.replace(name + ".new", name)
+
+    assert_one_version_behind(1, link)
+
+
 @known_bug
 @case("wrong")
 def hard_linked_input_has_one_version():

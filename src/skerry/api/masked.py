@@ -214,26 +214,12 @@ def _call(function: Function, kind: type[Array], args: Any, kwargs: dict[str, An
     if name in _PLAIN:
         _refuse(given)
         return call()
-    if name == "set_item":
-        return _assign(call, given, *args)
     result = _unlisted(call, given)
-    if name in ("average", "trapezoid"):
+    if name == "set_item":
+        _take_blank_mask(first, args[2:])
+    elif name in ("average", "trapezoid"):
         _hide_quotients(result, inspect.signature(function).bind(*args, **kwargs).arguments)
     return result
-
-
-def _assign(call: Function, given: Sequence[Any], x: Any, key: Any, new: Any) -> None:
-    """NumPy leaves the mask alone if the key is a masked array and the value is not. Otherwise it
-    changes that mask, which other arrays may share."""
-    mask = x._hidden if type(x) is Masked else None
-    if mask is not None and type(key) is Masked and not _kind([new]):
-        is_beside = key._hidden is not None and key.dtype == bool and key.shape == x.shape
-        _refuse_any(key._hidden & ~mask if is_beside else key._hidden)
-        _refuse(arrays_among([new]))
-        call()
-    else:
-        _unlisted(call, given)
-        _take_blank_mask(x, [new])
 
 
 def _take_blank_mask(target: Any, operands: Sequence[Any]) -> None:
@@ -309,8 +295,6 @@ def _reduced(function: Function, name: str, x: Masked, options: dict[str, Any]) 
     elif name in _MOMENTS and not result._is_scalar:
         # NumPy masks those that are not finite, unless it happens to hold no array for the mask.
         return _filled(result, _Unsure, ~np.isfinite(result))
-    if name == "sum" and kind is Masked and mask is not None:  # Land that was zeroed stays so.
-        return _filled(result, kind, empty, empty & _gaps([x])[0].any(**along))
     return _filled(result, kind, empty)
 
 

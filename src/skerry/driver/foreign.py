@@ -54,6 +54,7 @@ _requests: list[_BreakIn] = []
 _endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
 _caller = contextvars.ContextVar[hooks.Around | None]("caller", default=None)  # of a trial's thread
 _awaiting_tasks: dict["Program", Callable[[], object]] = {}  # each with what refuses them
+_STILL_TASKS = 20.0  # seconds for which none may finish, while another waits for a mesh
 _waiting_tasks = set[int]()  # the threads of those that wait for a mesh's lock
 
 
@@ -121,18 +122,19 @@ def _is_a_task() -> bool:
 @contextlib.contextmanager
 def _lock_for_a_task(program: "Program") -> Iterator[None]:
     """It may already be waiting when the lock's holder begins to wait for it. It may also be no
-    part of that graph, so it waits for as long as other tasks get on."""
-    before = None
+    part of that graph, so it waits for as long as other tasks get on. Those that only seem to run
+    may be waiting for a lock of this one's."""
+    before, still = None, 0
     try:
         _waiting_tasks.add(threading.get_ident())
         while not program.lock.acquire(timeout=TICK):
             refuse = _awaiting_tasks.get(program)
             workers = list(sys.modules["distributed"].Worker._instances)
             is_stuck = refuse and all(_waiting_tasks >= set(x.active_threads) for x in workers)
-            done = sum(x.state.executed_count for x in workers) if is_stuck else None
-            if refuse and is_stuck and done == before:
+            now = is_stuck, sum(x.state.executed_count for x in workers)
+            before, still = now, (still + 1) * (now == before)
+            if refuse and still and (is_stuck or still * TICK >= _STILL_TASKS):
                 refuse()
-            before = done
     finally:
         _waiting_tasks.discard(threading.get_ident())
     try:

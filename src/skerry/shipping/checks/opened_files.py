@@ -413,12 +413,13 @@ def _on_event(event: str, arguments: Sequence[Any]) -> None:
         for block in running.values():
             block.has_connected |= event == "socket.connect"
             block.has_started |= event in _STARTS
+            is_a_link = event == "os.symlink"
             for name, flags in _names_in(event, arguments):
                 with contextlib.suppress(TypeError, ValueError, OSError):  # It may be a descriptor.
                     path = Path(os.fsdecode(name)).absolute()
-                    if event == "os.symlink":
+                    if is_a_link := is_a_link or str(path) in block.links:  # So is its new name.
                         block.links.add(str(path))
-                    else:
+                    if event != "os.symlink":
                         block.note_with_target(path, flags, event == "open")
     finally:
         is_looking.set(False)
