@@ -21,3 +21,4 @@ Model testers reported these at d390d9e2 and after. None has a case.
 | A `region="auto"` write fails the readers of an unchanged coordinate of two dimensions | Run |
 | `first` of an empty bin of booleans is True | Run. So it is for NumPy's arrays |
 | h5py's `read_direct` and `write_direct` are not wrapped, and `Store.waits` keeps the entries of failed saves | Read |
+| Icechunk 2 at a relative path might write to a namesake in the workers' folder | Tried with and without a last chunk of land. Every chunk went to the right one |

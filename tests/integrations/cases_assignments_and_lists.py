@@ -107,9 +107,12 @@ def xarrays_netcdf_store_goes_up_from_where_a_link_leads():
     os.symlink("scratch/run", "link")
     for path, value in ("a.nc", 1.0), ("scratch/a.nc", 2.0):
         xr.Dataset({"v": ("x", np.full(400_000, value))}).to_netcdf(path)
+    path = "link/../a.nc" if TRIGGER else "scratch/a.nc"
+    with xr.open_dataset(xr.backends.NetCDF4DataStore.open(path)) as plain:
+        want = float(plain.v[0])  # 2, but xarray 2026.12 drops "link/.." itself
     with sk.Mesh(2):
-        store = xr.backends.NetCDF4DataStore.open("link/../a.nc" if TRIGGER else "scratch/a.nc")
-        assert float(xr.open_dataset(store, chunks={}, chunked_array_type="skerry").v[0]) == 2
+        store = xr.backends.NetCDF4DataStore.open(path)
+        assert float(xr.open_dataset(store, chunks={}, chunked_array_type="skerry").v[0]) == want
 
 
 @case("wrong")
