@@ -118,3 +118,8 @@ The costs that the entries since 25683930 name were not timed one by one.
 
 The main job with `--size medium --mesh 4x8 --machines 4 --no-check`, in turn with 444eece, three times each.
 From start to save it took 7.99 s (7.70 to 8.13), against 7.72 s (7.51 to 7.98). Starting the mesh took 1.78 s, against 1.62 s.
+
+## At 0862d062, after the last fix
+
+The same, three times each: 9.02 s (8.45 to 9.13), against 8.74 s (8.66 to 9.00) at 444eece. That is within the scatter.
+The bytes moved and the peak of arrays are the same, and an idle worker holds 1.5 MB more.
