@@ -472,6 +472,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [`blockwise` cuts other blocks than Dask's](bugs/blockwise-cuts-other-blocks.md)
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
 - [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**

@@ -34,6 +34,9 @@ Forty-five of xarray's calls were compared with the same calls on small files, a
 To go by parts passed both, and was undone. A model tester showed that a true stencil over files of 117 MB then needed 449 MiB on each worker, where it had streamed under 100 MB.
 To do so only for Dask's spellings was tried too, and would refuse the same work in ported scripts.
 
+`blockwise_gets_one_large_file_at_a_time`. To go by parts passed it too, and was undone: a model tester divided a sum of its blocks' means by `numblocks`, and got three times the mean.
+`map_blocks` has that very fault, `map_blocks_over_joined_files_has_as_many_blocks_as_the_array_shows`. Only showing the parts in `chunks` would mend both.
+
 ## Cost
 
 `to_zarr` writes the chunks of small files, as it does with Dask. A function of blocks needs room on a worker for one file.
@@ -41,4 +44,4 @@ To do so only for Dask's spellings was tried too, and would refuse the same work
 ## Tests
 
 `tests/io/formats/test_asked_chunks.py`, and `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.
-In `tests/integrations/cases_assignments_and_lists.py`, `blockwise_and_a_gufunc_of_chunks_get_one_large_file_at_a_time`. Also `tests/integrations/cases_joined_large_files.py`.
+In `tests/integrations/cases_assignments_and_lists.py`, `gufunc_of_chunks_gets_one_large_file_at_a_time`. Also `tests/integrations/cases_joined_large_files.py`.

@@ -30,3 +30,5 @@ An unrelated task is thus still refused if the operand gets no thread, or has a 
 `dask_array_that_holds_a_scalar_of_ours_can_be_moved`, which is refused.
 
 `task_that_uses_the_mesh_from_a_pool_ends`, which hangs. A thread that a task starts cannot be told from one of the script's. To refuse every thread that waits was tried. It passed this case, but failed a script whose own thread only shared the mesh.
+
+`unrelated_job_waits_while_a_graph_is_prepared`, which came with the fix. While Dask prepares the operand's graph no other task runs, and that passes for a deadlock.

@@ -1,6 +1,6 @@
 # A file's version came from the listing that FTP's client had kept
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,3 +19,8 @@ Over FTP, each check lists the folder.
 ## Tests
 
 `test_a_version_does_not_come_from_a_cached_listing`, in `tests/io/formats/test_versions.py`. The tester's script passes on a real server.
+
+## Still failing
+
+`references_may_lead_to_several_files_on_an_ftp_server`, in `tests/io/formats/cases_ftp_references.py`, which is skipped without pyftpdlib. A model tester found it.
+References' files are asked about on many threads, and each now lists the folder over the client's one connection. The fix stays, as the wrong answer was worse.

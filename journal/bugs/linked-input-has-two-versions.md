@@ -21,3 +21,4 @@ A hard link changes the input's own version, so to note that would refuse every 
 
 In `tests/shipping/cases_unreported_changes.py`: `symlinked_input_has_one_version_on_one_worker`, `symlinked_input_has_one_version_on_two_workers` and `function_may_read_and_write_through_links_of_its_own`.
 This fails: `hard_linked_input_has_one_version`.
+So does `function_may_update_its_cache_through_a_link_that_an_earlier_block_made`, in `tests/shipping/cases_own_links.py`. That refusal came with the fix, since a link is remembered for only one block. The fix stays, as the wrong answer was worse.

@@ -1,6 +1,6 @@
 # A running server was refilled under a mount that had gone
 
-Kind: lost. State: fixed.
+Kind: lost. State: partly fixed.
 
 Found by a model tester.
 
@@ -35,3 +35,8 @@ A model developer found the same loss at a server's start, for a further folder 
 
 A model tester of that fix found the loss again for a drive, first or further, that was mounted over its folder after the server had started. The guard knew only the mount at the start.
 It now notes each mount that it finds the folder on. `tests/io/store/cases_late_mounts.py` has both cases.
+
+## Still failing
+
+The next tester found what that costs. A server cannot tell a mount that was undone on purpose from one that dropped, so it refuses until it is restarted. The fix stays, as the loss was worse.
+`drive_is_swapped_under_a_server_whose_last_one_was_first_mounted_on_top` and `server_goes_on_once_a_drive_that_hid_its_own_is_unmounted`, in `tests/io/store/cases_undone_mounts.py`.

@@ -185,20 +185,24 @@ def overlapping_function_gets_one_large_file_at_a_time():
 
 
 @case("wrong")
-def blockwise_and_a_gufunc_of_chunks_get_one_large_file_at_a_time():
-    """P41. The gufunc goes by chunks, as another dimension has been given some."""
-    import dask.array as da
+def gufunc_of_chunks_gets_one_large_file_at_a_time():
+    """P41. It goes by chunks, as another dimension has been given some."""
+    with sk.Mesh(2):
+        halves = _two_large_files()[1].data.rechunk({1: 500_000})
+        found = sk.apply_gufunc(lambda b: b - b.mean(0), "()->()", halves, output_dtypes=float)
+        assert_array_equal(found[:, 0], np.tile(np.arange(9) - 4, 2))
 
-    def centred(block):
-        return block - block.mean(0)
+
+@known_bug
+@case("wrong")
+def blockwise_gets_one_large_file_at_a_time():
+    import dask.array as da
 
     sk.compat.enable()
     with sk.Mesh(2):
-        x, wanted = _two_large_files()[1].data, np.tile(np.arange(9) - 4, 2)
-        assert_array_equal(da.blockwise(centred, "tx", x, "tx", dtype=float)[:, 0], wanted)
-        halves = x.rechunk({1: 500_000})
-        found = sk.apply_gufunc(centred, "()->()", halves, output_dtypes=float)
-        assert_array_equal(found[:, 0], wanted)
+        x = _two_large_files()[1].data
+        found = da.blockwise(lambda b: b - b.mean(0), "tx", x, "tx", dtype=float)
+        assert_array_equal(found[:, 0], np.tile(np.arange(9) - 4, 2))
 
 
 @known_bug

@@ -61,5 +61,38 @@ def dasks_gufunc_gets_one_file_at_a_time():
         np.testing.assert_allclose(*(np.asarray(x[:, 0, 0]) for x in both))
 
 
+def check_mean_of(means_of):
+    for k in range(3):
+        xr.Dataset({"v": (("time", "y", "x"), np.full((220, 200, 200), k + 1.0))}).to_netcdf(
+            f"{k}.nc"
+        )
+    how = {"combine": "nested", "concat_dim": "time", "chunks": {} if TRIGGER else {"time": -1}}
+    sk.compat.enable()
+    with sk.Mesh(2):
+        for kind in "dask", "skerry":
+            x = xr.open_mfdataset("?.nc", chunked_array_type=kind, **how).v.data
+            found = float(means_of(x).sum(0)[0, 0] / x.numblocks[0])
+            assert found == 2, (kind, x.numblocks, found)
+
+
+def mean(block):
+    return block.mean(0, keepdims=True)
+
+
+@case("wrong", seconds=240)
+def blockwise_over_joined_files_has_as_many_blocks_as_the_array_shows():
+    import dask.array as da
+
+    check_mean_of(
+        lambda x: da.blockwise(mean, "tyx", x, "tyx", dtype=float, adjust_chunks={"t": 1})
+    )
+
+
+@known_bug
+@case("wrong", seconds=240)
+def map_blocks_over_joined_files_has_as_many_blocks_as_the_array_shows():
+    check_mean_of(lambda x: x.map_blocks(mean, dtype=float, chunks=(1, 200, 200)))
+
+
 if __name__ == "__main__":
     main()

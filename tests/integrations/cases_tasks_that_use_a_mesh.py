@@ -147,5 +147,35 @@ def tasks_that_use_the_mesh_under_a_lock_end():
             assert "uses an array on a mesh" in str(error)
 
 
+@known_bug
+@case("promise")
+def unrelated_job_waits_while_a_graph_is_prepared():
+    import threading
+    import time
+
+    import dask
+    import dask.array as da
+    import distributed
+
+    Path("model.py").write_text("def job():\n    go.wait()\n    return float(X.sum())")
+    sys.path.insert(0, os.getcwd())
+    import model
+
+    def slowly(graph, keys, **_):
+        model.go.set()
+        end = time.monotonic() + 15 * TRIGGER
+        while time.monotonic() < end and not job.done():
+            time.sleep(0.1)
+        return graph
+
+    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
+    with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=4, **where) as client:
+        model.X, model.go = sk.ones(3), threading.Event()
+        job = client.submit(model.job)
+        with dask.config.set(array_optimize=slowly):
+            assert (model.X + da.ones(3)).to_numpy().tolist() == [2] * 3
+        assert job.result() == 3
+
+
 if __name__ == "__main__":
     main()

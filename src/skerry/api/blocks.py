@@ -150,16 +150,12 @@ def blockwise(
 ) -> Array:
     """Dask's `blockwise`: `pairs` are each argument and its dimensions' names, or None for none."""
     given, dims = list(zip(pairs[::2], pairs[1::2], strict=True)), tuple(out_ind)
-    operands = [(labels.in_parts(asarray(x)), tuple(own)) for x, own in given if own is not None]
+    operands = [(asarray(x), tuple(names)) for x, names in given if names is not None]
     constants = {k: x for k, (x, names) in enumerate(given) if names is None}
     grid = shared_chunks(operands)
     if (gone := grid.keys() - set(dims)) and not concatenate:
         raise NotImplementedError("on a mesh, blockwise needs concatenate=True to drop a dimension")
-    # A caller who lists one length has gone by the array's own `chunks`, which show no parts.
-    shown = shared_chunks([(x, tuple(own)) for x, own in given if own and isinstance(x, Array)])
-    single = {own for own, new in (adjust_chunks or {}).items() if np.shape(new) == (1,)}
-    whole = gone | {own for own in single if len(shown.get(own, ())) == 1}
-    grid |= {own: (sum(grid[own]),) for own in whole}
+    grid |= {own: (sum(grid[own]),) for own in gone}
     sizes = grid | {own: tuple(np.ravel(n).tolist()) for own, n in (new_axes or {}).items()}
     for own, new in (adjust_chunks or {}).items():
         lengths = list(map(new, sizes[own])) if callable(new) else new

@@ -1,0 +1,19 @@
+# `blockwise` cuts other blocks than Dask's
+
+Kind: wrong. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it showed, and why
+
+`shared_chunks` cuts a dimension wherever any operand's chunk ends, even one of length 1 that is broadcast. So a block of six rows becomes one and five.
+And `align_arrays=False` is ignored, so an operand with one element for each block is aligned by its elements.
+
+## What has been tried
+
+To leave broadcast operands out of `shared_chunks` made `_split` raise, since it stretches an operand only if the blocks are irregular. Dask would not stretch it at all.
+To refuse `align_arrays=False` for unequal chunks passed its case. It was not kept, as no time was left for anyone to try to break it.
+
+## Still failing
+
+`broadcast_operand_of_blockwise_cuts_no_block` and `blockwise_pairs_unaligned_blocks_by_their_numbers`, in `tests/integrations/cases_blockwise.py`.
