@@ -335,6 +335,14 @@ def is_disturbed(history, call):
     )
 
 
+def was_overtaken_by_a_removal(history, save):
+    """Such a save must raise, since one that returns is saved."""
+    return "that name was removed while" in save["text"] and any(
+        x["name"] == save.get("name") and x["t"] < save["end"] and save["t"] < x["end"]
+        for x in history.where("remove")
+    )
+
+
 @rule
 def errors_have_causes(history):
     for call in (x for x in history.calls if x["event"] == "error"):
@@ -351,6 +359,8 @@ def errors_have_causes(history):
             continue
         rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
+            continue
+        if "StoreError" in kinds and was_overtaken_by_a_removal(history, call):
             continue
         if "NotSavedError" in kinds and call["op"] in ("load_state", "load_own"):
             yield "P4", call, "it said that nothing is saved, and this driver had saved it"

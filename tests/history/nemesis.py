@@ -488,7 +488,8 @@ class Nemesis:
                 os.killpg(driver.pid, signal.SIGSTOP)
                 time.sleep(6)
                 self.world.tool("repair")  # which takes its save for abandoned
-                os.killpg(driver.pid, signal.SIGCONT)
+                with contextlib.suppress(ProcessLookupError):  # Another fault may have killed it.
+                    os.killpg(driver.pid, signal.SIGCONT)
         elif workers:
             _, pair, worker = rng.choice(workers)
             seconds = 0 if kind == "kill_worker" else rng.choice([3, 8, LONG])

@@ -94,3 +94,15 @@ def test_a_failed_replacement_may_leave_a_whole_draft(sound):
     sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])
     sound.look(litter=[rows(2)])
     assert not check.violations(sound.events)
+
+
+@pytest.mark.parametrize(
+    ("name", "overlaps", "passes"), [("n", True, True), ("n", False, False), ("m", True, False)]
+)
+def test_a_save_may_be_refused_only_for_a_removal_that_it_met(sound, name, overlaps, passes):
+    text = "that name was removed while this save was being written"
+    sound.now += 1000
+    sound.call("save", "error", 10, name="n", number=9, digest="9", kinds=["StoreError"], text=text)
+    sound.now -= 5 * overlaps
+    sound.call("remove", name=name, status=0)
+    assert (not list(check.errors_have_causes(check.History(sound.events)))) == passes

@@ -1,6 +1,7 @@
 """Machines, disks and drivers. Each world runs in namespaces that take everything with them."""
 
 import contextlib
+import glob
 import itertools
 import json
 import os
@@ -249,10 +250,15 @@ class StandIns(Folder):
                 new.rename(self.disk(k))
         return True
 
+    def matching(self, k, pattern):
+        """`Path.glob` raises if a folder goes meanwhile."""
+        names = glob.glob(pattern, root_dir=self.disk(k), recursive=True, include_hidden=True)
+        return [self.disk(k) / name for name in names]
+
     def damage(self, k, pattern):
         """Flips a bit in each such file. It gives what each then holds."""
         damaged = {}
-        for path in self.disk(k).glob(pattern):
+        for path in self.matching(k, pattern):
             with contextlib.suppress(OSError, IndexError), open(path, "r+b") as file:
                 if path.name != "roster":
                     data = bytearray(file.read())
@@ -263,7 +269,7 @@ class StandIns(Folder):
 
     def delete(self, k, pattern):
         """As `damage`, but each such file then holds nothing, as it is gone."""
-        for path in (paths := list(self.disk(k).glob(pattern))):
+        for path in (paths := self.matching(k, pattern)):
             path.unlink(missing_ok=True)
         return dict.fromkeys(paths)
 
