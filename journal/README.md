@@ -294,8 +294,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Data was lost
 
 - [A first folder that was refilled under its server forgot the further drives](bugs/refilled-disk-forgot-its-further-drives.md)
-- [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
-- [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md)
+- [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md). **Partly fixed.**
+- [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md). **Partly fixed.**
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
 - [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
 - [A delayed write destroyed what its Dask variable had yet to read](bugs/template-over-a-source-of-dasks.md)
@@ -308,10 +308,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
 - [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
-- [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
+- [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md). **Partly fixed.**
 - [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
 - [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
-- [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md)
+- [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md). **Partly fixed.**
 - [A disk that was stopped during `share` served a former reader](bugs/stopped-disk-served-a-former-reader.md)
 - [The daily reading told nobody of what it could not mend](bugs/daily-reading-was-silent.md)
 - [A lost further drive was repaired late](bugs/lost-further-drive-repaired-late.md)
@@ -358,7 +358,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Explaining a job, or a dry run of it, destroys its real output](bugs/looking-writes.md)
 - [Applying a function deletes finished results, or starts meshes without end](bugs/module-run-again.md)
 - [A job whose account could not be looked up was told that nothing is saved](bugs/nameless-account-finds-nothing-saved.md)
-- [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md). **Partly fixed.**
+- [A delayed NetCDF write fills a file that another writer has put in its template's place](bugs/netcdf-template-written-over.md)
 - [A slow addition undid a colleague's coordinate](bugs/slow-addition-undoes-a-coordinate.md)
 - [`mode="w"` deleted a store that lay further below its target](bugs/replacing-a-folder-above-saves.md)
 - [A NetCDF write lost the old file, or what another program wrote](bugs/netcdf-write-loses-the-file.md)
@@ -391,7 +391,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
 - [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
-- [`g[np.isnan(g)] = 0` is refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md)
+- [`g[np.isnan(g)] = 0` is refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md). **Open.**
 - [A dry run did not count the panels of `cov`](bugs/dry-run-missed-covs-panels.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
@@ -404,7 +404,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
-- [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
+- [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md). **Partly fixed.**
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
@@ -472,12 +472,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [`blockwise` cuts other blocks than Dask's](bugs/blockwise-cuts-other-blocks.md)
+- [`blockwise` cuts other blocks than Dask's](bugs/blockwise-cuts-other-blocks.md). **Open.**
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
-- [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md). **Open.**
-- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Open.**
-- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Open.**
-- [An input that a function links into a new folder can have two versions](bugs/linked-input-has-two-versions.md). **Open.**
+- [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md)
+- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Partly fixed.**
+- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Partly fixed.**
+- [An input that a function links into a new folder can have two versions](bugs/linked-input-has-two-versions.md). **Partly fixed.**
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
@@ -541,27 +541,27 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
-- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
+- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md). **Partly fixed.**
 - [`sk.open_netcdf("link/../a.nc")` read another file](bugs/netcdf-path-through-a-link.md)
 - [`NetCDF4DataStore.open("link/../a.nc")` gives the values of another file](bugs/netcdf-store-through-a-link.md)
-- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
+- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md). **Partly fixed.**
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
-- [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md)
+- [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md). **Open.**
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
-- [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md)
+- [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md). **Partly fixed.**
 - [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
 - [A first import that only loads something is refused](bugs/first-import-that-loads-is-refused.md). **Open.**
 - [A method of Arrow's cannot be sent after a dry run](bugs/arrows-method-cannot-be-sent.md). **Open.**
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
-- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
-- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
+- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md). **Partly fixed.**
+- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md). **Partly fixed.**
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
-- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md)
+- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Partly fixed.**
 - [Minimum, maximum and rank filters near land depended on the mesh](bugs/extremes-near-land.md)
 - [Akima's slopes depend on which lines share a block](bugs/akima-depends-on-other-lines.md)
 - [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bugs/shared-handle-of-a-replaced-file.md)
@@ -643,7 +643,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
 - [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
 - [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
-- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Open.**
+- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Partly fixed.**
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -674,7 +674,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A function runs with other code or settings than the script has](bugs/stale-settings.md)
 - [A zip file that fsspec opens can be replaced unnoticed](bugs/stamp-of-a-size-alone.md)
 - [A file on an FTP server that was rewritten within a second kept its version](bugs/ftp-counts-whole-seconds.md)
-- [A file's version came from the listing that FTP's client had kept](bugs/ftp-keeps-its-listings.md)
+- [A file's version came from the listing that FTP's client had kept](bugs/ftp-keeps-its-listings.md). **Partly fixed.**
 - [A function forgets what the script's caches, contexts and registries hold](bugs/state-left-behind.md)
 - [A dying or cancelled worker gives a row of NaN](bugs/stopping-could-be-caught.md)
 - [Workers ignored the script's `tempfile.tempdir`](bugs/tempdir-is-not-sent.md)
@@ -730,7 +730,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Tracing a function that starts a program left a process behind](bugs/trace-left-a-process.md)
 - [One slow or switched-off voter held up every save](bugs/slow-voter-held-every-save.md)
 - [A remote or silent file could hold a script, or end its mesh](bugs/remote-file-holds-the-script.md)
-- [Meshes that fitted did not start, or got less than they asked for](bugs/meshes-on-unequal-machines.md). **Open.**
+- [Meshes that fitted did not start, or got less than they asked for](bugs/meshes-on-unequal-machines.md). **Partly fixed.**
 - [A recovery never ended once a log had given way to spill](bugs/feed-from-an-emptied-log.md)
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
@@ -768,14 +768,14 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
 - [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md).
 - [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
-- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Open.**
+- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Partly fixed.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
 - [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
 - [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
 - [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
 - [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **Partly fixed.**
-- [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md). **Open.**
+- [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md). **Partly fixed.**
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bugs/batch-script-ends-a-sound-job.md)
@@ -791,7 +791,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [On Python 3.14, a `partialmethod` could not be sent](bugs/partialmethod-on-python-3-14.md)
 - [The newest fsspec waited four times for a silent server](bugs/fsspec-retried-a-silent-server.md)
 - [An empty `versions` under a mount point passed for a new drive](bugs/old-remedy-under-a-mount-point.md)
-- [A disk of a backup that was only checked stops the store](bugs/disk-of-a-checked-backup-is-refused.md)
+- [A disk of a backup that was only checked stops the store](bugs/disk-of-a-checked-backup-is-refused.md). **Open.**
 - [Listing the threads' frames could deadlock the script](bugs/listing-frames-deadlocked-python.md)
 - [A replay left the checkpoints that it had superseded](bugs/replay-left-old-checkpoints.md)
 - [A second cancellation hid that the first had been swallowed](bugs/second-cancellation-hid-the-first.md)
@@ -839,27 +839,27 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
-- [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md)
-- [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
+- [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
+- [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md). **Partly fixed.**
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
-- [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md)
+- [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md). **Open.**
 - [`save_mfdataset` of very many files runs out of descriptors](bugs/many-files-saved-at-once.md). **Open.**
 - [A write to Icechunk 2 at a relative path failed after a change of folder](bugs/icechunk-at-a-relative-path.md)
-- [An append failed the readers of variables that lack its dimension](bugs/append-failed-readers-of-cell-areas.md). **Open.**
+- [An append failed the readers of variables that lack its dimension](bugs/append-failed-readers-of-cell-areas.md). **Partly fixed.**
 - [A module that a function is the first to import can be refused needlessly](bugs/first-import-refused-needlessly.md)
-- [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md)
+- [A restart can leave a third copy of files that went round a slow disk](bugs/spare-copies-of-a-slow-disks-files.md). **Open.**
 - [A disk that had only been moved was taken for a copy's](bugs/moved-disk-taken-for-a-copys.md)
 - [A load with no pin filled the spill disk](bugs/unpinned-load-filled-the-spill-disk.md)
-- [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md)
+- [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md). **Partly fixed.**
 - [A collective's documented options could not be given by position](bugs/collectives-options-by-position.md)
-- [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md)
-- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
+- [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md). **Open.**
+- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md). **Open.**
 - [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
 - [New records used up the room that `rm` needs](bugs/new-records-used-up-the-ballast.md)
-- [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md)
+- [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md). **Open.**
 - [A save went to disks that few servers listed](bugs/save-went-to-unlisted-disks.md)
-- [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md)
+- [An all-to-all of small shards moves 1.9 times the array](bugs/forwarding-moves-bytes-twice.md). **Open.**
 - [An emptied disk's refill waited for another machine's restart](bugs/refill-waited-for-a-restart.md)
 - [One slow disk made a save and a repair change the roster in turns](bugs/slow-disk-changed-the-roster-for-ever.md)
 - [`skerry up` took another's cluster for its own](bugs/up-took-anothers-cluster-for-its-own.md)
@@ -920,7 +920,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A case with twenty saves gave no sign for a minute in CI](bugs/case-outlasted-its-minute.md)
 - [Ray's head called clouds' metadata services](bugs/head-called-metadata-services.md)
 - [A script never ended if its mesh was closed again as Python finalized](bugs/closing-as-python-ends.md)
-- [Dask's tasks cannot use the mesh that is waiting for them](bugs/dasks-tasks-use-a-mesh.md). **Open.**
+- [Dask's tasks cannot use the mesh that is waiting for them](bugs/dasks-tasks-use-a-mesh.md). **Partly fixed.**
 - [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
@@ -958,7 +958,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A few moves still hold two shards](bugs/moves-that-still-hold-two-shards.md). **Partly fixed.**
 - [A package's object takes its connection for open on a worker](bugs/note-of-a-load-is-sent.md)
 - [A disk from well before a salvage is taken for another store's](bugs/old-disk-shares-no-stamp.md)
-- [`z[...] = x` raises if `x` is exactly one chunk](bugs/one-chunk-assigned-to-zarr.md). **Open.**
+- [`z[...] = x` raises if `x` is exactly one chunk](bugs/one-chunk-assigned-to-zarr.md)
 - [A package that notes when it opened is refused](bugs/opening-refused-needlessly.md)
 - [An option that is named in capitals is taken for a constant](bugs/option-in-capitals-taken-for-a-constant.md)
 - [Two waiting saves lose their order if a later one is saved and removed](bugs/outranked-saves-lose-their-order.md)
@@ -1092,5 +1092,5 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A handler that put Ctrl-C back lost the checkpoint](bugs/handler-that-put-ctrl-c-back.md)
 - [A signal while the mesh opened lost the checkpoint](bugs/signal-while-the-mesh-opened.md)
 - [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
-- [Over 64 MiB cannot be assigned to a Zarr array that they come from, even where that is safe](bugs/safe-assignment-to-a-source-is-refused.md)
+- [Over 64 MiB cannot be assigned to a Zarr array that they come from, even where that is safe](bugs/safe-assignment-to-a-source-is-refused.md). **Open.**
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)

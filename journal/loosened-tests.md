@@ -31,7 +31,7 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | 4029aeb5 | Disks of a copied store | K3 |
 | 860faffc, 4c4ced3f | A half-abandoned save; a file that two workers keep | K53, K13 |
 | 666e0b3b | The `resume` lane has its disks of 160 MB again, and checkpoints fill them | [Open](bugs/checkpoints-fill-a-small-store.md) |
-| 901a15c9, 79f9b66d, ed5f33ef | The default audit passes over blocks of over 20 s | [Open](bugs/slow-block-is-not-audited.md) |
+| 901a15c9, 79f9b66d, ed5f33ef | The default audit passes over blocks of over 20 s | [Fixed](bugs/slow-block-is-not-audited.md) for a mesh with `imports=`. Any other still passes over them: K12 |
 
 ## Not put back
 
@@ -67,6 +67,7 @@ These three changed the library, and not a test's limits.
 | `test_gaps_are_treated_as_they_are_in_numpys_arrays` | SciPy 1.18 gives singles' p-values as singles, so a tiny one is zero | It must have SciPy's dtype and value, relatively. A model that read it found it as strict |
 | `test_a_member_cannot_run_code_as_another`, `pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store` | conda-forge's Python lacks `os.pidfd_open`, and 3.14 does not fork a pool | They use our own call, and ask for a fork. Their assertions are the same |
 | `one_persons_dicts_of_many_arrays_cost_the_others_nothing` | Under load, Ann's listing was charged 1.2 s. Bob's last offer returns once two voters have answered, and a profile showed the third still encoding it | Bob waits for each voter, and its bound is the same. A model that read it found it as strict |
+| `errors_have_causes` in `tests/history`, and `save_before_the_upgrade` | The checker blamed a save that raised because its name was removed meanwhile. The upgrade never ran `skerry store init`, which 444eece's blank disks need | A model that wrote neither read both, and ran neither. The checker was wrong: docs/saving.md says that such a save raises, and to return would break P4. It is as strict otherwise, as it excuses only that message, and only during a removal of that name. That may be one that failed, which `never_older` also allows to have taken effect. The upgrade still needs every save to succeed, but no longer tries a folder that 444eece began by its first save. The recorder's two mended races change no fault or limit |
 
 ## A second reading
 

@@ -19,7 +19,7 @@ pass. Those of an open row are expected to fail, unless it says otherwise. Some 
 | K12 | **Open** | `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed` |
 | K13 | **Open** | `file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version` |
 | K14 | Fixed | `resolver_of_pyyaml_does_not_reach_the_workers` |
-| K15 | **Partly open** | `default_audit_passes_any_function_that_adds_a_little_noise` passes. [A block of over 20 s](bugs/slow-block-is-not-audited.md) is still not audited |
+| K15 | Fixed | `default_audit_passes_any_function_that_adds_a_little_noise`, `slow_function_that_lacks_its_setup_is_right_or_refused`. [A block of over 20 s](bugs/slow-block-is-not-audited.md) can still go unaudited with no `imports=`, which is part of K12 |
 | K16 | Fixed | `older_kernel_misses_a_file_in_c_beside_one_in_python` |
 | K17 | Fixed | `a_float_that_overflows_its_stored_type_raises` |
 | K18 | Fixed | `a_numpy_variable_beside_ours_does_not_wrap` |

@@ -1,6 +1,3 @@
 # Leads from trying the fixes
 
-Model testers saw each once, or only read it. None has a case. Those on values have been [followed up](values.md).
-
-| Lead | At 444eece |
-|---|---|
+Model testers left these, and all have been followed up: [those on values](values.md), and [a function that hard-links its own cache](../bugs/hard-link-passes-for-a-change.md).

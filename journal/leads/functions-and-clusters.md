@@ -4,9 +4,9 @@ A model followed these up. "Read" means that the code or the page was read, and 
 
 | Lead | Outcome |
 |---|---|
-| A file is rewritten during every block of one worker | [Reproduced, and open](../bugs/file-rewritten-during-every-block.md) |
+| A file is rewritten during every block of one worker | [Partly fixed](../bugs/file-rewritten-during-every-block.md) |
 | Arrow's `OSFile` and `CSVWriter` in a dry run | [Fixed](../bugs/dry-run-let-arrows-classes-overwrite.md) |
-| A guest's `fetch` dials any address | [Reproduced, and open](../bugs/guest-names-a-fetchs-sources.md) |
+| A guest's `fetch` dials any address | [Fixed](../bugs/guest-names-a-fetchs-sources.md) |
 | `mem` and `mem-per-cpu` in two files | [Fixed](../bugs/two-ways-of-asking-slurm-for-memory.md) |
 | A `resume=` record has digests of the files that functions read | Read. That module is gone, as a user's function now has no key |
 | Workers' versions of zarr, netCDF4 or pandas | Read. They are compared, by cluster/numerics.py |

@@ -17,7 +17,7 @@ Each was run once beside NumPy, on two workers. Earlier ones are in [the suspect
 | A sum of integers gives NaN for an empty group | That is xarray's rule, with flox and without. Only with `UniqueGrouper(labels=)` of our labels do we differ: NumPy's get the least integer, Dask's 0.0, and ours the NaN that xarray asks flox for. A sibling with `fill_value` is [fixed](../bugs/empty-group-summed-to-the-least-integer.md) |
 | A `memory_limit` just under `ulimit -d` | [Fixed](../bugs/limit-just-under-a-cap.md) |
 | `xr.concat` with Dask 2027.1 | [Fixed](../bugs/concat-with-the-newest-dask.md) |
-| `DataArray(integers * masked)` stays integer | [Fixed](../bugs/masked-integers-stayed-integers-in-xarray.md) |
+| `DataArray(integers * masked)` stays integer | [Partly fixed](../bugs/masked-integers-stayed-integers-in-xarray.md) |
 | `std` of a column of NaN with `mask=False` | NumPy's 0 is [its own fault](../bugs/references-at-fault.md). It has a case |
 | `isinstance` of SciPy's `RegularGridInterpolator` | [Fixed](../bugs/scipys-interpolator-was-not-ours.md) |
 | `gsw.geo_strf_dyn_height` had not ended after three minutes | No hang showed. For 3, 30 and 300 casts it was right, and took about 9 ms for each |
