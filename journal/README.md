@@ -840,6 +840,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
+- [Stale pins on two disks pass for a reader](bugs/stale-pins-pass-for-a-reader.md). **Open.**
 - [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md). **Partly fixed.**
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
