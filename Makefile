@@ -204,13 +204,13 @@ bench-main-job: setup .venv-peers/.installed
 bench-analyses: setup
 	$(BIN)/python benchmarks/analyses.py --gib $(GIB)
 
-# Every promise under faults, for about ten minutes on twelve cores; see docs/reliability.md.
+# Every promise under faults. It needs two cores for each of its twenty lanes; see docs/reliability.md.
 .PHONY: chaos
 chaos: setup
 	$(BIN)/python -m tests.chaos.campaign
 
 # A second check of the promises, which shares no code with that one. It needs root, and about
-# 32 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
+# 60 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
 .PHONY: history
 history: setup tools
 	$(BIN)/python -m tests.history.run $(HISTORY)

@@ -1170,3 +1170,14 @@ The two upgrades from 444eece ran at 2fc8c6b2. All shared six busy cores, and to
 | 930102 | `tests/history` | servers, upgraded | 1,485 | 119 | None |
 | 930106 | `tests/history` | pair, upgraded | 734 | 29 | None |
 | 1, 2 | The tester's own | 3 and 7 servers | 2,081 | 50 | None |
+
+## After the last fix
+
+The model that led the fixes ran these, the first at 0862d062 and the rest at 2328a27e, whose library is the last. **None ended clean.** None showed a wrong value or a lost save.
+
+| Seed | What ran | Calls | Faults | Alarms |
+|---|---|--:|--:|---|
+| 950001 | `make history`: 15 worlds on 32 cores, which is half what they need | 20,900 | 1,394 | P7 32 times and P49 twice, as a `repair` or `verify` passed 240 s. In the three worlds that were looked at, they took under 15 s once the load had gone. P34 five times, not traced. P20 once, for a traceback of zarr's at exit. P47 once, and two races, were the checker's own. One path was unreached |
+| 950002 | Eight of those worlds, with every one that had had an alarm, for 6 minutes | 11,806 | 779 | None of the above. P14 six times and P47 twice, for [a disk whose mount was taken away](bugs/server-refilled-under-a-missing-mount.md). P50 eight times, for [one stale pin](bugs/stale-pins-pass-for-a-reader.md) |
+| 950004 | The outside checker: cluster, racks, stand-ins and bucket, for 6 minutes | 8,727 | 439 | P14 once and P47 twice, for saves that said their name had been removed meanwhile |
+| 950003 | The campaign's 20 lanes on 20 cores, which is under half what they need. It was killed after 18 minutes, so most lanes' last checks never ran | 19,422 | 485 | 56 of `never_hangs`, mostly calls in flight at the kill. The rest were late calls, workers or waits in six lanes, and were not traced. 13 of `no_false_alarm` were the `resume` lane's [full store](bugs/checkpoints-fill-a-small-store.md), and one was not traced. 12 writes' targets were never looked at |

@@ -1,4 +1,4 @@
-"""Several lanes at once, and then the verdict. It needs about 12 cores, and root to stick a disk.
+"""Several lanes at once, and then the verdict. It needs two cores a lane, and root to stick a disk.
 
 python -m tests.chaos.campaign --faults 500
 """
