@@ -40,3 +40,4 @@ It now notes each mount that it finds the folder on. `tests/io/store/cases_late_
 
 The next tester found what that costs. A server cannot tell a mount that was undone on purpose from one that dropped, so it refuses until it is restarted. The fix stays, as the loss was worse.
 `drive_is_swapped_under_a_server_whose_last_one_was_first_mounted_on_top` and `server_goes_on_once_a_drive_that_hid_its_own_is_unmounted`, in `tests/io/store/cases_undone_mounts.py`.
+The second passed once by chance, probably as no request came after the server had made its folder on the blank drive. The case now makes that folder first.

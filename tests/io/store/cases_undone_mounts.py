@@ -1,5 +1,7 @@
 """A mount that a running server has met is taken away on purpose."""
 
+import os
+
 import skerry as sk
 from tests.io.store.cases_copies_left_behind import copy
 from tests.support.cases import TRIGGER, case, known_bug, main
@@ -40,6 +42,7 @@ def server_goes_on_once_a_drive_that_hid_its_own_is_unmounted():
         servers.drives = {"a": ["data/skerry"]}
         servers.begin()
         save(servers, 1)
+        os.makedirs("blank/skerry", 0o700)  # A server notes a mount only once its folder is there.
         with drive_at("data" if TRIGGER else "data2", "blank"):
             servers.states()
         save(servers, 2)
