@@ -260,5 +260,33 @@ def mesh_on_machines_own_disks_ends_though_the_home_folder_hangs():
         check_that_a_job_ends("home/.skerry", servers.url)
 
 
+@case("lost", seconds=200)
+def disk_that_a_move_left_behind_is_refused_by_one_that_stayed():
+    """Only a and b get new folders. A name is removed in their old ones. Then a starts on its old
+    folder beside c, and the store is repaired before b is up. The control has b up too.
+    """
+    with Servers("abc", repair_after=600) as servers:
+
+        def repair_on(*folders):
+            servers.stop(*list(servers.running))
+            servers.drives = {folder[-1]: [folder] for folder in folders}
+            servers.start(*servers.drives)
+            return store("repair", servers.url)
+
+        with serving(servers, "old"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("old", "new")
+        assert not repair_on("new/a", "new/b", "old/c")[0]
+        servers.stop(*"abc")
+        with serving(servers, "old", "ab"):
+            assert not store("rm", servers.url, "thesis")[0]
+        status, said = repair_on("old/a", *([] if TRIGGER else ["new/b"]), "old/c")
+        repair_on("new/a", "new/b", "old/c")
+        with sk.Mesh(1, store=servers.url):
+            assert gives("thesis", noise(300, 300)), said
+        assert status and "came from another folder" in said, said
+
+
 if __name__ == "__main__":
     main()

@@ -581,7 +581,7 @@ def _run(procedure: Generator[Any, Any, Any], disks: dict[str, str]) -> Any:
 
 
 class _Documents(dict[str, Any]):
-    put = dict.__setitem__
+    put, put_all = dict.__setitem__, dict.update
 
     def names(self) -> list[str]:
         return [key for key in self if key not in (SEAT, MANIFESTS)]
@@ -655,48 +655,84 @@ def forget() -> None:
     _alike.clear()
 
 
+def _at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
+    documents = {x: json.loads(disks[x]) for x in moved}
+    return disks | {x: _text(y | {SEAT: y[SEAT] | {"at": place}}) for x, y in documents.items()}
+
+
+def _saved(disks: dict[str, str], some: str) -> tuple[dict[str, str], str]:
+    """The disks after `some` of them have taken a save, and its version."""
+
+    def saving() -> Generator[Any, Any, str]:
+        yield from company.note(*(yield from membership.survey(list(disks))))
+        return (yield from _saving("".join(disks)))
+
+    if not (version := _run(saving(), present := {x: disks[x] for x in some})):
+        raise Violation(f"{some} cannot save, in {disks}")
+    return disks | present, version
+
+
+def _after_running(disks: dict[str, str], some: str, repairs: bool = False) -> dict[str, str]:
+    """The disks after `some` of them have run without the rest."""
+
+    def running() -> Generator[Any, Any, None]:
+        yield from company.note(*(view := (yield from membership.survey(list(disks)))))
+        if repairs:
+            yield from records.mend(view.roster, KEY)
+
+    _run(running(), present := {x: disks[x] for x in some})
+    return disks | present
+
+
+def _quorums(names: str) -> list[str]:
+    return [x for x in _subsets(names) if 2 * len(x) > len(names)]
+
+
 def moved_and_copied(names: str, is_old: bool) -> int:
     """Any disks are moved and any then save, twice over. No load may be refused for that. A copy
     is then used by any of its disks, and some of those meet the store's: no load may give the
     copy's save if a disk answers whose double took part. Seats that are `is_old` have no company.
     The copy's disks may start first.
     """
-
-    def at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
-        documents = {x: json.loads(disks[x]) for x in moved}
-        return disks | {x: _text(y | {SEAT: y[SEAT] | {"at": place}}) for x, y in documents.items()}
-
-    def saving() -> Generator[Any, Any, str]:
-        yield from company.note(*(yield from membership.survey(names)))
-        return (yield from _saving(names))
-
-    def saved(disks: dict[str, str], some: str) -> tuple[dict[str, str], str]:
-        present = {x: disks[x] for x in some}
-        if not (version := _run(saving(), present)):
-            raise Violation(f"{some} cannot save, in {disks}")
-        return disks | present, version
-
-    def noting() -> Generator[Any, Any, bool]:
-        return (yield from company.note(*(yield from membership.survey(names))))
-
-    def started(disks: dict[str, str], some: str) -> dict[str, str]:
-        _run(noting(), present := {x: disks[x] for x in some})
-        return disks | present
-
     first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
     first = {x: y.replace('"company": {}, ', "") if is_old else y for x, y in first.items()}
-    first = at(first, names, "home") if is_old else saved(at(first, names, "home"), names)[0]
-    quorums, count = [x for x in _subsets(names) if 2 * len(x) > len(names)], 0
+    first = _at(first, names, "home") if is_old else _saved(_at(first, names, "home"), names)[0]
+    quorums, count = _quorums(names), 0
     for one, some, two, others in itertools.product(*[_subsets(names), quorums] * 2):
-        disks, version = saved(at(saved(at(first, one, "1"), some)[0], two, "2"), others)
-        if _answers(names, at(disks, names, "3")) != {version}:
+        disks, version = _saved(_at(_saved(_at(first, one, "1"), some)[0], two, "2"), others)
+        if _answers(names, _at(disks, names, "3")) != {version}:
             raise Violation(f"a store that has only been moved is refused, in {disks}")
     for users, taken, place in itertools.product(quorums, _subsets(names), ("home", "copy")):
-        copy, version = saved(at(first, names, "copy"), users)
+        copy, version = _saved(_at(first, names, "copy"), users)
         if set(users) - set(taken):
             count += 1
-            mixed = at(first | {x: copy[x] for x in taken}, taken, place)
-            early = started(mixed, taken) if set(taken) <= set(users) else mixed
+            mixed = _at(first | {x: copy[x] for x in taken}, taken, place)
+            early = _after_running(mixed, taken) if set(taken) <= set(users) else mixed
             if version in _answers(names, mixed) | _answers(names, early):
                 raise Violation(f"{taken} of a copy that {users} used pass for the store's")
+    return count
+
+
+def left_behind(names: str) -> int:
+    """Any disks are copied to new folders, and the store saves there. What the move left behind
+    then takes two saves, and some of those disks start in the place of their doubles. Whichever
+    machines are up first, and repair, no disk of the store may take the copy's record.
+
+    Every disk has seen the move. One that has not cannot tell which side is the store.
+    """
+    first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
+    first, count = _saved(_at(first, names, "home"), names)[0], 0
+    for moved, users in itertools.product(_subsets(names), _quorums(names)):
+        if not set(users) <= set(moved):
+            continue
+        store = _saved(_at(first, moved, "new"), names)[0]
+        copy, version = _saved(_saved(first, users)[0], users)
+        for taken, early in itertools.product(_subsets(users), _subsets(names)):
+            mixed = _after_running(store | {x: copy[x] for x in taken}, early, repairs=True)
+            mixed, count = _after_running(mixed, names, repairs=True), count + 1
+            if spoilt := [x for x in names if x not in taken and version in mixed[x]]:
+                raise Violation(
+                    f"{spoilt} took the record of {taken}, which the move of {moved} left behind, "
+                    f"since {early} started first"
+                )
     return count

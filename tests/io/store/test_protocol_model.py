@@ -269,6 +269,11 @@ def test_a_copy_is_told_from_a_store_that_has_moved(disks, is_old):
     assert model.moved_and_copied(disks, is_old)
 
 
+@pytest.mark.parametrize("disks", ["AB", "ABC", "ABCD"])
+def test_what_a_move_left_behind_is_refused_whichever_machines_start_first(disks):
+    assert model.left_behind(disks)
+
+
 def test_it_catches_disks_that_note_no_company(monkeypatch):
     monkeypatch.setattr(company, "_unaware", lambda *_: [])
     with pytest.raises(Violation, match="pass for the store's"):

@@ -64,12 +64,18 @@ def need_no_copy(roster: Roster, seats: Seats) -> Procedure[None]:
 
 
 def _knew_a_double(disk: str, witness: str, seats: Seats) -> bool:
-    """Whether it was used where the witness did not know it, and beside another of that name.
-    If only the second is so, the witness is an old disk that was replaced for a while."""
+    """Return whether `disk` and `witness` seem to come from different copies of the store.
+
+    They do if the witness has worked with a disk of this name at a place where `disk` has never
+    been. They also do if `disk` ran at a place unknown to the witness, beside another disk with the
+    witness's name. If only that last part holds, the witness was replaced for a while.
+    """
     own, other = seats[disk], seats[witness]
     if (met := own.get("company", {}).get(witness)) is None:
         return False
     last, known = own["company"].get(disk), other.get("company", {}).get(disk)
+    if known not in (None, *own.get("places", ())):
+        return True
     met_from, places = own.get("met_from", {}).get(witness, last), other.get("places", [])
     if met not in (other.get("at"), *places):
         # An earlier release noted no company. A disk that has just been refilled has an empty one.
