@@ -6,18 +6,16 @@ import time
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.stores import SKERRY, Servers
 
 SLOW_SYNCS = "--seccomp-bpf -Dfqq -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=100000"
 
 
-@known_bug
 @case("hang", seconds=400)
 def small_saves_go_on_while_an_empty_disk_is_given_its_records():
-    """P47. The refill takes at least 30 s. The control's disk is as slow, but is not emptied.
-
-    Cause: `Access.ready` has every save wait until each member that answers can vote.
+    """P47. A save waits until each member that answers can vote, and with two syncs for each name
+    the refill took 30 s. The control's disk is as slow, but is not emptied.
     """
     if not shutil.which("strace"):
         raise Skipped("it needs strace")

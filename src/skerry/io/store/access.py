@@ -45,7 +45,7 @@ if TYPE_CHECKING:
 _log = logging.getLogger("skerry")
 
 _T = TypeVar("_T")
-_PATIENCE, WHILE_BUSY = 0.5, 20.0  # seconds
+_PATIENCE, WHILE_BUSY, _LONGEST_PAUSE = 0.5, 20.0, 2.0  # seconds
 _UNWRITABLE = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES, errno.EPERM, errno.EIO}
 _UNFIT_FOR = 30.0  # seconds until such a disk is offered its vote again
 IN_DOUBT = (
@@ -264,12 +264,15 @@ class Access:
         a disk has paused, or that a machine has yet to join."""
         waiting, pause = Watchdog(_PATIENCE, blocking=WHILE_BUSY), 0.01
         while True:
+            began = time.monotonic()
             try:
                 outcome = attempt()
                 if not self.is_dry_run:  # whose sandbox may show the folder through an overlay
                     self.store.need_same_folder(self.fleet)
                 return outcome
             except NoQuorum as error:
+                # A rival's change takes as long as ours did, and a new ballot would undo it.
+                rivals_turn = (time.monotonic() - began) * isinstance(error, Busy)
                 self.stop_hurrying()
                 waiting.limit = WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
                 if is_joining := isinstance(error, Awaited):
@@ -279,7 +282,8 @@ class Access:
                 if waiting.expired() and pause > 0.04 and not may_wake:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
             self.fleet.check()
-            time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
+            pause = min(2 * pause, _LONGEST_PAUSE)
+            time.sleep(max(random.uniform(0, pause), min(rivals_turn, _LONGEST_PAUSE)))
             if is_joining or self.store.has_lost_a_server():
                 self.store.locate(self.fleet, self.patience)
 

@@ -6,7 +6,7 @@ import functools
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from datetime import timedelta
 from typing import Any, ParamSpec, TypeVar
 
@@ -110,6 +110,10 @@ class Bucket:
 
     def replace(self, key: str, data: Bytes) -> None:
         self._put(key, data, getattr(self._here, "seen", {}).pop(key, "overwrite"))
+
+    def replace_all(self, blobs: Mapping[str, Bytes]) -> None:
+        for key, data in blobs.items():
+            self.replace(key, data)
 
     def make_folder(self, key: str) -> None:
         """A bucket has no folders."""

@@ -4,7 +4,7 @@ import contextlib
 import errno
 import json
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
@@ -23,6 +23,7 @@ class StoredDocuments:
         self._volume, self._has_copies = volume, has_copies
         # A folder may be copied, or opened, at any moment. A machine's own disk has a server.
         self.counted = volume if isinstance(volume, Folder) and not has_copies else None
+        self._is_rooted = False  # A server has synced the folders above its records.
 
     def get(self, key: str) -> Document | None:
         if (document := self._get(key)) and key == SEAT:
@@ -58,15 +59,28 @@ class StoredDocuments:
         lacking = self.lacking() if key == SEAT and not forgives else 0
         if key == SEAT and self.counted:
             document = document | {"names": len(list(self.names())) + lacking}
-        text = json.dumps(document, separators=(",", ":")).encode()
-        if isinstance(self._volume, Folder):
-            text = self._outgrowing(self._volume, key, text)
+        if key == SEAT and self._is_rooted:  # The disk may have been emptied since.
+            self._is_rooted = SEAT in self._volume.names(_FOLDER)
         self._volume.make_folder(_path(key).partition("/")[0])
-        self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
+        self._volume.replace(_path(key), self._encoded(key, document))
         if key == SEAT:
             if self.counted:
                 self.counted.mark(_path(SEAT), is_original=not lacking)
-            self._volume.sync_folder("")
+            if not self._is_rooted:
+                self._volume.sync_folder("")
+                self._is_rooted = self._has_copies
+
+    def put_all(self, entries: Mapping[str, Document]) -> None:
+        if entries:
+            self._volume.make_folder(_FOLDER)
+            self._volume.replace_all({_path(k): self._encoded(k, x) for k, x in entries.items()})
+
+    def _encoded(self, key: str, document: Document) -> bytes:
+        advance()
+        text = json.dumps(document, separators=(",", ":")).encode()
+        if isinstance(self._volume, Folder):
+            text = self._outgrowing(self._volume, key, text)
+        return _checksum(key, text) + b"\n" + text
 
     def lacking(self) -> int:
         """How many entries a copy of a folder has yet to be given, by its seat. Those that the

@@ -31,16 +31,23 @@ def _watchdogs() -> tuple[Watchdog, ...]:
     return getattr(_current, "watchdogs", ())
 
 
-def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
-    """Make a call on a thread, which is left behind if it stops advancing."""
-    watchdog, others = Watchdog(HUNG_AFTER), _watchdogs()
+def on_behalf(call: Callable[..., _T], *more: Watchdog) -> Callable[..., _T]:
+    """Wrap `call` for another thread, so that its progress counts as that of this thread's call."""
+    watchdogs = *_watchdogs(), *more
 
-    def work() -> _T:
-        _current.watchdogs = *others, watchdog
+    def work(*arguments: object) -> _T:
+        _current.watchdogs = watchdogs
         try:
-            return call()
+            return call(*arguments)
         finally:
             _current.watchdogs = ()  # The thread may be kept for other work.
+
+    return work
+
+
+def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
+    """Make a call on a thread, which is left behind if it stops advancing."""
+    work = on_behalf(call, watchdog := Watchdog(HUNG_AFTER))
 
     def look() -> None:
         if watchdog.expired():

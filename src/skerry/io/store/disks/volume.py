@@ -9,18 +9,19 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 from skerry.io.store.disks import beneath, direct, warm
 from skerry.io.store.disks.keys import VERSION_FILE, draft_of
-from skerry.io.store.disks.stalls import STUCK_AFTER, advance, stuck
+from skerry.io.store.disks.stalls import STUCK_AFTER, advance, on_behalf, stuck
 from skerry.io.store.disks.tree import Tree
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
 from skerry.system.linux import birth_of
+from skerry.system.threads import in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import KiB, MiB
 
@@ -37,8 +38,9 @@ _MOST_CONFLICTS = 32
 _LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
+_SYNCED_TOGETHER = 64  # files. A file system commits the syncs that are waiting as one.
 # The names of all that is ever removed from within a folder.
-_TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile("draft")
+_TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile(r"draft\d*")
 _VERSION_FILE = re.compile(rf"(?:{VERSION_FILE.pattern})(\.[0-9a-f]{{8}}\.draft)?")
 _MANIFEST_FILE = re.compile(r"-?\d+(\.[0-9a-f]{8}\.draft)?")
 _ANY_FILE = re.compile(".*")
@@ -78,6 +80,9 @@ class Volume(Protocol):
 
     def replace(self, key: str, data: Bytes) -> None:
         """Write atomically and durably, into a folder that exists."""
+
+    def replace_all(self, blobs: Mapping[str, Bytes]) -> None:
+        """Within `locked`, `replace` each of these, which are all in one folder."""
 
     def make_folder(self, key: str) -> None: ...
 
@@ -224,6 +229,43 @@ class Folder(Tree):
             write(draft_of(key, secrets.token_hex(4)))
         with self._entry(key) as (folder, _):
             beneath.sync(folder)
+
+    def replace_all(self, blobs: Mapping[str, Bytes]) -> None:
+        keys = list(blobs)
+        self._here.largest = max(self._here.largest, *map(len, blobs.values()))
+        for start in range(0, len(keys), _SYNCED_TOGETHER):
+            batch = {key: blobs[key] for key in keys[start : start + _SYNCED_TOGETHER]}
+            try:
+                with _in_turn():
+                    self._replace_together(batch)
+            except OSError as error:
+                if error.errno not in FULL:
+                    raise
+                for key, data in batch.items():  # One draft at a time fits in the ballast's room.
+                    self.replace(key, data)
+        with self._entry(keys[0]) as (folder, _):
+            beneath.sync(folder)
+
+    def _replace_together(self, blobs: Mapping[str, Bytes]) -> None:
+        """Write and sync all the drafts at once, and then rename them. The folder is not synced."""
+
+        def write(draft: str) -> None:
+            self.create(draft, blobs[drafts[draft]])
+            advance()
+
+        drafts = {f"{self._here.turn}/draft{k}": key for k, key in enumerate(blobs)}
+        self._put_by_spare()
+        self._put_by(_LEAST_BALLAST // 2)
+        try:
+            for error in in_parallel(on_behalf(write), drafts, len(drafts)):
+                if error:
+                    raise error
+            for draft, key in drafts.items():
+                self._rename(draft, key)
+        except OSError:
+            for draft in drafts:
+                Folder.remove(self, draft)
+            raise
 
     def make_folder(self, key: str) -> None:
         with self._descending(Path(key).parts, makes=True):

@@ -207,14 +207,18 @@ def change(
     view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = (), salvage_at: int = 0
 ) -> Procedure[None]:
     """Move to the next epoch: with `members`, unless another proposal got there first. A new
-    member that cannot write is left out, if two remain.
+    member that cannot write is left out, if two remain. If the roster already has those members,
+    and some have only missed the last change, they are brought up to date instead.
 
     Someone has sworn that the `dead` members will never return, so no quorum counts them. A salvage
     has no roster to start from, and gives the epoch that it will go on with.
     """
     old, present = view.roster, sorted(view.seats)
     succession.check_seats(old, view.seats, dead)  # An emptied disk must not get old records.
-    yield from _catch_up(view)
+    if behind := (yield from _catch_up(view)):
+        rest = {disk: seat for disk, seat in view.seats.items() if disk not in behind}
+        if not salvage_at and View(old, rest).is_ready(members):
+            return  # Another epoch would make each save that waits for a refill begin one more.
     voters = [member for member in old.members if member not in dead] if old.epoch else present
     quorum = old._replace(members=voters)
     to_write, to_read = (quorum.to_write, quorum.to_read) if old.epoch else (len(voters), 0)
@@ -260,8 +264,8 @@ def salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Do
     return tables
 
 
-def _catch_up(view: View) -> Procedure[None]:
-    """Finish the last change, for members that missed its end."""
+def _catch_up(view: View) -> Procedure[list[str]]:
+    """Finish the last change for the members that missed its end, and return their names."""
     roster, seats = view
     behind = [m for m in roster.members if m in seats and is_behind(seats[m], roster)]
     if behind:
@@ -270,6 +274,7 @@ def _catch_up(view: View) -> Procedure[None]:
         _need(len(replies) if current else 0, roster.to_read, roster.members)
         entries = merged_by_key(reply["entries"] for reply in replies.values())
         yield from ask(behind, "install", roster, entries)
+    return behind
 
 
 def _need(count: int, least: int, voters: Sequence[str]) -> None:

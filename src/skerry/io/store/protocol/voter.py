@@ -47,6 +47,9 @@ class Documents(Protocol):
 
     def put(self, key: str, document: Document) -> None: ...
 
+    def put_all(self, entries: Mapping[str, Document]) -> None:
+        """Put many entries, which share their syncs. A failure may leave any of them as before."""
+
     def names(self) -> Iterable[str]:
         """The keys of all entries."""
 
@@ -126,12 +129,14 @@ class Voter:
     def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
         new = Roster.of(roster)
         if _epoch(seat := self.seat(), new) < new.epoch:
+            changed = {}
             for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
                 known = [x for x in (old, entries.get(key)) if x]
                 own = {"store": new.label} | self._times(old or BLANK_ENTRY, {})
                 if known and (both := merged(known) | own) != old:
-                    self._put(key, both)
+                    changed[key] = both
+            self._documents.put_all(changed)
             kept = {field: seat[field] for field in seat.keys() & _ITS_OWN}
             self._put(SEAT, BLANK_SEAT | kept | {"roster": new, "caught_up": True})
         return True
@@ -150,7 +155,8 @@ class Voter:
     def _note(self, **fields: Any) -> bool:
         if not (seat := self.seat())["caught_up"]:
             raise Refused("this disk has not caught up")
-        self._put(SEAT, seat | fields)
+        if seat | fields != seat:  # A save and a repair may both ask.
+            self._put(SEAT, seat | fields)
         return True
 
     def contents(self) -> Document:
