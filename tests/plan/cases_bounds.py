@@ -542,18 +542,40 @@ def adding_the_transposes_of_a_stack_passes_two_shards():
     assert shards < 1.5, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_write_of_one_chunk_for_each_worker_passes_two_shards():
-    """The bound, for a write in which each chunk takes a part of every shard, and is as large.
-
-    Cause: a chunk must be whole to be encoded, so `_slabs` in driver/data/sinks.py cannot cut it.
-    """
+    """The bound, for a write in which each chunk takes a part of every shard, and is as large."""
     with sk.Mesh(2) as mesh:
         sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), compressors=None)
         base, x = idle(mesh), noise((4000, 4000), ROWS[:1])
         mesh.wait()
         sk.to_zarr(x, "second", chunks=(4000, 2000), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@case("promise", seconds=120, measured=True)
+def a_write_of_huge_chunks_that_are_compressed_passes_two_shards():
+    """The same if each worker keeps its own, has two, or has them all, and for Zarr's shards."""
+    ways = [{"chunks": x} for x in ((4000, 2000), (2000, 4000), (4000, 1000), (4000, 4000))]
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300))
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        for options in (*ways, {"shards": (4000, 2000), "chunks": (200, 200)}):
+            sk.to_zarr(x, "second", overwrite=True, **options)
+            shards = grown(mesh, base) / (x.nbytes / 2)
+            assert shards < 1.6, f"{shards:.2f} shards for {options}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_write_of_one_blosc_chunk_for_each_worker_passes_two_shards():
+    """Cause: Blosc can compress only a whole chunk."""
+    options = {"compressors": zarr.codecs.BloscCodec(cname="lz4")}
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), **options)
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        sk.to_zarr(x, "second", chunks=(4000, 2000), **options)
         shards = grown(mesh, base) / (x.nbytes / 2)
     assert shards < 2, f"{shards:.2f} shards"
 
@@ -757,7 +779,36 @@ def a_limit_just_under_a_cap_on_data_leaves_room_for_code():
         assert sk.ones(4).sum() == 4
 
 
-@known_bug
+@case("promise", seconds=90, measured=True)
+def combining_a_transpose_that_is_split_both_ways_passes_two_shards():
+    """The same, whichever way the result lies, and whatever its dtype."""
+    shape, both = (1000, 7, 1000), (sk.Shard(0), sk.Shard(2))
+    with sk.Mesh((2, 2)) as mesh:
+        for combine in (lambda x: x + x.T, lambda x: x.T - x, lambda x: x / x.T, lambda x: x > x.T):
+            base, x = idle(mesh), sk.random.default_rng(0).integers(1, 99, shape, placements=both)
+            data = x.persist().to_numpy()
+            x = combine(x)
+            mesh.wait()
+            shards = grown(mesh, base) / (data.nbytes / mesh.size)
+            assert shards < 2, f"{shards:.2f} shards"
+            assert np.array_equal(x.to_numpy(), combine(data))
+            del x
+            mesh.stats()  # which frees the spares
+
+
+@case("promise", seconds=180, measured=True)
+def an_all_to_all_that_is_forwarded_at_once_passes_the_floor():
+    """The bound's floor is two of these shards, the largest that go along the mesh's axes."""
+    with sk.Mesh((8, 9)) as mesh:
+        noise((4320, 4320), ROWS).persist()
+        mesh.stats()
+        base, x = idle(mesh), noise((4320, 4320), ROWS).persist()
+        x = x.redistribute(COLUMNS)
+        mesh.wait()
+        peak, shard = grown(mesh, base), x.nbytes / mesh.size
+    assert peak < 3 * shard, f"{peak / MiB:.1f} MiB"
+
+
 @case("promise", seconds=120, measured=True)
 def adding_a_transpose_on_two_by_eight_passes_two_shards():
     """The bound, for blocks that are split both ways and are not square."""

@@ -3,6 +3,7 @@ source goes before its last use. A page that has gone reads as zeros, and raises
 
 import contextlib
 import gc
+import itertools
 import threading
 import time
 from concurrent.futures import CancelledError
@@ -299,3 +300,18 @@ def test_a_transpose_of_short_rows_is_combined_in_place(meshes, monkeypatch, sha
         assert np.array_equal(x.to_numpy(), data / data.T)
     assert np.array_equal(y.to_numpy(), data - data.T)
     assert {step.swaps for found in seen for step in steps(found, CombiningExchange)} == {True}
+
+
+@pytest.mark.parametrize("shape", [(301, 301), (161, 5, 161), (5, 61, 61, 5)], ids=str)
+def test_a_transpose_is_combined_in_place_however_it_is_split(meshes, monkeypatch, shape):
+    mesh, data = meshes((2, 3)), np.random.default_rng(6).integers(1, 10**6, shape)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB, tile=256))
+    options, last = [*map(sk.Shard, range(len(shape))), sk.Replicate()], sk.Shard(len(shape) - 1)
+    for placements in itertools.product(options, repeat=2):
+        for combine in (lambda x: x - x.T, lambda x: x.T / x):
+            x = sk.asarray(data, device=mesh, placements=placements).persist()
+            with watching(mesh) as seen, mesh._program.lock:
+                x = combine(x)
+                assert np.array_equal(x.to_numpy(), combine(data)), placements
+            swaps = [step.swaps for found in seen for step in steps(found, CombiningExchange)]
+            assert swaps == [True] or placements != (S0, last)

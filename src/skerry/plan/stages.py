@@ -185,7 +185,7 @@ class CombiningExchange(Step):
 
     may_forget = trims = True
     is_stack = False  # then a slice of the leading dimensions needs only that slice of the array
-    swaps = False  # each phase reads just the blocks that it makes, and they are written in place
+    mirrored: tuple[int, ...] = ()  # two dimensions that the move swaps, if the rounds follow them
     order: tuple[int, ...] = ()  # of the dimensions, as the rounds take them, if it is not C order
 
     def __post_init__(self) -> None:
@@ -211,11 +211,28 @@ class CombiningExchange(Step):
         paired = in_pairs(old, new, dtype.itemsize, buffer)
         if paired and not (any(maps) or self.is_stack):
             exchange.rounds, exchange.scratch = paired
-            same = tuple(range(len(maps)))
-            is_mirror = self.beside == same == tuple(self.sent[d] for d in self.sent)
-            is_alike = is_mirror and dtype == self.results[0].dtype
-            self.swaps = is_alike and row < _FEW_PAGES * _PAGE and exchange.rounds.phases > 1
+        # A result that lies transposed must be copied, which long rows are better off without.
+        # Without phases, a page of the source waits longer, so more rows count as short.
+        is_short = row * (2 if paired else 1) < _FEW_PAGES * _PAGE
+        may_lie = is_short or self.beside == tuple(range(len(maps)))
+        if may_lie and not (any(maps) or self.is_stack):
+            self.mirrored = self._longest_swapped_pair()
         self.scratch = exchange.scratch
+
+    def _longest_swapped_pair(self) -> tuple[int, ...]:
+        """There is none unless the move is its own inverse, and a result fits in its source."""
+        ((old, _),), ((new, dtype),) = self.exchange.sources, self.exchange.results
+        twins = [self.beside.index(d) for d in self.sent]
+        fits = old.plain and new.plain and dtype.itemsize == self.results[0].dtype.itemsize
+        if not fits or any(twins[twin] != d for d, twin in enumerate(twins)):
+            return ()
+        pairs = [(d, twin) for d, twin in enumerate(twins) if d < twin]
+        return max(pairs, key=lambda pair: min(new.dims[d].longest for d in pair), default=())
+
+    @property
+    def swaps(self) -> bool:
+        """Whether each round reads just the elements that it makes, and so can write in place."""
+        return bool(self.mirrored)
 
     @property
     def name(self) -> str:

@@ -27,7 +27,13 @@ def runner(step: Bundle, worker: Worker) -> Handler:
     if in_rounds and forwarding and isinstance(exchange, Exchange):
         return partial(_in_rounds, exchange, forwarding, worker)
     parts = [(_prepared(part, worker), own) for part, own in zip(step.parts, step.operands)]
-    return lambda shards, _: together(worker, [rounds(shards[own]) for rounds, own in parts])
+
+    def run(shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
+        collectives = [rounds(shards[own]) for rounds, own in parts]
+        shards.clear()  # Each frees its own operands once it has done with them.
+        return together(worker, collectives)
+
+    return run
 
 
 def _in_rounds(

@@ -26,9 +26,16 @@ from skerry.worker.stages.views import halo_pieces
 
 
 class Exchanger:
-    def __init__(self, step: Exchange, worker: Worker, order: tuple[int, ...] = ()) -> None:
-        """Pieces are cut into chunks along their dimensions in that `order`, or else in C order."""
-        self._order = order
+    def __init__(
+        self,
+        step: Exchange,
+        worker: Worker,
+        order: tuple[int, ...] = (),
+        mirrored: tuple[int, ...] = (),
+    ) -> None:
+        """Pieces are cut into chunks alike along two `mirrored` dimensions, or along their
+        dimensions in that `order`, or else in C order."""
+        self._order, self._mirrored = order, mirrored
         self._step, self._worker, self._rank = step, worker, worker.rank
         ((layout, self._dtype),) = step.results
         self._shape = layout.local_shape(worker.rank)
@@ -167,19 +174,13 @@ class Exchanger:
         """Each chunk goes through the kernel, with the same chunk of the array that stays. But for
         a stack, a phase ends before the next begins, as only then are both uses of its blocks over.
         """
-        may_swap = step.swaps and not (spill.mapped or spill.is_taking)
-        if may_swap and (own := memory.reused(shards[0], self._shape, self._dtype)) is not None:
-            return [self._swapping(step, own, scalars)]
         (array,), phases = shards, 1 if step.is_stack else self._step.rounds.phases
         rounds = sorted(range(self._step.rounds.total), key=lambda index: index % phases)
+        may_swap = step.swaps and not (spill.mapped or spill.is_taking)
+        if may_swap and memory.reused(array, array.shape, self._dtype) is not None:
+            return [self._swapping(step, array, scalars, rounds)]
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
-
-        def due(index: int, whole: np.ndarray) -> Iterator[np.ndarray]:
-            for piece in self._incoming:
-                if self._is_due(piece.peer, index):
-                    yield from self._chunk(piece.target.of(whole), index)
-
-        release = None
+        due, release = self._due, None
         if len(rounds) > 1 and memory.is_donated(array):
             reads = [[*self._reads([sent], 0, k), *due(k, beside)] for k in rounds]
             release = Release(array, reads)
@@ -198,28 +199,36 @@ class Exchanger:
         return [out]
 
     def _swapping(
-        self, step: CombiningExchange, array: np.ndarray, scalars: tuple[Any, ...]
+        self,
+        step: CombiningExchange,
+        array: np.ndarray,
+        scalars: tuple[Any, ...],
+        rounds: list[int],
     ) -> np.ndarray:
-        """Pages of short rows could go back only at the end. So a phase's results wait for it to
-        end, and then take the place of its blocks."""
-        rounds, sent = self._step.rounds, array.transpose(step.sent)
+        """A round's results wait for it to end, and then take the place of what it has read."""
+        sent, beside = array.transpose(step.sent), array.transpose(step.beside)
+        out = beside.view(step.results[0].dtype)
 
-        def swap(phase: int) -> None:
-            blocks = [x.target.of(array) for x in self._incoming if self._is_due(x.peer, phase)]
-            made = list(map(self._buffer, blocks))
-            for index in range(phase, rounds.total, rounds.phases):
-                owns, intos = (
-                    [y for x in xs for y in self._chunk(x, index)] for xs in (blocks, made)
-                )
-                for moved, own, into in zip(self._arrivals(index, sent), owns, intos, strict=True):
-                    _combine(step, [own, moved] if step.place else [moved, own], scalars, into)
-            for block, result in zip(blocks, made, strict=True):
-                assign(block, result)
+        def swap(index: int) -> None:
+            chunks = zip(self._arrivals(index, sent), self._due(index, beside), strict=True)
+            made = []
+            for moved, own in chunks:
+                room = self._buffer(moved) if np.may_share_memory(moved, array) else moved
+                made.append(room.view(out.dtype))
+                _combine(step, [own, moved] if step.place else [moved, own], scalars, made[-1])
+            for into, result in zip(self._due(index, out), made, strict=True):
+                assign(into, result)
 
         with memory.recycling():
-            for phase in range(rounds.phases):
-                swap(phase)
-        return array
+            for index in rounds:
+                swap(index)
+        return in_c_order(out) if out.size and is_permuted(out) else out
+
+    def _due(self, index: int, whole: np.ndarray) -> Iterator[np.ndarray]:
+        """The chunks of an array like the result that one round makes."""
+        for piece in self._incoming:
+            if self._is_due(piece.peer, index):
+                yield from self._chunk(piece.target.of(whole), index)
 
     def _arrivals(self, index: int, shard: np.ndarray) -> Iterator[np.ndarray]:
         """Trade one round's chunks, and give each that is for this rank where it lies."""
@@ -326,6 +335,8 @@ class Exchanger:
 
     def _boxes(self, shape: tuple[int, ...], index: int) -> list[Box]:
         rounds = self._step.rounds
+        if self._mirrored:
+            return pieces.corner(shape, self._mirrored, index // rounds.phases, rounds.slices)
         if not self._order:
             return pieces.chunk(shape, index // rounds.phases, rounds.slices)
         turned = tuple(shape[d] for d in self._order)

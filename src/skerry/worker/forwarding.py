@@ -17,6 +17,7 @@ from skerry.plan.forwarding import Forwarding
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
+from skerry.worker.spill import spill
 
 Parcels = dict[int, np.ndarray]  # by place
 _Lot = tuple[int, list[int], list[int]]  # a peer, and the places and sizes of its parcels
@@ -34,10 +35,12 @@ class Hop(NamedTuple):
     def cross(
         self, parcels: Parcels, dtype: np.dtype
     ) -> Generator[tuple[Sequence[Message], Sequence[Message]], None, None]:
-        sends = [(peer, np.concatenate([*map(parcels.pop, own)])) for peer, own, _ in self.sent]
-        parcels.update({k: x.copy() for k, x in parcels.items()})  # so the last hop's room is freed
+        lots = rooms({peer: sum(sizes) for peer, _, sizes in self.sent}, dtype)
+        for peer, places, _ in self.sent:
+            np.concatenate([*map(parcels.pop, places)], axis=None, out=lots[peer])
+        parcels.update({k: x.flatten() for k, x in parcels.items()})  # which frees where they lay
         arrivals = rooms({peer: sum(sizes) for peer, _, sizes in self.received}, dtype)
-        yield sends, list(arrivals.items())
+        yield list(lots.items()), list(arrivals.items())
         for peer, places, sizes in self.received:
             parcels.update(zip(places, _split(arrivals[peer], sizes), strict=True))
 
@@ -49,13 +52,19 @@ def hops(forwarding: Forwarding, rank: int) -> list[Hop]:
     return [Hop.between(held[k], held[k + 1], axis, rank) for k, axis in enumerate(axes)]
 
 
+def in_memory(shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
+    """It never spills. If it can, it takes the pages that a source or a hop has just freed."""
+    allocate = np.empty if spill.is_taking else memory.empty
+    return memory.usage.count(allocate(shape, dtype))
+
+
 def rooms(sizes: dict[int, int], dtype: np.dtype) -> dict[int, np.ndarray]:
-    room = memory.usage.count(np.empty(sum(sizes.values()), dtype))
+    room = in_memory((sum(sizes.values()),), dtype)
     return dict(zip(sizes, _split(room, sizes.values()), strict=True))
 
 
 def joined(parts: list[np.ndarray]) -> np.ndarray:
-    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+    return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=None)
 
 
 class ForwardingExchanger(Exchanger):

@@ -166,7 +166,7 @@ def _slab_exchange(step: SlabExchange, worker: Worker) -> Handler:
 
 @prepare.register
 def _combining_exchange(step: CombiningExchange, worker: Worker) -> Handler:
-    return partial(Exchanger(step.exchange, worker, step.order).combining, step)
+    return partial(Exchanger(step.exchange, worker, step.order, step.mirrored).combining, step)
 
 
 @prepare.register

@@ -1,5 +1,6 @@
 """A small exchange, in which all that one rank has for another is one flat parcel."""
 
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
@@ -8,8 +9,8 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.plan.exchange import Exchange
 from skerry.plan.forwarding import Forwarding
-from skerry.worker import memory, pieces
-from skerry.worker.forwarding import Parcels, hops, joined, rooms
+from skerry.worker import pieces
+from skerry.worker.forwarding import Parcels, hops, in_memory, joined, rooms
 from skerry.worker.lockstep import Rounds
 from skerry.worker.loops import trees
 
@@ -32,28 +33,33 @@ class SmallExchange:
         self._hops = hops(forwarding, rank) if forwarding else []
 
     def rounds(self, shards: list[Any]) -> Rounds:
+        """It empties `shards`, so that a source which is dropped goes at the first hop."""
         parcels = self._wrapped(shards)
+        own = (x.source.of(shards[x.operand]) for x in self._incoming if x.peer == self._rank)
+        kept = [x.copy() if self._hops else x for x in own]
+        shards.clear()
         for hop in self._hops:
             yield from hop.cross(parcels, self._dtype)
         if not self._hops:
             sends, parcels = list(parcels.items()), rooms(self._sizes, self._dtype)
             yield sends, list(parcels.items())
-        return self._unwrapped(parcels, shards)
+        return self._unwrapped(parcels, iter(kept))
 
     def _wrapped(self, shards: list[Any]) -> Parcels:
         by_peer: dict[int, list[np.ndarray]] = {}
         for (operand, *peers), windows in self._outgoing.items():
-            parcel = joined([window.of(shards[operand]).ravel() for window in windows])
+            parcel = joined([window.of(shards[operand]) for window in windows])
+            parcel = parcel if self._hops else parcel.ravel()  # A hop flattens it as it packs.
             for peer in peers:
                 by_peer.setdefault(peer, []).append(parcel)
         return {peer: joined(own) for peer, own in by_peer.items()}
 
-    def _unwrapped(self, parcels: Parcels, shards: list[Any]) -> np.ndarray:
-        out, terms = memory.poisoned(np.empty(self._shape, self._dtype)), []
-        for operand, peer, source, target, term in self._incoming:
+    def _unwrapped(self, parcels: Parcels, kept: Iterator[np.ndarray]) -> np.ndarray:
+        out, terms = in_memory(self._shape, self._dtype), []
+        for _, peer, _, target, term in self._incoming:
             into = target.of(out)
             if peer == self._rank:
-                data = source.of(shards[operand])
+                data = next(kept)
                 data = data.copy() if term else data
             else:
                 parcel = parcels[peer]

@@ -14,7 +14,7 @@ from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.folding import folds
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import Run, flat_boxes, overlap, within
-from skerry.layout.tiles import Box, inside
+from skerry.layout.tiles import Box, extent, inside
 from skerry.plan.exchange import Source
 from skerry.worker.lazy import Lazy, Local
 
@@ -171,6 +171,19 @@ def chunk(shape: tuple[int, ...], index: int, count: int) -> list[Box]:
     strides = [math.prod(shape[d + 1 : depth]) for d in range(depth)]
     boxes = flat_boxes(rows * index // count, rows * (index + 1) // count, strides)
     return [tuple(itertools.starmap(slice, box)) for box in boxes]
+
+
+def corner(shape: tuple[int, ...], pair: tuple[int, ...], index: int, count: int) -> list[Box]:
+    """The boxes of one of `count` near-equal, nested L shapes in a `pair` of a piece's dimensions.
+    The piece that is its transpose has the transposed L."""
+
+    def end(d: int, k: int) -> int:
+        return math.isqrt(shape[d] ** 2 * k // count)
+
+    down, across = (slice(end(d, index), end(d, index + 1)) for d in pair)
+    arms = (down, slice(0, across.stop)), (slice(0, down.start), across)
+    sides = (dict(zip(pair, arm, strict=True)) for arm in arms if all(extent(arm)))
+    return [tuple(x.get(d, slice(0, n)) for d, n in enumerate(shape)) for x in sides]
 
 
 def _source_window(piece: Sequence[Run]) -> Window:

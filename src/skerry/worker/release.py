@@ -1,5 +1,6 @@
 """Handing a source's pages back to the system as an exchange finishes with them."""
 
+import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -9,7 +10,7 @@ from skerry.worker import memory
 from skerry.worker.copying import assign
 
 _MOST_GRAINS = 2**16
-_SLABS = 16
+_SLABS, _PARTS = 16, 4
 
 
 class Release:
@@ -76,19 +77,52 @@ def in_c_order(shard: np.ndarray) -> np.ndarray:
 
     Rounds go in C order, so in transposed data every round may read a little of every page.
     """
-    out = memory.untouched(shard.shape, shard.dtype)
-    memory.use_small_pages(out)
 
     def overlap(d: int) -> float:  # the share held twice: a slab, and the pages that it splits
-        run = min(abs(shard.strides[d]), out.strides[d]) * shard.shape[d]
+        stride = math.prod(shard.shape[d + 1 :]) * shard.itemsize
+        run = min(abs(shard.strides[d]), stride) * shard.shape[d]
         return 1 / min(shard.shape[d], _SLABS) + 2 * memory.PAGE / max(run, 1)
 
     axis = min(range(shard.ndim), key=overlap)
-    count = min(shard.shape[axis], _SLABS)
-    slabs = np.array_split(shard, count, axis)
+    long = [d for d, length in enumerate(shard.shape) if length >= _PARTS]
+    if overlap(axis) < 1 / 2 or not long:
+        return _joined([shard], axis, axis)
+    # Any slab would split most pages of one side. So first the source's own slabs are copied, and
+    # then each of those gives its beginning to a slab of the result.
+    outer = max(long, key=lambda d: abs(shard.strides[d]))
+    slabs, copies = np.array_split(shard, _PARTS, outer), []
     release = Release(shard, [[slab] for slab in slabs])
-    for index, into in enumerate(np.array_split(out, count, axis)):
-        assign(into, slabs[index])
-        memory.usage.adjust(out, into.nbytes)
+    for index, slab in enumerate(slabs):
+        copies.append(_fresh(slab.shape, slab.dtype))
+        _fill(copies[-1], slab)
         release.after_round(index)
+    return _joined(copies, outer, long[0])
+
+
+def _joined(parts: Sequence[np.ndarray], axis: int, along: int) -> np.ndarray:
+    """Their concatenation on `axis`. It is made, and they are released, in slabs `along` one."""
+    shape, ends = list(parts[0].shape), np.cumsum([part.shape[axis] for part in parts])
+    shape[axis] = int(ends[-1])
+    out, sources = _fresh(shape, parts[0].dtype), [_slabs(part, along) for part in parts]
+    targets = [_slabs(place, along) for place in np.split(out, ends[:-1], axis)]
+    releases = [Release(part, [[x] for x in slabs]) for part, slabs in zip(parts, sources)]
+    for index in range(_SLABS):
+        for slabs, intos, release in zip(sources, targets, releases, strict=True):
+            if index < len(slabs):
+                _fill(intos[index], slabs[index])
+                release.after_round(index)
     return out
+
+
+def _slabs(array: np.ndarray, axis: int) -> list[np.ndarray]:
+    return np.array_split(array, min(array.shape[axis], _SLABS), axis)
+
+
+def _fresh(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
+    memory.use_small_pages(out := memory.untouched(shape, dtype))
+    return out
+
+
+def _fill(into: np.ndarray, slab: np.ndarray) -> None:
+    assign(into, slab)
+    memory.usage.adjust(into, into.nbytes)

@@ -209,9 +209,16 @@ def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
 
 
 def _piles_up(parts: Sequence[Unit], whole: Unit) -> bool:
-    """Whether it would store too many temporaries at once. A pass over a file is worth that."""
+    """Whether it would store too many temporaries at once, or hold panels together that were cut
+    to take turns. A pass over a file is worth that."""
     made, *apart = (len(_temporaries(unit, unit.results)) for unit in (whole, *parts))
-    return made > max(*apart, _MOST_WAITING) and not any(x.step.is_file for x in whole.members)
+    panels, *own = (sum(map(_is_moved_panel, unit.inputs)) for unit in (whole, *parts))
+    is_more = made > max(*apart, _MOST_WAITING) or panels > max(own)
+    return is_more and not any(x.step.is_file for x in whole.members)
+
+
+def _is_moved_panel(term: Term) -> bool:
+    return bool(term.exchange and term.exchange.panel and term.exchange.moved)
 
 
 def _loses_alias(parts: Sequence[Unit], whole: Unit) -> bool:

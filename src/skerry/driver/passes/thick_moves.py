@@ -31,7 +31,8 @@ def find(terms: Sequence[Term], policy: Policy) -> list[Term]:
         and step.moved
         and (term.kind is Kind.VIEW or _combiner(term))
         and not (step.onto or step.panel or is_thin(term))
-        and policy.is_worth_releasing(term.nbytes)
+        # A combined move spares a whole shard, where any other spares about half of one.
+        and policy.is_worth_releasing(term.nbytes * (2 if _combiner(term) else 1))
         and not any(x.base.rematerialised for x in term.operands)
         and _is_stored_next(_combiner(term) or term, all(map(_dies, term.operands)))
     ]

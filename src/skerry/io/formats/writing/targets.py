@@ -15,8 +15,8 @@ from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, chunks_in, padded
 from skerry.io.formats.netcdf.extents import Extent
 from skerry.io.formats.netcdf.hdf5_chunks import Encoding, Spool
-from skerry.io.formats.zarr import plain, stores
-from skerry.io.formats.zarr.encodings import encoding_of
+from skerry.io.formats.zarr import plain, stores, streaming
+from skerry.io.formats.zarr.encodings import Strips, encoding_of
 from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
@@ -43,6 +43,14 @@ class Target(ABC):
 
     @abstractmethod
     def write(self, key: Key, block: np.ndarray) -> None: ...
+
+    def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:
+        """If a region's chunks can be written in strips, the shape of the least strip."""
+        return None
+
+    def write_strips(self, corner: Sequence[int], strips: Strips) -> None:
+        """The whole chunk that begins at `corner`."""
+        raise NotImplementedError
 
     def receipt(self) -> Any:
         """Finish this worker's part. It returns what the driver must be told, as plain data."""
@@ -71,6 +79,18 @@ class ZarrTarget(Target):
     def write(self, key: Key, block: np.ndarray) -> None:
         plain.assign(self._array, self._encoding, key, block, self.cores)
         self._array.store.sync(_MOST_UNSYNCED)
+
+    def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:
+        sides = zip(region, self.grain, self._array.shape, strict=True)
+        cuts = any(
+            x.step != 1 or x.start % n or (x.stop % n and x.stop < end) for x, n, end in sides
+        )
+        return streaming.unit_of(self._encoding) if self._encoding and not cuts else None
+
+    def write_strips(self, corner: Sequence[int], strips: Strips) -> None:
+        assert self._encoding
+        index = tuple(start // n for start, n in zip(corner, self.grain, strict=True))
+        streaming.assign(self._array, self._encoding, index, strips)
 
     def receipt(self) -> None:
         self._array.store.sync()

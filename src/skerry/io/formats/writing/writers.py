@@ -1,12 +1,13 @@
 """A worker's part in writing files: its shards, in blocks of whole chunks."""
 
+import contextlib
 import heapq
 import math
 import pickle
 import threading
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -78,32 +79,43 @@ class Order(NamedTuple):
 
 
 def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
-    """The targets advance side by side, so that a file that they are made from is decoded once.
+    """The targets advance side by side, so that a file that they are made from is decoded once."""
+    if (targets := open_all(worker, orders)) is None:
+        return
+    worker.go_on_alone()
+    streams, behind = [], _WriteBehind()
+    for k, target in targets.items():
+        place = orders[k].spec.layout.box(worker.rank)
+        streams.append(_writing(shards[k], place, target, orders[k], behind, len(shards) > 1))
+    with memory.recycling(), behind:
+        for _ in heapq.merge(*streams):
+            worker.cancellation_point()
+    reply(worker, targets)
+
+
+def open_all(worker: Worker, orders: Sequence[Order]) -> dict[int, Target] | None:
+    """The targets that this rank writes to, by their places. None if nothing is to be written.
 
     A rank that has met an error sends zeros to the others, who cannot tell them from data. So no
     rank writes until all have said that their operands are sound, and that they can see the target.
     """
-    rank, streams, behind = worker.rank, [], _WriteBehind()
     targets, cores = dict[int, Target](), threading.Semaphore(worker.cores)
     try:
-        for k, (shard, order) in enumerate(zip(shards, orders, strict=True)):
-            if order.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
-                target = targets[k] = pickle.loads(order.target)
+        for k, ((layout, _), pickled, *_) in enumerate(orders):
+            if layout.is_first_copy(worker.rank) and 0 not in layout.local_shape(worker.rank):
+                target = targets[k] = pickle.loads(pickled)
                 target.cores = cores
                 target.open()
-                place = order.spec.layout.box(rank)
-                streams.append(_writing(shard, place, target, order, behind, len(shards) > 1))
     except MeshError:
         raise
     except Exception:
         all_agree(worker, False)
         raise
-    if all_agree(worker, worker.fault is None and not worker.has_abandoned):
-        worker.go_on_alone()
-        with memory.recycling(), behind:
-            for _ in heapq.merge(*streams):
-                worker.cancellation_point()
-        worker.reply = {k: _reporting(x, x.receipt) for k, x in targets.items()}
+    return targets if all_agree(worker, worker.fault is None and not worker.has_abandoned) else None
+
+
+def reply(worker: Worker, targets: dict[int, Target]) -> None:
+    worker.reply = {k: reporting(x)(x.receipt)() for k, x in targets.items()}
 
 
 def _write_panel(
@@ -202,11 +214,13 @@ class _WriteBehind:
 
 
 def _write(target: Target, key: Box, block: np.ndarray) -> None:
-    _reporting(target, partial(target.write, key, block))
+    with reporting(target):
+        target.write(key, block)
 
 
-def _reporting(target: Target, call: Callable[[], object]) -> object:
+@contextlib.contextmanager
+def reporting(target: Target) -> Iterator[None]:
     try:
-        return call()
+        yield
     except OSError as error:
         raise StoreError(f"{target.location} cannot be written: {error!r}") from None

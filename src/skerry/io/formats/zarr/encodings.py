@@ -1,7 +1,7 @@
 """How a Zarr array's chunks lie in its files, if that is in one of the usual ways."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,10 +10,12 @@ from skerry.io.formats import codecs
 from skerry.io.formats.base import Part, chunks_in, padded
 from skerry.io.formats.codecs import Codec
 from skerry.io.store.format.shards import CHECKSUM, Bytes
-from skerry.layout.tiles import whole
+from skerry.layout.tiles import Box, relative, whole
 
 ABSENT = 2**64 - 1  # in a shard's index, for a chunk that has only the fill value
 _SHUFFLES = {"noshuffle": 0, "shuffle": 1, "bitshuffle": 2}
+# Boxes that cover a file in C order, each with the part of it that lies within the array.
+Strips = Iterable[tuple[Box, np.ndarray]]
 
 
 class Encoding(NamedTuple):
@@ -35,17 +37,23 @@ class Encoding(NamedTuple):
 
     def encode(self, block: np.ndarray, keeps_fill: bool) -> Bytes | None:
         """A whole file, from the part of it that lies within the array. None if it is not to be."""
-        pieces, index, end = [], np.full((*self.grid, 2), ABSENT, "<u8"), 0
-        for place, _, box in chunks_in(whole(block.shape), self.grain):
-            chunk = np.ascontiguousarray(block[box], self.fill.dtype)
-            if keeps_fill or not self._is_fill(chunk.reshape(-1)):
-                pieces.append(codecs.encode(self.pipeline, padded(chunk, self.grain, self.fill)))
-                if not self.grid:
-                    return pieces[0]
-                index[place], end = (end, len(pieces[-1])), end + len(pieces[-1])
-        return b"".join([*pieces, codecs.encode(self.index_pipeline, index)]) if pieces else None
+        pieces = list(self.pieces([(whole(block.shape), block)], keeps_fill))
+        return b"".join(pieces) if len(pieces) > 1 else next(iter(pieces), None)
 
-    def _is_fill(self, flat: np.ndarray) -> bool:
+    def pieces(self, strips: Strips, keeps_fill: bool) -> Iterator[Bytes]:
+        """A file's chunks and then any index, given strips that are made of whole chunks."""
+        index, end = np.full((*self.grid, 2), ABSENT, "<u8"), 0
+        for strip, block in strips:
+            for place, _, box in chunks_in(strip, self.grain):
+                chunk = np.ascontiguousarray(block[relative(box, strip)], self.fill.dtype)
+                if chunk.size and (keeps_fill or not self.is_fill(chunk.reshape(-1))):
+                    piece = codecs.encode(self.pipeline, padded(chunk, self.grain, self.fill))
+                    index[place if self.grid else ()], end = (end, len(piece)), end + len(piece)
+                    yield piece
+        if end and self.grid:
+            yield codecs.encode(self.index_pipeline, index)
+
+    def is_fill(self, flat: np.ndarray) -> bool:
         """Any NaN stands for another, but a zero keeps its sign. A sample settles most chunks."""
 
         def matches(elements: np.ndarray) -> bool:

@@ -15,7 +15,7 @@ from collections.abc import (
     Mapping,
 )
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, BinaryIO
 
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import (
@@ -93,11 +93,11 @@ class Disk(Tree):
 
         def write(key: str) -> None:
             above, name = posixpath.split(key[len(common) + 1 :])
-            with _opened_within(top, above, make=True, follows=False) as folder:
-                partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
-                with open(partial, "xb") as file:
-                    file.write(files[key])
-                os.replace(partial, name, dst_dir_fd=folder)
+            with (
+                _opened_within(top, above, make=True, follows=False) as folder,
+                named_when_whole(folder, name) as file,
+            ):
+                file.write(files[key])
 
         with self.opened(common, make=True) as top:
             if not is_local(top):
@@ -258,6 +258,15 @@ def closed_folder_in(top: int) -> str | None:
 
 def sync_folders(top: int, names: Iterable[str]) -> None:
     in_threads(lambda name: folders.sync_path(name or ".", top), names)
+
+
+@contextlib.contextmanager
+def named_when_whole(folder: int, name: str) -> Iterator[BinaryIO]:
+    """Open a new file, which takes `name` in `folder` if the block ends with no error."""
+    partial = folders.path_of(folder, f"{name}.{secrets.token_hex(8)}.partial")
+    with open(partial, "xb") as file:
+        yield file
+    os.replace(partial, name, dst_dir_fd=folder)
 
 
 def _opened_within(top: int, folder: str, make: bool = False, follows: bool = True) -> closing:

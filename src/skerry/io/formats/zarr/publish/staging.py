@@ -6,14 +6,15 @@ there, so one that is slow, or wakes after it was given up, can spoil nothing.
 
 import asyncio
 import contextlib
+import io
 import itertools
 import posixpath
 import re
 import time
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, BinaryIO
 
 import numpy as np
 import zarr
@@ -24,7 +25,7 @@ from skerry.io.formats.base import span
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
 from skerry.io.formats.zarr import filters, stores
-from skerry.io.formats.zarr.publish.disk_tree import Disk
+from skerry.io.formats.zarr.publish.disk_tree import Disk, named_when_whole
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
 from skerry.units import MiB
@@ -97,6 +98,24 @@ class SyncedStore(RevalidatingStore):
         Disk(self._store, self._root).write_unsynced(plain)
         self._unsynced.extend([join(self._root, key) for key in plain])
         in_threads(by_zarr, (key for key, x in files.items() if x is None))
+
+    def put_stream(self, key: str, fill: Callable[[BinaryIO], bool]) -> None:
+        """As `put_all`, for one key. `fill` writes its bytes, and says whether it is to exist.
+        Any store but a plain folder must be given them all at once."""
+        if not (self._root and type(self._store) is LocalStore):
+            held = io.BytesIO()
+            self.put_all({key: held.getbuffer() if fill(held) else None})
+            return
+        above, name = posixpath.split(place := self._place_of(key))
+        with (
+            Disk(self._store, self._root).opened(above, make=True) as folder,
+            named_when_whole(folder, name) as file,
+        ):
+            is_kept = fill(file)
+        if is_kept:
+            self._unsynced.append(join(self._root, place))
+        else:
+            self.put_all({key: None})
 
     def _place_of(self, key: str) -> str:
         return key
