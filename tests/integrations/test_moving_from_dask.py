@@ -30,7 +30,12 @@ def test_a_mask_is_refused_unless_it_masks_nothing(mesh, way):
     x = dask.array.arange(6.0, chunks=2)
     with pytest.raises((TypeError, sk.StoreError), match="a mask would be lost"):
         WAYS[way](dask.array.ma.masked_greater(x, 4)).to_numpy()
-    assert WAYS[way](dask.array.ma.masked_greater(x, 9)).sum() == 15
+    nothing_masked = dask.array.ma.masked_greater(x, 9)
+    if way in ("in an operand's list", "as a filling", "as an operand"):
+        with pytest.raises(TypeError, match="cannot be an operand"):
+            WAYS[way](nothing_masked)
+    else:
+        assert WAYS[way](nothing_masked).sum() == 15
 
 
 @pytest.mark.parametrize(("factor", "declared"), [(0.5, "i8"), (100, "i1"), (-1, "u8"), (1, "?")])
