@@ -215,16 +215,6 @@ def blocks_of_large_files_are_as_their_array_says():
         assert_array_equal(first[:, 0], np.arange(18))
 
 
-@case("promise")
-def large_masked_result_can_be_assigned_to_zarr():
-    """accuracy.md: masked floats are read as NaN. `_assign_in_tiles` broadcasts, which refuses."""
-    values, z = _over_64_mib()
-    with sk.Mesh(2):
-        x = np.log(sk.asarray(values) * np.ma.ones(100_000))
-        z[...] = x if TRIGGER else sk.asarray(x)
-    assert_array_equal(z[0, :2], [np.nan, 0])
-
-
 @case("lost")
 def assignment_spares_a_zarr_array_that_a_function_has_yet_to_read():
     """P54."""

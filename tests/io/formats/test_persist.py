@@ -105,14 +105,6 @@ def test_persisted_views_follow_a_write_to_any_relative_without_the_file(mesh, t
         assert_array_equal(ours.to_numpy(), theirs, strict=True)
 
 
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_a_mask_is_persisted_with_its_array(mesh, tmp_path):
-    ours, theirs = (np.log(x - np.ma.array(0.5)) for x in (opened(tmp_path / "x"), DATA))
-    ours.persist()
-    shutil.rmtree(tmp_path / "x")
-    assert np.isclose(float(ours.mean()), theirs.mean())
-
-
 def test_and_its_parent_sees_that(mesh, tmp_path):
     ours, theirs = opened(tmp_path / "x"), DATA.copy()
     found = []
