@@ -36,3 +36,7 @@ Such a division or power waits for the workers.
 ## Tests
 
 `tests/api/cases_numpys_ways.py`: `dividing_by_a_masked_array_with_nothing_masked_gives_infinities`, `our_own_divide_does_not_drop_the_mask_of_a_division_by_zero` and `a_data_array_with_land_can_be_divided_by_a_variable_of_netcdf4s`. The siblings are in `tests/api/test_numpys_ways.py`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

@@ -19,3 +19,7 @@ The result now [carries its mask](product-with-a-masked-array-is-plain.md).
 ## Tests
 
 `tests/api/cases_numpys_ways.py`: `a_division_that_skips_a_masked_arrays_zeros_is_refused`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

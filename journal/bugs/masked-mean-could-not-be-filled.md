@@ -25,3 +25,7 @@ None.
 ## Tests
 
 In `tests/api/cases_masks_and_byte_order.py`: `a_mean_over_land_may_be_filled_with_nan`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

@@ -24,3 +24,7 @@ A byte for each element, where an operand holds a mask of False.
 
 In `tests/api/cases_masked.py`: `a_mean_with_gaps_of_a_product_with_an_area_can_be_used`, `results_that_are_always_plain_in_numpy_can_be_divided_and_logged`
 and `the_gaps_of_a_quotient_can_be_filled_and_its_shape_copied`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

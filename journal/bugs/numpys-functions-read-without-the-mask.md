@@ -1,6 +1,6 @@
 # `np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester of the latest fixes.
 
@@ -25,7 +25,11 @@ Such a read also fetches the mask.
 
 In `tests/api/cases_masks_and_byte_order.py`: `numpys_own_functions_skip_what_a_quotient_masks`. Also `tests/api/test_masked.py`.
 
-## Still failing
+## What was still failing
 
 `asanyarray_masks_the_land_in_a_mean_of_a_masked_product`. Whether NumPy masks the NaN of a mean or a variance along an axis depends on whether it happens to hold an array for the mask.
 So such a result is read as a plain array. `np.ma.median` of it raises with advice. `np.asanyarray` cannot, since NumPy asks us just the same for `np.asarray`, which is right.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

@@ -30,3 +30,7 @@ A mask takes a byte for each element. A division no longer waits, but an operati
 ## Tests
 
 `tests/api/cases_numpys_ways.py`: `a_product_with_a_masked_array_does_not_mask_later_steps`. The siblings are in `tests/api/test_masked.py`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

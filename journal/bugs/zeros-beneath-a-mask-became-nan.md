@@ -25,3 +25,7 @@ One more test for NaN in each such step.
 ## Tests
 
 In `tests/api/cases_masks_and_byte_order.py`: `zeros_from_nan_to_num_stay_zeros_through_a_cast`, `statistics_that_omit_nan_skip_masked_numbers_too`.
+
+## Since then
+
+Masks are no longer tracked: [a masked array is refused as an operand](../masks.md), so this cannot arise. The tests of what was tracked have gone, and `tests/api/test_masked.py` holds the refusal.

@@ -1,4 +1,4 @@
-"""Our arrays beside those of pandas, Dask and `np.ma`, and times in the other byte order."""
+"""Our arrays beside those of pandas and Dask, and times in the other byte order."""
 
 import dask.array as da
 import numpy as np
@@ -61,80 +61,6 @@ def first_of_an_empty_day_of_integers_is_a_gap():
                 expected = np.array([end, np.nan, 3], wide)
                 np.testing.assert_array_equal(ends.values, expected, strict=True)
             assert x.resample(t="2D").first().dtype == dtype
-
-
-@case("wrong")
-def xarray_widens_integers_that_have_met_a_masked_array():
-    """P8. It does so even if there is no mask, so that a later product does not wrap round."""
-    with sk.Mesh(1):
-        x = xr.DataArray(XP.asarray(np.array([100, 200], "i2")) * np.ma.array([2, 3], "i2"))
-        assert (x.dtype, (x * x).values.tolist()) == ("f4", [40_000, 360_000])
-
-
-@known_bug
-@case("wrong")
-def xarray_widens_masked_truths_and_running_totals():
-    with sk.Mesh(1):
-        x = XP.arange(2) * np.ma.array([2, 3])
-        assert [xr.DataArray(y).dtype for y in (x > 1, x.cumsum())] == ["f8", "f8"]
-
-
-@known_bug
-@case("promise")
-def land_can_be_assigned_after_a_division_by_a_masked_array():
-    """As at 444eece. NumPy unmasks what it assigns, unless the key is itself a masked array."""
-    sst = np.random.default_rng(0).normal(15, 3, (4, 5, 6))
-    sst[:, 2, 3:] = sst[1, 0, 0] = np.nan
-    dx = (np.ma.array if TRIGGER else np.array)(np.full((5, 6), 2.0))
-
-    def run(line, x):
-        g = x / dx
-        twice = g * 2
-        exec(line, {"np": np, "g": g, "x": x})
-        read = [np.ma.asanyarray(np.asanyarray(y)) for y in (g, g.sum(0), g.mean(0), twice)]
-        zeroed = [np.array(g), np.array(g.sum(0))] if "isnan" in line else []
-        return [*(y.filled(np.nan) for y in read), *zeroed]
-
-    with sk.Mesh(2):
-        for line in "g[np.isnan(g)] = 0", "g[g > 8] = 8":
-            for got, want in zip(run(line, sk.asarray(sst)), run(line, sst), strict=True):
-                np.testing.assert_allclose(got, want, err_msg=line)
-
-
-@known_bug
-@case("promise")
-def land_can_be_assigned_in_a_mean_and_through_a_key_from_netcdf4():
-    sst = np.random.default_rng(0).normal(15, 3, (4, 5, 6))
-    sst[:, 2, 3:] = np.nan
-    read = np.ma.array if TRIGGER else np.array
-    dx, depth = read(np.full((5, 6), 2.0)), read(np.nan_to_num(sst[0]))
-
-    def run(line, x):
-        exec(line, names := {"np": np, "x": x, "dx": dx, "depth": depth})
-        return np.array(names["g"])
-
-    refused = []
-    with sk.Mesh(2):
-        for line in (
-            "g = (x / dx).mean(0); g[np.isnan(g)] = 0",
-            "g = (x * dx).std(0); g[np.isnan(x[0])] = 0",
-            "g = x[0] / dx; g[depth < 1] = 0",
-        ):
-            try:
-                np.testing.assert_allclose(run(line, sk.asarray(sst)), run(line, sst))
-            except TypeError:
-                refused.append(line)
-    assert not refused, refused
-
-
-@known_bug
-@case("wrong")
-def spread_of_a_masked_column_with_nan_is_not_numpys_zero():
-    """P8. NumPy masks the mean, and so every deviation from it, and then unmasks their sum."""
-    values, area = np.array([[np.nan, 1], [3, 2]]), np.ma.array([1.0, 2], mask=False)
-    with sk.Mesh(1):
-        ours, theirs = (np.asarray((x * area).std(0)) for x in (XP.asarray(values), values))
-    np.testing.assert_array_equal(ours, theirs)
 
 
 @known_bug

@@ -1,4 +1,4 @@
-"""Big-endian dtypes, masks and persisted views, after their fixes."""
+"""Big-endian dtypes and persisted views, after their fixes."""
 
 import contextlib
 import shutil
@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.io.formats.cases_persisted_views import _file, _lose_a_worker
+from tests.io.formats.cases_persisted_views import _file
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 warnings.simplefilter("ignore")
@@ -17,25 +17,14 @@ DATA = np.arange(1.0, 13).reshape(4, 3)
 ASKED = ">f4" if TRIGGER else "f4"
 
 
-def _with_other_bytes(lines, **names):
+def _with_other_bytes(lines):
     def run(line, xp):
-        scope = {"np": np, "xr": xr, "xp": xp, "ASKED": ASKED, **names}
+        scope = {"np": np, "xr": xr, "xp": xp, "ASKED": ASKED}
         scope |= {"x": xp.asarray(DATA.copy()), "big": xp.asarray(DATA.astype(ASKED))}
         return np.asarray(eval(line, scope)).tobytes()
 
     with sk.Mesh(1):
         return [line for line in lines if run(line, sk) != run(line, np)]
-
-
-@case("wrong")
-def a_quotient_by_netcdf4s_area_that_is_cast_last_to_big_endian_is_written_so():
-    """P1, and accuracy.md: "So cast last, before `tofile`". The bytes are little-endian.
-
-    Cause: `masked._of_one` passes the cast through `_filled`, whose `np.where` is native.
-    """
-    lines = ["(x / area).astype(ASKED)", "np.sqrt(x * area).astype(ASKED)"]
-    wrong = _with_other_bytes(lines, area=np.ma.array([2.0, 4, 8]))
-    assert not wrong, wrong
 
 
 @case("wrong")
@@ -69,70 +58,6 @@ def a_reduction_of_big_endian_data_may_go_to_a_big_endian_out():
         *("big.cumsum(0, dtype=big.dtype)", "np.trace(big, dtype=big.dtype)"),
     ]
     assert not _with_other_bytes([f"{line} + 0" for line in lines])
-
-
-def _cleaned(xp):
-    """A flux with NaN on land, divided by an area as netCDF4 reads it, and then zero on land."""
-    flux = xp.asarray(np.where(DATA % 5 == 0, np.nan, DATA**2))
-    return np.nan_to_num(flux / (np.ma.array if TRIGGER else np.array)([2.0, 4, 8]))
-
-
-@case("wrong")
-def zeros_from_nan_to_num_stay_zeros_through_a_cast():
-    """P1. Right at 444eece. NumPy's elements are 0 on land, and ours are NaN again, in silence.
-
-    Cause: `masked._filled` puts NaN back beneath the mask that `nan_to_num` kept.
-    """
-    with sk.Mesh(1):
-        for line in ("y.astype('f4')", "y.clip(0, 9)", "y * 2"):
-            got, want = (np.asarray(eval(line, {"y": _cleaned(xp)})) for xp in (sk, np))
-            assert np.array_equal(got, want), (line, got)
-
-
-@case("wrong")
-def statistics_that_omit_nan_skip_masked_numbers_too():
-    """P1. SciPy leaves out what is masked, and ours counts it as zeros. Cause: `_tables.handled`
-    takes it that NaN lies beneath every mask, which `nan_to_num` no longer leaves there."""
-    import scipy.stats
-
-    from skerry.scipy import stats
-
-    with sk.Mesh(1):
-        try:
-            got = np.asarray(stats.skew(_cleaned(sk), 0, nan_policy="omit"))
-        except TypeError:
-            return
-        want = scipy.stats.skew(_cleaned(np), 0, nan_policy="omit")
-        assert np.allclose(got, want), (got, want)
-
-
-@case("promise")
-def a_mean_over_land_may_be_filled_with_nan():
-    """P1. Right at 444eece. Now it is refused, with advice to call `filled`, though the answer is
-    the same whether NumPy's is masked or not. Cause: `Masked.filled` refuses every `_Unsure`."""
-
-    def work(xp):
-        area = np.ma.array([2.0, 4, 8], mask=False) if TRIGGER else np.array([2.0, 4, 8])
-        heat = xp.asarray(DATA * [1, np.nan, 1]) * area
-        # With an array for a mask, NumPy's own deviation of NaN is 0.
-        bare = xp.asarray(DATA * [1, np.nan, 1]) * (np.ma.array(area.data) if TRIGGER else area)
-        return [np.asarray(np.ma.filled(x, np.nan)) for x in (heat.mean(0), bare.std(0))]
-
-    with sk.Mesh(1):
-        assert np.allclose(work(sk), work(np), equal_nan=True)
-
-
-@case("lost")
-def a_quotient_by_netcdf4s_area_that_replaced_its_source_is_recovered():
-    """P14, P55. Right at 444eece. Cause: `files._replace` persists the elements but not the mask,
-    as `to_zarr` is in `masked._DROPPING`. A recovery reads the replaced source for the mask."""
-    data, area = _file(), (np.ma.array if TRIGGER else np.array)(np.arange(1.0, 1001))
-    with sk.Mesh(2, on_failure="recover") as mesh:
-        x = sk.open_zarr("source") / area
-        sk.to_zarr(x, "source", overwrite=True)
-        mesh.wait()
-        _lose_a_worker(mesh)
-        assert np.allclose(x.sum(0).to_numpy(), (data / area).sum(0))
 
 
 @known_bug
@@ -176,31 +101,6 @@ def an_opened_file_whose_save_a_rerun_skipped_outlives_that_file():
                 raise SystemExit
             shutil.rmtree("source")
             assert np.array_equal(x.to_numpy(), data)
-
-
-@case("wrong")
-def numpys_own_functions_skip_what_a_quotient_masks():
-    """P1. They read the elements without their mask, and so give NaN."""
-    uses = {
-        "median": np.ma.median,
-        "asanyarray": lambda y: np.asanyarray(y).mean(),
-        "vectorize": lambda y: np.vectorize(lambda v: v + 1)(y).mean(),
-    }
-    area = np.ma.array([2.0, 0 if TRIGGER else 4, 8])
-    with sk.Mesh(1):
-        found = {name: float(use(sk.asarray(DATA) / area)) for name, use in uses.items()}
-    wrong = {name: x for name, x in found.items() if not np.isclose(x, uses[name](DATA / area))}
-    assert not wrong, wrong
-
-
-@known_bug
-@case("wrong")
-def asanyarray_masks_the_land_in_a_mean_of_a_masked_product():
-    """P1. NumPy's mean masks its NaN. Cause: ours is `_Unsure`, and is read as a plain array."""
-    data, area = DATA * [1, np.nan if TRIGGER else 1, 1], np.ma.array([2.0, 4, 8], mask=False)
-    with sk.Mesh(1):
-        got, want = (np.asanyarray((xp.asarray(data) * area).mean(0)).sum() for xp in (sk, np))
-    assert np.isclose(got, want), (got, want)
 
 
 if __name__ == "__main__":

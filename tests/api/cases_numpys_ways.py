@@ -1,7 +1,6 @@
 """Writes, views and other packages' operands, with the default thresholds and the public API."""
 
 import contextlib
-import operator
 import warnings
 
 import numpy as np
@@ -245,22 +244,6 @@ def some_ufuncs_refuse_dtype_where_and_reduceat():
         assert not (errors := refused(calls)), errors
 
 
-@case("promise")
-def a_data_array_with_land_can_be_divided_by_a_variable_of_netcdf4s():
-    """P41. Plain use: `heat / nc["area"][:]`, where nothing is masked and `heat` is NaN on land.
-
-    Expected: xarray's answer on NumPy, which has NaN there and no mask, as at 444eece.
-    Got: `TypeError`.
-
-    Cause: api/masked.py `check_operator` refuses even a NaN that was NaN in the operand.
-    """
-    heat, area = np.array([1, np.nan if TRIGGER else 2, 3]), np.ma.array([2.0, 2, 4], mask=False)
-    with sk.Mesh(1):
-        for apply in operator.truediv, operator.floordiv, operator.pow:
-            found = apply(xr.DataArray(sk.asarray(heat)), area)
-            np.testing.assert_array_equal(found.values, apply(xr.DataArray(heat), area).values)
-
-
 @case("wrong")
 def our_own_divide_does_not_drop_the_mask_of_a_division_by_zero():
     """P154, and accuracy.md: such a division "raises if NumPy would mask any of it".
@@ -285,15 +268,6 @@ def a_product_with_a_masked_array_does_not_mask_later_steps():
     with sk.Mesh(1), contextlib.suppress(TypeError):
         found = float(np.log(sk.ones(3) * areas).mean())
         assert np.isclose(found, np.log(np.ones(3) * areas).mean()), found
-
-
-@case("promise")
-def a_division_that_skips_a_masked_arrays_zeros_is_refused():
-    """P1. Expected: NumPy's quotients at the chosen places, as at 444eece. Got: `TypeError`."""
-    depths = np.ma.array([2.0, 0 if TRIGGER else 2, 2], mask=False)
-    with sk.Mesh(1):
-        found = np.divide(sk.ones(3), depths, where=depths.data != 0, out=None)
-        assert found[::2].to_numpy().tolist() == [0.5, 0.5]
 
 
 if __name__ == "__main__":

@@ -31,7 +31,6 @@ def run(line, xp):
 
 def check(line):
     found, expected = np.asarray(run(line, sk)), run(line, np)
-    assert not np.ma.is_masked(expected)
     is_inexact = found.dtype.kind in "fc"
     compare = np.testing.assert_allclose if is_inexact else np.testing.assert_array_equal
     compare(found, np.asarray(expected), strict=True)
@@ -59,48 +58,12 @@ def test_what_is_built_on_the_evaluators(mesh):
 
 
 @pytest.mark.parametrize(
-    "line",
-    [
-        *("x / ma([0, 1, 2])", "x // ma([0, 1, 2])", "k % ma([0, 1, 2, 3])", "x / ma(0.0)"),
-        *("k // ma([0, 1, 2, 3])", "x ** ma([0.5] * 3)", "gaps / ma([1, 2, 3, 4])"),
-        *("np.divide(ma([1, 2, 3]), x - 4)", "np.fmod(x, ma([0, 1, 2]))"),
-        *(f"xp.{name}(x, ma([0, 1, 2]))" for name in ("divide", "floor_divide", "mod", "fmod")),
-        "np.divide(x, ma([0, 1, 2]), where=[False, True, True], out=None)",
-    ],
-)
-def test_a_result_is_masked_where_numpys_is(mesh, line):
-    with np.errstate(all="ignore"):
-        assert np.ma.is_masked(expected := run(line, np))
-    found = run(line, sk)
-    assert np.array_equal(np.ma.getmaskarray(found), expected.mask)
-    with pytest.raises(TypeError, match="mask would be lost"):
-        np.cumsum(found)
-
-
-@pytest.mark.parametrize(
-    "line", ["xp.asarray({})", "xp.array([{}])", "x + {}", "x[None].__setitem__(..., {})"]
+    "line", ["xp.asarray({})", "xp.array([{}])", "x[None].__setitem__(..., {})"]
 )
 def test_the_masks_in_a_list_of_maps_are_not_dropped(mesh, line):
     run(line.format("[ma([1, 2, 3])]"), sk)
     with pytest.raises(TypeError, match="mask would be lost"):
         run(line.format("[ma([1, 2, 3], mask=[0, 1, 0])]"), sk)
-
-
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-@pytest.mark.parametrize(
-    "line",
-    [
-        *("x / ma([3, 1, 2])", "x * ma([0, 1, 2])", "x ** ma([0, 1, 2])", "k // ma([1, 2, 3, 4])"),
-        *("np.divide(gaps, ma([1, 2, 3, 4]))", "x.__itruediv__(ma([0, 1, 2]))"),
-        *("xp.divide(gaps, ma([1, 2, 3, 4]))", "xp.divide(x, ma([0, 1, 2]), out=x)"),
-        "np.divide(x, ma([0, 1, 2]), where=[False, True, True], out=xp.zeros(3))",
-        *(f"xr.DataArray(gaps) {sign} ma([0, 1, 2, 3])" for sign in ("/", "//", "**")),
-        "xr.Variable('x', x - 4).__rtruediv__(ma([1, 2, 3]))",
-        "xr.DataArray(x.astype('f4')) ** ma([0.5] * 3, 'f4')",
-    ],
-)
-def test_a_masked_array_that_masks_nothing_is_a_plain_one(mesh, line):
-    check(line)
 
 
 @pytest.mark.parametrize(

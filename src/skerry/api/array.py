@@ -22,7 +22,7 @@ from skerry.api import chunks as labels
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
-from skerry.api.wrappers import PLAIN
+from skerry.api.wrappers import PLAIN, refuse_masks
 from skerry.driver import operations, powers
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
@@ -350,7 +350,10 @@ else:
 
 def as_array(x: Any) -> Array:
     """An operand as one of our arrays. Only inside an @operation."""
-    return x if isinstance(x, Array) else Array(value_of(x))
+    if isinstance(x, Array):
+        return x
+    refuse_masks([x])
+    return Array(value_of(x))
 
 
 def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: Any = ()) -> Array:
