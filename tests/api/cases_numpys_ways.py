@@ -8,7 +8,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 warnings.simplefilter("ignore")
 
@@ -166,23 +166,6 @@ def a_write_to_asarray_in_fortran_order_is_lost():
         except ValueError:
             return
         assert x.to_numpy().all(), "the write neither raised nor showed"
-
-
-@known_bug
-@case("wrong")
-def a_long_double_scalar_is_rounded_as_it_enters_a_numpy_array():
-    """P12: movement is NumPy's, bit for bit.
-
-    Rare: `totals[k] = x.sum(dtype=np.longdouble)`, as in a check of conservation, or
-    `np.array([total])`. The result is a long double that has been rounded to a double.
-
-    Cause: NumPy stores a foreign scalar through `__float__` (api/array.py). The control reads it
-    with `to_numpy()`.
-    """
-    with sk.Mesh(2):
-        total, totals = sk.asarray([1.0, 2.0**-60]).sum(dtype=np.longdouble), np.zeros(1, "g")
-        totals[0] = total if TRIGGER else total.to_numpy()
-    assert totals[0] - 1 == 2.0**-60, f"1 + {totals[0] - 1}"
 
 
 def refused(calls):

@@ -239,11 +239,11 @@ class Array(Handle, Methods):
             raise ValueError("can only convert an array of size 1 to a Python scalar")
         return self.to_numpy().item()
 
-    def _scalar(self) -> np.ndarray:
+    def _scalar(self, as_double: bool = False) -> np.ndarray:
         if self.ndim:
             raise TypeError("only 0-dimensional arrays can be converted to Python scalars")
         try:
-            return self.to_numpy()
+            return _unrounded(self.to_numpy()) if as_double else self.to_numpy()
         except BaseException as error:
             _keep_from_numpys_conversions(error)
             raise
@@ -265,10 +265,10 @@ class Array(Handle, Methods):
         return int(self._scalar())
 
     def __float__(self) -> float:
-        return float(self._scalar())
+        return float(self._scalar(as_double=True))
 
     def __complex__(self) -> complex:
-        return complex(self._scalar())
+        return complex(self._scalar(as_double=True))
 
     def __index__(self) -> int:
         if self.dtype.kind not in "iu":
@@ -423,6 +423,18 @@ def refuse_overflow(new: Any, dtype: np.dtype) -> None:
     is_scalar = isinstance(new, Array) and new._is_scalar
     if is_scalar and dtype.kind == "i" and not np.can_cast(new.dtype, dtype):
         _refuse_overflow(new, dtype)
+
+
+def _unrounded(scalar: np.ndarray) -> np.ndarray:
+    """`scalar`, unless it is a long double that a double cannot hold. NumPy stores our scalars by
+    `float` and `complex`, even into an array of long doubles, and those cannot tell who asks."""
+    parts = (scalar.real, scalar.imag) if scalar.dtype.char in "gG" else ()
+    if any(float(x) != x and not np.isnan(x) for x in parts):
+        raise TypeError(
+            "this long double would be rounded to a double. Use x.to_numpy() to keep every bit, or "
+            "x.astype(float) or x.astype(complex) to round it on purpose"
+        )
+    return scalar
 
 
 def _is_assigning(frame: FrameType) -> bool:
