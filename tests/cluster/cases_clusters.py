@@ -172,7 +172,7 @@ def collectives_in_the_order_of_a_set_are_mixed_up_between_machines():
 
     def totals(comm):
         own = {name: 10.0**k for k, name in enumerate(names)}
-        total = {name: comm.all_reduce(own[name]) for name in set(own) - {"mask"}}
+        total = {name: comm.all_reduce(own[name], name=name) for name in set(own) - {"mask"}}
         return np.array([[total[name] for name in names]])
 
     for count in 1, 2:
@@ -206,7 +206,6 @@ def rank_that_swaps_two_like_collectives_is_refused():
 
 @case("promise", seconds=60)
 def ranks_may_take_turns_at_lines_with_two_collectives_each():
-    """Cause: the two calls with zeros have the same words, and so pass for one."""
     import numpy as np
 
     import skerry as sk
@@ -214,10 +213,11 @@ def ranks_may_take_turns_at_lines_with_two_collectives_each():
     def mean(comm):
         total, count, zeros = np.full(1, 6.0), np.full(1, 2.0), np.zeros(1)
         for root in (0, 1):
+            above, below = (root, "total"), (root, "count")
             if comm.rank == root:
-                found = comm.all_reduce(total) / comm.all_reduce(count)
+                found = comm.all_reduce(total, name=above) / comm.all_reduce(count, name=below)
             else:
-                found = comm.all_reduce(zeros) / comm.all_reduce(zeros)
+                found = comm.all_reduce(zeros, name=above) / comm.all_reduce(zeros, name=below)
         return found
 
     with sk.Mesh(2):
