@@ -11,7 +11,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.mishaps import (
     noise,
 )
@@ -118,17 +118,9 @@ def older_kernel_misses_a_file_in_c_beside_one_in_python():
     assert_of_one_table(look_up, lambda: Path("table.txt").write_text("3"))
 
 
-@known_bug
 @case("wrong")
 def collectives_in_a_loop_are_swapped_with_no_error():
-    """K22. Two ranks go through one loop in different orders, and a mean of hundreds is 1.
-
-    P10. It takes a mistake in the user's function, of just the kind that P10 is about. Expected:
-    100, or `MeshError`. local-map.md admits it, and no check can see every such swap.
-
-    Cause: worker/spmd/collective_check.py knows a call by its lines, and not by the loop's
-    variable.
-    """
+    """P10. Ranks go through one loop in different orders. Expected: 100, or `MeshError`."""
 
     def mean(comm, shard):
         parts = {"total": shard.sum(keepdims=True), "count": np.array([float(shard.size)])}
