@@ -1,6 +1,6 @@
 # Collectives that are swapped within a loop go unnoticed
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester.
 
@@ -14,9 +14,13 @@ The calls have the same line, shape and dtype, and differ only in their data.
 
 ## What has been tried
 
-Nothing was built, as no check can tell. A right program makes just these calls when its ranks mean to add unlike terms, as in a ring where each begins with its own part. To compare the loop's variable would refuse that one.
+At first nothing was built, as no check can tell without names. A right program makes just these calls when its ranks mean to add unlike terms, as in a ring where each begins with its own part. To compare the loop's variable would refuse that one.
 
 The case's own function is a right program too, if its author means to add one rank's total to the other's count. The code, the data and the messages are then the same, and 1 is the answer that is wanted. No rule can both return that and refuse it.
+
+## Fix
+
+A collective in a loop must say what it carries, by [a name](../named-collectives.md).
 
 ## Tests
 

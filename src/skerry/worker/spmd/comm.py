@@ -1,10 +1,12 @@
 """The collectives that a user's function may call."""
 
 import functools
+import hashlib
 import itertools
 import sys
 import traceback
 from collections.abc import Callable, Sequence
+from types import CodeType, FrameType
 from typing import Any, TypeVar, cast
 
 import numpy as np
@@ -23,7 +25,6 @@ from skerry.worker.spmd.collective_check import (
     Calls,
     CollectiveCheck,
     OrderCheck,
-    is_blank,
     require_same,
 )
 
@@ -65,6 +66,9 @@ class Comm:
 
     Each one runs among the ranks that differ only on the mesh axis `axis`, which may also be a
     tuple of axes, or None for all. Those ranks are its *members*, in order of their coordinates.
+
+    A collective in a loop, or in branches, takes a `name` that says what it carries, such as
+    `(step, field)`. Its members must give the same name, and a new one on each turn of the loop.
     """
 
     def __init__(self, worker: Worker, timeout: float) -> None:
@@ -80,10 +84,12 @@ class Comm:
         self._has_ended = False
 
     @_collective
-    def all_reduce(self, array: ArrayLike, axis: Axis = None, op: str = "sum") -> np.ndarray:
+    def all_reduce(
+        self, array: ArrayLike, axis: Axis = None, op: str = "sum", *, name: object = None
+    ) -> np.ndarray:
         """The members' arrays, combined by `op` from the first to the last."""
         data = _checked(array, op)
-        members, _ = self._agree("all_reduce", data, axis, f"op={op!r}")
+        members, _ = self._agree("all_reduce", name, data, axis, f"op={op!r}")
         out, ways = np.empty_like(data), len(members)
         cuts = [0] + [data.size] * ways if data.nbytes <= _TINY else _even(data.size, ways)
         totals = _pieces(out.reshape(-1), 0, cuts)
@@ -94,34 +100,48 @@ class Comm:
 
     @_collective
     def reduce_scatter(
-        self, array: ArrayLike, axis: Axis = None, op: str = "sum", dim: int = 0
+        self,
+        array: ArrayLike,
+        axis: Axis = None,
+        op: str = "sum",
+        dim: int = 0,
+        *,
+        name: object = None,
     ) -> np.ndarray:
         """This member's part of `all_reduce`, which is cut evenly along `dim`."""
         data = _checked(array, op)
         dim = normalize_axis_index(dim, data.ndim)
-        members, _ = self._agree("reduce_scatter", data, axis, f"op={op!r}, dim={dim}")
+        members, _ = self._agree("reduce_scatter", name, data, axis, f"op={op!r}, dim={dim}")
         terms = _pieces(data, dim, _even(data.shape[dim], len(members)))
         out = np.empty(terms[members.index(self.rank)].shape, data.dtype)
         self._fold(members, [term.reshape(-1) for term in terms], out.reshape(-1), op)
         return out
 
     @_collective
-    def all_gather(self, array: ArrayLike, axis: Axis = None, dim: int = 0) -> np.ndarray:
+    def all_gather(
+        self, array: ArrayLike, axis: Axis = None, dim: int = 0, *, name: object = None
+    ) -> np.ndarray:
         """The members' arrays joined along `dim`, in which their lengths may differ."""
         data = np.atleast_1d(_checked(array))
         dim = normalize_axis_index(dim, data.ndim)
-        members, shapes = self._agree("all_gather", data, axis, f"dim={dim}", free=dim)
+        members, shapes = self._agree("all_gather", name, data, axis, f"dim={dim}", free=dim)
         return self._join(members, [data] * len(members), shapes, dim)
 
     @_collective
     def all_to_all(
-        self, array: ArrayLike, axis: Axis = None, split_dim: int = 0, concat_dim: int = 0
+        self,
+        array: ArrayLike,
+        axis: Axis = None,
+        split_dim: int = 0,
+        concat_dim: int = 0,
+        *,
+        name: object = None,
     ) -> np.ndarray:
         """Cut evenly along `split_dim`, send part k to member k, and join what arrives."""
         data = _checked(array)
         split, concat = (normalize_axis_index(d, data.ndim) for d in (split_dim, concat_dim))
         options = f"split_dim={split}, concat_dim={concat}"
-        members, shapes = self._agree("all_to_all", data, axis, options, free=concat)
+        members, shapes = self._agree("all_to_all", name, data, axis, options, free=concat)
         place, ways = members.index(self.rank), len(members)
         arriving = [
             _resized(
@@ -133,14 +153,20 @@ class Comm:
         return self._join(members, parts, arriving, concat)
 
     def _agree(
-        self, name: str, data: np.ndarray, axis: Axis, options: str, free: int | None = None
+        self,
+        kind: str,
+        name: object,
+        data: np.ndarray,
+        axis: Axis,
+        options: str,
+        free: int | None = None,
     ) -> tuple[list[int], list[tuple[int, ...]]]:
         """The members and their shapes, which must be equal but for the dimension `free`."""
         ndim, frame = len(self.mesh_shape), sys._getframe(3)
         axes = tuple(sorted(normalize_axis_tuple(range(ndim) if axis is None else axis, ndim)))
         place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
-        origin = self._order.stack_of(frame), self._order.uses_of(frame), is_blank(data)
-        self._last = Call(name, axes, options, str(data.dtype), data.shape, place, *origin)
+        origin = _site_of(frame), "" if name is None else repr(name)
+        self._last = Call(kind, axes, options, str(data.dtype), data.shape, place, *origin)
         members = peers(self.mesh_shape, axes, self.rank)
         calls = self._meet(self._last, self._timeout)
         by_rank = {rank: call for call, ranks in calls.items() for rank in ranks}
@@ -201,6 +227,17 @@ class Comm:
         for place, data in copies:
             if data is not place:
                 place[...] = data
+
+
+def _site_of(frame: FrameType | None) -> int:
+    """A digest of where each of the user's running functions is. One that has called itself counts
+    once, so that the turns of a recursion share a site as those of a loop do."""
+    places: dict[CodeType, object] = {}
+    while frame and not frame.f_globals.get("__name__", "").startswith("skerry."):
+        span = next(itertools.islice(frame.f_code.co_positions(), frame.f_lasti // 2, None))
+        places.setdefault(frame.f_code, (frame.f_code.co_qualname, span))
+        frame = frame.f_back
+    return int.from_bytes(hashlib.sha256(repr([*places.values()]).encode()).digest()[:7])
 
 
 def _stretch_of(messages: list[Message], start: int, length: int) -> list[Message]:
