@@ -26,11 +26,11 @@ CONVERSIONS = [
     *("xp.asarray(area)", "xp.array(area, 'f4')", "xp.asarray([area, area])"),
     *("xp.ascontiguousarray(area)", "x / xp.asarray(area)", "np.where(area > 2, x, np.nan)"),
     *("np.where(x > 0, x, area)", "x.__setitem__(0, area) or x"),
+    "np.add(x, 1, where=area > 2, out=x)",
 ]
 # NumPy goes by what lies beneath the mask of a key, and xarray makes NaN of what is masked.
 WHATEVER_IS_MASKED = [
     *("x[:, area > 2]", "x[:, area.astype(int) % 4]", "x.__setitem__((..., area > 2), 0) or x"),
-    "np.add(x, 1, where=area > 0, out=x)",
     "(xr.DataArray(x) * xr.DataArray(area, dims='dim_1')).data",
 ]
 
