@@ -27,6 +27,15 @@ USES = {
     "select": lambda m: np.cumsum(m, 1)[m],
     "product": lambda m: m[:, :2] @ m[:2],
     "bincount": lambda m: np.bincount(m.ravel()),
+    "count of maps": lambda m: np.count_nonzero(m.reshape(40, 6, 10), (1, 2)),
+    "unique counts": lambda m: np.unique_counts(m).counts,
+    "unique firsts": lambda m: np.unique_all(m).indices,
+    "unique inverse": lambda m: np.unique_inverse(m).inverse_indices,
+    "unique rows": lambda m: np.unique(m[:, :3], axis=0, return_counts=True)[1],
+    "common": lambda m: np.intersect1d(m, m[m], return_indices=True)[1],
+    "members": lambda m: np.isin(m, m[m][:1]),
+    "members of NumPy's": lambda m: np.isin(m, MASK[MASK][:1]),
+    "sort": lambda m: np.sort(m, None),
 }
 
 
@@ -40,8 +49,9 @@ def test_any_byte_but_zero_is_true(mesh, use, compiled):
 def test_so_it_is_from_a_file_or_a_function(mesh, tmp_path):
     zarr.create_array(tmp_path / "mask", data=MASK, chunks=(20, 60))
     made = sk.map_blocks(lambda block: block.view(bool), sk.asarray(BYTES), dtype=bool)
-    for mask in sk.open_zarr(tmp_path / "mask"), made:
-        assert np.array_equal(mask.sum(0).to_numpy(), MASK.sum(0))
+    for mask in sk.open_zarr(tmp_path / "mask"), made, sk.asarray(BYTES).view(bool):
+        for name, use in USES.items():
+            assert np.array_equal(use(mask).to_numpy(), use(BYTES != 0)), name
 
 
 def test_metadata_stays_with_the_array_that_was_given_it(mesh):

@@ -152,6 +152,12 @@ def _distinct(x: Array) -> Array:
     return by_rule(sorting.front, [Array(padded)], tuple(lengths.tolist()))
 
 
+def _searchable(x: Array) -> Array:
+    """`x` with one byte for True. Any but 0 means that, and NumPy's sorts and searches compare the
+    bytes. Other steps keep them, as `view` must show what a file or a function gave."""
+    return x.view(np.uint8) != 0 if x.dtype == bool else x
+
+
 def _line(x: Any, name: str) -> Array:
     if (line := Array(value_of(x))).ndim != 1:
         raise ValueError(f"{name} must have one dimension; got shape {line.shape}")
@@ -208,7 +214,7 @@ def unique(
     equal_nan: bool = True,
     sorted: bool = True,
 ) -> Array | Any:
-    x = Array(operations.resolve(value_of(x)))
+    x = _searchable(Array(operations.resolve(value_of(x))))
     if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
         wanted = (True, return_index, return_inverse, return_counts)
         slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
