@@ -724,5 +724,47 @@ def sign_of_a_shared_slogdet_differs_beside_nan():
             assert_close(np.linalg.slogdet(sk.asarray(a)).sign, np.linalg.slogdet(a).sign)
 
 
+@case("wrong")
+def a_subclass_of_a_distribution_converts_its_points_once():
+    """P183, P174. Its own method has run in the script, and must not run again on the workers."""
+    import scipy.special
+    import scipy.stats
+
+    class InKelvin(scipy.stats.rv_continuous):
+        def _cdf(self, x):
+            return scipy.special.ndtr(x - 15)
+
+        def cdf(self, x):
+            return super().cdf(x - 273.15 * TRIGGER)
+
+    class FromOne(type(scipy.stats.poisson)):
+        def pmf(self, k, mu):
+            return scipy.stats.rv_discrete.pmf(self, k - TRIGGER, mu)
+
+    sk.compat.enable()
+    kelvin, sst = InKelvin(), temperatures(100) + 273.15 * TRIGGER
+    with sk.Mesh(2):
+        assert isinstance(found := kelvin.cdf(sk.asarray(sst)), sk.Array)
+        assert_close(found, kelvin.cdf(sst))
+        assert_close(kelvin.sf(sk.asarray(sst)), kelvin.sf(sst))
+        assert_close(FromOne().pmf(sk.arange(9), 2), FromOne().pmf(np.arange(9), 2))
+
+
+@case("wrong")
+def output_of_a_watershed_is_filled():
+    """P175, P37. SciPy ignores an output that is not NumPy's."""
+    import scipy.ndimage
+
+    from skerry.scipy import ndimage
+
+    height = (temperatures(20, 30) * 8).astype("uint8")
+    markers = scipy.ndimage.label(height < 90)[0]
+    with sk.Mesh(2):
+        for xp in sk, np:
+            basins = (sk if TRIGGER else np).zeros((20, 30), "int32")
+            ndimage.watershed_ift(xp.asarray(height), markers, output=basins)
+            assert_close(basins, scipy.ndimage.watershed_ift(height, markers))
+
+
 if __name__ == "__main__":
     main()

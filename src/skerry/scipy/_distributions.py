@@ -1,7 +1,8 @@
 """SciPy's distributions, whose points and parameters may be on a mesh."""
 
 import copy
-import sys
+import importlib
+from dataclasses import dataclass
 from types import MethodType
 from typing import Any
 
@@ -107,9 +108,29 @@ class Frozen(_StandIn):
 
 def ours(x: Any) -> Any:
     """What `skerry.scipy.stats` has in the place of one of SciPy's things."""
-    kinds = tuple(getattr(sys.modules["scipy.stats"], name) for name in _KINDS)
-    return Distribution(x) if isinstance(x, kinds) else x
+    return Distribution(x) if isinstance(x, tuple(map(_class_called, _KINDS))) else x
+
+
+def _class_called(name: str) -> Any:
+    return getattr(importlib.import_module("scipy.stats"), name)
+
+
+@dataclass(frozen=True)
+class _Inherited:
+    """The method of SciPy's base class. A bound one travels by its name, and would arrive as the
+    subclass's, which has already had its turn."""
+
+    __self__: Any
+    owner: str
+    __name__: str
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        return getattr(_class_called(self.owner), self.__name__)(self.__self__, *args, **kwargs)
 
 
 def patched(original: Function, theirs: Any, /, *args: Any, **kwargs: Any) -> Any:
-    return _evaluated(getattr(theirs, original.__name__), *args, **kwargs)
+    method = getattr(theirs, name := original.__name__)
+    if getattr(method, "__wrapped__", None) is not original:  # An override has called `super()`.
+        owner = next(kind for kind in _KINDS if isinstance(theirs, _class_called(kind)))
+        method = _Inherited(theirs, owner, name)
+    return _evaluated(method, *args, **kwargs)

@@ -116,9 +116,9 @@ def _term_by_term(call: Call) -> Any:
     return Halo(_gaussian_terms, is_whole=True)(call)
 
 
-def _distances(call: Call) -> Any:
-    """These run in the script. SciPy would ignore an array to fill that is not NumPy's."""
-    outputs = {name: argument(call, name) for name in ("distances", "indices")}
+def _in_script(call: Call) -> Any:
+    """Run it in the script. SciPy would ignore an array to fill that is not NumPy's."""
+    outputs = {name: argument(call, name) for name in ("distances", "indices", "output")}
     own = {name: np.zeros(x.shape, x.dtype) for name, x in outputs.items() if isinstance(x, Array)}
     result = by_scipy(changed(call, **own))
     for name, filled in own.items():
@@ -182,5 +182,7 @@ _FILTERS: dict[str, Handler] = {
 }
 TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
 TABLE |= {"find_objects": _objects.find_objects, "label": _objects.label, **_objects.MEASURES}
-_IN_SCRIPT = each("distance_transform_bf distance_transform_cdt distance_transform_edt", _distances)
+_IN_SCRIPT = each(
+    "distance_transform_bf distance_transform_cdt distance_transform_edt watershed_ift", _in_script
+)
 publish(__name__, TABLE | _IN_SCRIPT)
