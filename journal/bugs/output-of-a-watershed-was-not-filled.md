@@ -15,6 +15,7 @@ SciPy ignores an output that is not NumPy's, and the function was not in our tab
 ## Fix
 
 It is run in the script and its output is copied back, as for the distance transforms.
+The twelve other such functions of `ndimage` were tried. `zoom` by 1 had the same fault, and is mended so too. The rest raise.
 
 ## Tests
 

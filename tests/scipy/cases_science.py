@@ -764,6 +764,10 @@ def output_of_a_watershed_is_filled():
             basins = (sk if TRIGGER else np).zeros((20, 30), "int32")
             ndimage.watershed_ift(xp.asarray(height), markers, output=basins)
             assert_close(basins, scipy.ndimage.watershed_ift(height, markers))
+        for factor in 1, 2:
+            zoomed = (sk if TRIGGER else np).zeros((20 * factor, 30 * factor), "uint8")
+            assert ndimage.zoom(sk.asarray(height), factor, output=zoomed) is zoomed
+            assert_close(zoomed, scipy.ndimage.zoom(height, factor))
 
 
 if __name__ == "__main__":

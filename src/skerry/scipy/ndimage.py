@@ -123,7 +123,7 @@ def _in_script(call: Call) -> Any:
     result = by_scipy(changed(call, **own))
     for name, filled in own.items():
         outputs[name][...] = filled
-    return result
+    return outputs["output"] if "output" in own else result
 
 
 @operation
@@ -183,6 +183,7 @@ _FILTERS: dict[str, Handler] = {
 TABLE = {name: with_output(handler) for name, handler in _FILTERS.items()}
 TABLE |= {"find_objects": _objects.find_objects, "label": _objects.label, **_objects.MEASURES}
 _IN_SCRIPT = each(
-    "distance_transform_bf distance_transform_cdt distance_transform_edt watershed_ift", _in_script
+    "distance_transform_bf distance_transform_cdt distance_transform_edt watershed_ift zoom",
+    _in_script,
 )
 publish(__name__, TABLE | _IN_SCRIPT)
