@@ -106,7 +106,7 @@ def _receive(transfer: Transfer, peers: Sequence[int]) -> list[Calls]:
 
 
 class OrderCheck:
-    """Refuses collectives that ranks could have swapped with no sign, which would mix up their data.
+    """Refuses collectives that ranks could have swapped unnoticed, mixing up their data.
 
     Calls are *alike* if they have one kind, axis, options, dtype and label. Two such calls can be
     told apart only if each has a site of its own, at which all its members are.
@@ -126,9 +126,9 @@ class OrderCheck:
         if earlier and (own.site in earlier or key in self._branched):
             raise misuse(
                 f"local_map: ranks could differ unnoticed in the order of their collectives, as "
-                f"number {number} cannot be told from an earlier one:{who_did_what(calls.items())}\n"
-                f"In a loop or in branches, give each a name of its own that says what it "
-                f"carries, such as name=step or name=(step, field)"
+                f"number {number} cannot be told from an earlier one:"
+                f"{who_did_what(calls.items())}\nIn a loop or in branches, give each a name of its "
+                f"own that says what it carries, such as name=step or name=(step, field)"
             )
         earlier |= sites
 
