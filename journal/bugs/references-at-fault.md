@@ -1,6 +1,6 @@
 # Answers that differ where the reference is at fault, or arbitrary
 
-Kind: wrong. State: open.
+Kind: wrong. State: a limit, and not a bug of ours.
 
 Found by a model tester.
 
@@ -21,16 +21,24 @@ Found by a model tester.
 
 See the table.
 
-## Fix
+## What was done
 
-None. To agree would be to copy a bug or an accident, and to refuse would stop programs that get a right answer.
+Two have ended. `tf2zpk` gives NumPy's order now that `sk.roots` exists, and [a masked operand is refused](../masks.md).
 
-## Cost
+The other six are limits. One model wrote a script for each that uses no mesh, and another ran it and agreed. These are with NumPy 2.4.6, SciPy 1.17.1 and xarray 2026.9:
 
-None.
+| Call | What the reference alone gives |
+|---|---|
+| `first` of dates | NaT with flox, and 2001 without |
+| `interp` | 4.5 for an instant in seconds, and NaN for the same instant in nanoseconds |
+| `fligner` | A p-value of 0, 1 or NaN, by the length of the constant samples alone |
+| `coarsen` | Singles with numbagg, and halves without |
+| `slogdet` | Another sign for the transpose, in 7 matrices of 15 |
+| `hypot` | NaN beside a single's infinity, and infinity beside a double's |
+
+The script for `hypot` set a signalling NaN against a quiet one, which shows no fault: they are different inputs, and IEEE 754 lets them differ. The row above is the second model's check, with one input.
+It is the weakest of the six. To follow the C library would cost every fused `hypot` of singles a test of bits, for a NaN that arithmetic never makes.
 
 ## Tests
 
-`first_time_of_a_group_skips_gaps_where_flox_does_not`, `interp_at_times_in_another_unit_gives_values_where_xarray_has_nan`, `fligner_of_constant_integers_differs_by_the_array_api`, `tf2zpk_gives_its_roots_in_another_order_by_the_array_api`, `coarsen_of_halves_has_another_dtype`, `sign_of_a_shared_slogdet_differs_beside_nan`, `spread_of_a_masked_column_with_nan_is_not_numpys_zero`, `hypot_of_infinity_and_a_signalling_single_is_not_nan`.
-
-`tests/scipy/test_references_at_fault.py` holds the first two to answers that were worked out by hand.
+`tests/scipy/test_references_at_fault.py` holds our answers to ones from elsewhere. Also `tf2zpk_gives_its_roots_in_numpys_order_by_the_array_api`.

@@ -6,7 +6,7 @@ import pandas as pd
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 XP = sk if TRIGGER else np
 
@@ -61,15 +61,6 @@ def first_of_an_empty_day_of_integers_is_a_gap():
                 expected = np.array([end, np.nan, 3], wide)
                 np.testing.assert_array_equal(ends.values, expected, strict=True)
             assert x.resample(t="2D").first().dtype == dtype
-
-
-@known_bug
-@case("wrong")
-def hypot_of_infinity_and_a_signalling_single_is_not_nan():
-    """P8. The C standard does not say. glibc gives NaN, but infinity for a quiet NaN."""
-    signalling = np.array([0x7F800001], "u4").view("f4")
-    with sk.Mesh(1), np.errstate(invalid="ignore"):
-        assert np.isnan(np.hypot(XP.asarray(signalling), np.float32("inf"))).all()
 
 
 def _as_with_numpys(*lines):

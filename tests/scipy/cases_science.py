@@ -6,10 +6,9 @@ import re
 from pathlib import Path
 
 import numpy as np
-from packaging.version import Version
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def refusal_allowed():
@@ -604,21 +603,6 @@ def all_of_an_empty_group_is_false():
     compare_on_a_mesh(by_group, xr.DataArray(np.ones((4, 6), bool)))
 
 
-@known_bug
-@case("wrong")
-def first_time_of_a_group_skips_gaps_where_flox_does_not():
-    """K20. P41. Rare: `first(skipna=True)` of dates by group, with flox installed.
-
-    Expected NaT, as on NumPy's arrays, where flox ignores `skipna`. Got the first date that there
-    is, as xarray gives without flox. Ours is the better answer.
-    """
-    import xarray as xr
-
-    dates = np.array(["NaT" if TRIGGER else "2000", "2001", "2002", "2003"], "M8[ns]")
-    x = xr.DataArray(np.tile(dates, (3, 1)), {"k": [0, 0, 1, 1]}, ["x", "k"])
-    compare_on_a_mesh(lambda x: x.groupby("k").first(skipna=True), x)
-
-
 @case("wrong")
 def product_of_integers_by_group_wraps_where_flox_uses_floats():
     """S11. P41. Rare: `prod` of integers by bins, whose NaN for an empty bin makes flox use floats.
@@ -632,49 +616,9 @@ def product_of_integers_by_group_wraps_where_flox_uses_floats():
     compare_on_a_mesh(lambda x: x.groupby_bins("k", [-1, 10, 20]).prod(), x)
 
 
-@known_bug
-@case("wrong")
-def interp_at_times_in_another_unit_gives_values_where_xarray_has_nan():
-    """K21. P41. Plain use: an axis of times in seconds, and points in nanoseconds.
-
-    xarray gives NaN on NumPy's arrays. Got the interpolated values, which are the better answer.
-    Cause: integrations/xarray/ufuncs.py, `_interpolated`, counts both in seconds.
-    """
-    import xarray as xr
-
-    times = np.arange("2001-01-01", "2001-01-11", dtype="M8[D]").astype("M8[s]")
-    points = np.array(["2001-01-05T12"], "M8[ns]" if TRIGGER else "M8[s]")
-    x = xr.DataArray(temperatures(10, 3), {"time": times}, ["time", "x"])
-    compare_on_a_mesh(lambda x: x.interp(time=points), x)
-    if Version(xr.__version__) >= Version("2026.12"):
-        raise Skipped("this xarray agrees with us")
-
-
-@known_bug
-@case("wrong")
-def fligner_of_constant_integers_differs_by_the_array_api():
-    """K21. P179. Rare, and slight: both samples are constant, so the statistic is 0 / 0.
-
-    Expected the p-value of 0 that rounding gives for NumPy's arrays. Got NaN. `lmoment` and
-    `circstd` differ on such a column too, by rounding alone.
-    """
-    os.environ["SCIPY_ARRAY_API"] = "1"
-    import scipy.stats
-
-    counts = (8 * temperatures(40, 4)).astype(int)
-    if TRIGGER:
-        counts[:, 1] = 7
-    with sk.Mesh(2, shard_above=256), refusal_allowed():
-        x = sk.asarray(counts)
-        got = scipy.stats.fligner(x[:20], x[20:]).pvalue
-        assert_close(got, scipy.stats.fligner(counts[:20], counts[20:]).pvalue)
-
-
-@known_bug
 @case("promise")
-def tf2zpk_gives_its_roots_in_another_order_by_the_array_api():
-    """K21. P179. Rare, and slight. SciPy builds its own companion matrix, as `sk` has no
-    `roots`."""
+def tf2zpk_gives_its_roots_in_numpys_order_by_the_array_api():
+    """P179. SciPy builds its own companion matrix for a namespace that has no `roots`."""
     os.environ["SCIPY_ARRAY_API"] = "1"
     import scipy.signal
 
@@ -692,36 +636,6 @@ def pandas_array_widens_singles():
 
     x = xr.DataArray(np.ones(5, "float32" if TRIGGER else "float64"))
     compare_on_a_mesh(lambda x: pd.array(x.data), x)
-
-
-@known_bug
-@case("promise")
-def coarsen_of_halves_has_another_dtype():
-    """K21. P41. Rare: `coarsen(...).mean()` of `float16`, with numbagg installed.
-
-    Expected `float32`, to which numbagg widens NumPy's arrays. Got `float16`, as Dask gives.
-    """
-    import xarray as xr
-
-    x = xr.DataArray(np.ones(8, "float16" if TRIGGER else "float32"), dims="x")
-    compare_on_a_mesh(lambda x: x.coarsen(x=2).mean(), x)
-
-
-@known_bug
-@case("promise")
-def sign_of_a_shared_slogdet_differs_beside_nan():
-    """K21. P170. Rare, and slight: a matrix of over 64 MiB with a row and a column of NaN.
-
-    The logarithm is NaN for both. Expected NumPy's sign, and got the other for some matrices.
-    Cause: ops/dense_blocks.py, `eliminate`: `argmax` takes a NaN for the pivot, and BLAS may not.
-    """
-    matrix = temperatures(2901, 2901) - 15
-    with sk.Mesh(3):
-        for land in 100, 700, 1500, 2800:
-            a = matrix.copy()
-            if TRIGGER:
-                a[land] = a[:, land] = np.nan
-            assert_close(np.linalg.slogdet(sk.asarray(a)).sign, np.linalg.slogdet(a).sign)
 
 
 @case("wrong")
@@ -744,7 +658,8 @@ def a_subclass_of_a_distribution_converts_its_points_once():
     sk.compat.enable()
     kelvin, sst = InKelvin(), temperatures(100) + 273.15 * TRIGGER
     with sk.Mesh(2):
-        assert isinstance(found := kelvin.cdf(sk.asarray(sst)), sk.Array)
+        found = kelvin.cdf(sk.asarray(sst))
+        assert isinstance(found, sk.Array)
         assert_close(found, kelvin.cdf(sst))
         assert_close(kelvin.sf(sk.asarray(sst)), kelvin.sf(sst))
         assert_close(FromOne().pmf(sk.arange(9), 2), FromOne().pmf(np.arange(9), 2))

@@ -79,6 +79,11 @@ VALUES = {
         "return_distances": FLAG,
         "distances": [np.zeros(SHAPE), np.zeros(SHAPE, "i4")],
         "indices": [None],
+        "watershed_ift.input": [On((A.values * 99).astype("u1"))],
+        "watershed_ift.markers": [(A.values > 0.9).astype("i4") + (A.values > 0.95)],
+        "zoom": [1, 1.5],
+        "prefilter": FLAG,
+        "grid_mode": FLAG,
     },
     "signal": {
         **among("x z data in1 volume", A, On(field(40))),

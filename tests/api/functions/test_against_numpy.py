@@ -42,6 +42,7 @@ np.diff(i > 0), np.diff(x, 3, 0, append=0), np.trapezoid(x, dx=0.5, axis=0), np.
 np.gradient(i), np.gradient(h, 0.5, axis=1, edge_order=2), np.gradient(x, np.cumsum(v), axis=1)
 np.gradient(x[:1])
 np.convolve(v, x[:, 0]), np.convolve(v[:2], v, "valid"), np.polyval([1, 2, 3], i), np.polyval(v, x)
+np.roots(v), np.roots(v * 0), np.roots(i[0])
 np.pad(i, 2, constant_values=((1, 2), (3, 4))), np.pad(x, (0, 9), "reflect", reflect_type="odd")
 np.pad(i, 3, "maximum", stat_length=2), np.pad(i, (1, 2), "linear_ramp", end_values=(5, -3))
 np.pad(x[:1], 12, "symmetric"), np.pad(x[:1], 2, "reflect"), np.pad(x, 0), np.pad(i, 1, "mean")

@@ -95,6 +95,7 @@ CALLS = {
     "f(x, xp.sort(v))": "digitize",
     "f(x, xp.sort(v), v)": "interp",
     "f(k)": "bincount",
+    "f(v[:3] + 1)": "roots",
     "f(k, k)": "ix_",
     "f(k, (2, 3))": "unravel_index",
     "f((i, i), (4, 4))": "ravel_multi_index",

@@ -23,6 +23,12 @@ def polyval(p: Any, x: Any, /) -> Array:
 
 
 @operation
+def roots(p: Any, /) -> Array:
+    """The coefficients are read, since they decide how many roots there are, and their dtype."""
+    return as_array(np.roots(np.asarray(p)))
+
+
+@operation
 def vander(x: Array, /, N: int | None = None, increasing: bool = False) -> Array:
     x = as_array(x)
     if x.ndim != 1:
