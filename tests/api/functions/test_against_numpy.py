@@ -42,7 +42,6 @@ np.diff(i > 0), np.diff(x, 3, 0, append=0), np.trapezoid(x, dx=0.5, axis=0), np.
 np.gradient(i), np.gradient(h, 0.5, axis=1, edge_order=2), np.gradient(x, np.cumsum(v), axis=1)
 np.gradient(x[:1])
 np.convolve(v, x[:, 0]), np.convolve(v[:2], v, "valid"), np.polyval([1, 2, 3], i), np.polyval(v, x)
-np.roots(v), np.roots(v * 0), np.roots(i[0])
 np.pad(i, 2, constant_values=((1, 2), (3, 4))), np.pad(x, (0, 9), "reflect", reflect_type="odd")
 np.pad(i, 3, "maximum", stat_length=2), np.pad(i, (1, 2), "linear_ramp", end_values=(5, -3))
 np.pad(x[:1], 12, "symmetric"), np.pad(x[:1], 2, "reflect"), np.pad(x, 0), np.pad(i, 1, "mean")
@@ -365,3 +364,9 @@ def test_views_of_windows_are_reduced_from_their_source(mesh, view):
         assert_matches(np.nansum(ours.T, 0), np.nansum(theirs.T, 0))
     assert used.count("window_reduction") == 6 and "window_view" not in used
     assert_matches(ours, theirs, exact=True)
+
+
+@pytest.mark.parametrize("coefficients", [[1, -3, 2], [1.0, 2, 3, 4], [0, 1j, 1, 0], [0.0, 0], [5]])
+def test_roots_are_numpys_and_in_their_order(mesh, coefficients):
+    found = np.roots(sk.asarray(coefficients))
+    np.testing.assert_array_equal(found.to_numpy(), np.roots(coefficients), strict=True)
