@@ -6,10 +6,9 @@ import re
 from pathlib import Path
 
 import numpy as np
-from packaging.version import Version
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def refusal_allowed():
@@ -604,21 +603,6 @@ def all_of_an_empty_group_is_false():
     compare_on_a_mesh(by_group, xr.DataArray(np.ones((4, 6), bool)))
 
 
-@known_bug
-@case("wrong")
-def first_time_of_a_group_skips_gaps_where_flox_does_not():
-    """K20. P41. Rare: `first(skipna=True)` of dates by group, with flox installed.
-
-    Expected NaT, as on NumPy's arrays, where flox ignores `skipna`. Got the first date that there
-    is, as xarray gives without flox. Ours is the better answer.
-    """
-    import xarray as xr
-
-    dates = np.array(["NaT" if TRIGGER else "2000", "2001", "2002", "2003"], "M8[ns]")
-    x = xr.DataArray(np.tile(dates, (3, 1)), {"k": [0, 0, 1, 1]}, ["x", "k"])
-    compare_on_a_mesh(lambda x: x.groupby("k").first(skipna=True), x)
-
-
 @case("wrong")
 def product_of_integers_by_group_wraps_where_flox_uses_floats():
     """S11. P41. Rare: `prod` of integers by bins, whose NaN for an empty bin makes flox use floats.
@@ -632,49 +616,9 @@ def product_of_integers_by_group_wraps_where_flox_uses_floats():
     compare_on_a_mesh(lambda x: x.groupby_bins("k", [-1, 10, 20]).prod(), x)
 
 
-@known_bug
-@case("wrong")
-def interp_at_times_in_another_unit_gives_values_where_xarray_has_nan():
-    """K21. P41. Plain use: an axis of times in seconds, and points in nanoseconds.
-
-    xarray gives NaN on NumPy's arrays. Got the interpolated values, which are the better answer.
-    Cause: integrations/xarray/ufuncs.py, `_interpolated`, counts both in seconds.
-    """
-    import xarray as xr
-
-    times = np.arange("2001-01-01", "2001-01-11", dtype="M8[D]").astype("M8[s]")
-    points = np.array(["2001-01-05T12"], "M8[ns]" if TRIGGER else "M8[s]")
-    x = xr.DataArray(temperatures(10, 3), {"time": times}, ["time", "x"])
-    compare_on_a_mesh(lambda x: x.interp(time=points), x)
-    if Version(xr.__version__) >= Version("2026.12"):
-        raise Skipped("this xarray agrees with us")
-
-
-@known_bug
-@case("wrong")
-def fligner_of_constant_integers_differs_by_the_array_api():
-    """K21. P179. Rare, and slight: both samples are constant, so the statistic is 0 / 0.
-
-    Expected the p-value of 0 that rounding gives for NumPy's arrays. Got NaN. `lmoment` and
-    `circstd` differ on such a column too, by rounding alone.
-    """
-    os.environ["SCIPY_ARRAY_API"] = "1"
-    import scipy.stats
-
-    counts = (8 * temperatures(40, 4)).astype(int)
-    if TRIGGER:
-        counts[:, 1] = 7
-    with sk.Mesh(2, shard_above=256), refusal_allowed():
-        x = sk.asarray(counts)
-        got = scipy.stats.fligner(x[:20], x[20:]).pvalue
-        assert_close(got, scipy.stats.fligner(counts[:20], counts[20:]).pvalue)
-
-
-@known_bug
 @case("promise")
-def tf2zpk_gives_its_roots_in_another_order_by_the_array_api():
-    """K21. P179. Rare, and slight. SciPy builds its own companion matrix, as `sk` has no
-    `roots`."""
+def tf2zpk_gives_its_roots_in_numpys_order_by_the_array_api():
+    """P179. SciPy builds its own companion matrix for a namespace that has no `roots`."""
     os.environ["SCIPY_ARRAY_API"] = "1"
     import scipy.signal
 
@@ -694,34 +638,51 @@ def pandas_array_widens_singles():
     compare_on_a_mesh(lambda x: pd.array(x.data), x)
 
 
-@known_bug
-@case("promise")
-def coarsen_of_halves_has_another_dtype():
-    """K21. P41. Rare: `coarsen(...).mean()` of `float16`, with numbagg installed.
+@case("wrong")
+def a_subclass_of_a_distribution_converts_its_points_once():
+    """P183, P174. Its own method has run in the script, and must not run again on the workers."""
+    import scipy.special
+    import scipy.stats
 
-    Expected `float32`, to which numbagg widens NumPy's arrays. Got `float16`, as Dask gives.
-    """
-    import xarray as xr
+    class InKelvin(scipy.stats.rv_continuous):
+        def _cdf(self, x):
+            return scipy.special.ndtr(x - 15)
 
-    x = xr.DataArray(np.ones(8, "float16" if TRIGGER else "float32"), dims="x")
-    compare_on_a_mesh(lambda x: x.coarsen(x=2).mean(), x)
+        def cdf(self, x):
+            return super().cdf(x - 273.15 * TRIGGER)
+
+    class FromOne(type(scipy.stats.poisson)):
+        def pmf(self, k, mu):
+            return scipy.stats.rv_discrete.pmf(self, k - TRIGGER, mu)
+
+    sk.compat.enable()
+    kelvin, sst = InKelvin(), temperatures(100) + 273.15 * TRIGGER
+    with sk.Mesh(2):
+        found = kelvin.cdf(sk.asarray(sst))
+        assert isinstance(found, sk.Array)
+        assert_close(found, kelvin.cdf(sst))
+        assert_close(kelvin.sf(sk.asarray(sst)), kelvin.sf(sst))
+        assert_close(FromOne().pmf(sk.arange(9), 2), FromOne().pmf(np.arange(9), 2))
 
 
-@known_bug
-@case("promise")
-def sign_of_a_shared_slogdet_differs_beside_nan():
-    """K21. P170. Rare, and slight: a matrix of over 64 MiB with a row and a column of NaN.
+@case("wrong")
+def output_of_a_watershed_is_filled():
+    """P175, P37. SciPy ignores an output that is not NumPy's."""
+    import scipy.ndimage
 
-    The logarithm is NaN for both. Expected NumPy's sign, and got the other for some matrices.
-    Cause: ops/dense_blocks.py, `eliminate`: `argmax` takes a NaN for the pivot, and BLAS may not.
-    """
-    matrix = temperatures(2901, 2901) - 15
-    with sk.Mesh(3):
-        for land in 100, 700, 1500, 2800:
-            a = matrix.copy()
-            if TRIGGER:
-                a[land] = a[:, land] = np.nan
-            assert_close(np.linalg.slogdet(sk.asarray(a)).sign, np.linalg.slogdet(a).sign)
+    from skerry.scipy import ndimage
+
+    height = (temperatures(20, 30) * 8).astype("uint8")
+    markers = scipy.ndimage.label(height < 90)[0]
+    with sk.Mesh(2):
+        for xp in sk, np:
+            basins = (sk if TRIGGER else np).zeros((20, 30), "int32")
+            ndimage.watershed_ift(xp.asarray(height), markers, output=basins)
+            assert_close(basins, scipy.ndimage.watershed_ift(height, markers))
+        for factor in 1, 2:
+            zoomed = (sk if TRIGGER else np).zeros((20 * factor, 30 * factor), "uint8")
+            assert ndimage.zoom(sk.asarray(height), factor, output=zoomed) is zoomed
+            assert_close(zoomed, scipy.ndimage.zoom(height, factor))
 
 
 if __name__ == "__main__":

@@ -364,3 +364,9 @@ def test_views_of_windows_are_reduced_from_their_source(mesh, view):
         assert_matches(np.nansum(ours.T, 0), np.nansum(theirs.T, 0))
     assert used.count("window_reduction") == 6 and "window_view" not in used
     assert_matches(ours, theirs, exact=True)
+
+
+@pytest.mark.parametrize("coefficients", [[1, -3, 2], [1.0, 2, 3, 4], [0, 1j, 1, 0], [0.0, 0], [5]])
+def test_roots_are_numpys_and_in_their_order(mesh, coefficients):
+    found = np.roots(sk.asarray(coefficients))
+    np.testing.assert_array_equal(found.to_numpy(), np.roots(coefficients), strict=True)
