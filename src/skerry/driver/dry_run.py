@@ -29,6 +29,13 @@ if TYPE_CHECKING:
 
 # It tells the programs that an explained job starts that their meshes are dry runs too.
 _VARIABLE = "SKERRY_EXPLAINING"
+_NO_SANDBOX = (
+    "to size a job, put this block in a function and call sk.explain(function), or run `skerry "
+    "explain script.py`. Those have a sandbox, in which nothing can change your files. A bare dry "
+    "run has none: a library such as netCDF4, h5py, GDAL or SQLite would really write over your "
+    "last results, and the job would then stop. If the block writes no such file, open the mesh "
+    "with sandbox=False"
+)
 
 
 class Stopped(BaseException):
@@ -105,6 +112,8 @@ def enter(mesh: "Mesh") -> None:
     """A mesh's block begins. Within an explanation, the explanation's rules go on holding."""
     scope = explanation()
     if mesh.dry_run and not scope:
+        if mesh._needs_sandbox:
+            raise PlanError(_NO_SANDBOX)
         _begin(scope := Scope(mesh, mesh._past_writes))
         if outer := here():
             scope.files, scope.stores = outer.files, outer.stores

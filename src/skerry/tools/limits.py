@@ -31,7 +31,7 @@ def movement_limit(nbytes: float) -> contextlib.AbstractContextManager[None]:
     Examples
     --------
     >>> import skerry as sk
-    >>> with sk.Mesh((16, 32), dry_run=True), sk.movement_limit(10**9):
+    >>> with sk.Mesh((16, 32), dry_run=True, sandbox=False), sk.movement_limit(10**9):
     ...     x = sk.ones((600_000, 600_000))
     ...     x + x.T  # doctest: +IGNORE_EXCEPTION_DETAIL
     Traceback (most recent call last):

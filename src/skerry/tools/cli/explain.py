@@ -28,7 +28,7 @@ from skerry.tools.explaining.sandbox.inherited import own_descriptors
 @option(
     "--sandbox/--no-sandbox",
     default=True,
-    help="With none, the script's own code really runs, up to its first read or write.",
+    help="With none, the script's own code really runs, and can destroy older files.",
 )
 # This lets the script open S3 or `disks://`. It is off since the script can then change other
 # machines. Turn it on if its input is not local. See journal/sandbox.md.
@@ -60,7 +60,7 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
     with contextlib.ExitStack() as stack:
         if not for_explain["sandbox"]:  # No thread or program of the script's may start workers.
             stack.enter_context(dry_run.explaining(dry_run.Scope(explains=True), True))
-        stack.enter_context(sk.Mesh(**given, dry_run=True))
+        stack.enter_context(sk.Mesh(**given, dry_run=True, sandbox=False))
         stack.enter_context(contextlib.redirect_stdout(sys.stderr))
         try:
             explanation = sk.explain(run_to_its_exit, **for_explain, show=False)

@@ -79,7 +79,7 @@ class Twins:
         if isinstance(real, Recorder) and _is_standing_in(real):
             return real
         if real not in self.recorders:
-            mesh = Mesh(real.mesh, dry_run=True)
+            mesh = Mesh(real.mesh, dry_run=True, sandbox=False)
             mesh._program = self.recorders[real] = Recorder(real)
             mesh._program.owner, mesh._store = mesh, real.owner._store
             mesh._owns_store, mesh._declared = False, real.owner._declared
