@@ -374,7 +374,9 @@ def diurnal_anomaly(ds):
 
 def planned(name, folder):
     function, archive, reads = ANALYSES[name]
-    with sk.Mesh((4, 4), memory_limit="4 GiB", dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh(
+        (4, 4), memory_limit="4 GiB", dry_run=True, sandbox=False, past_writes=True
+    ) as mesh:
         ds = xr.open_zarr(f"{folder}/{archive}", consolidated=False, chunked_array_type="skerry")
         size, result = ds.nbytes, function(ds.drop_encoding())
         result = result.to_dataset(name="out") if isinstance(result, xr.DataArray) else result

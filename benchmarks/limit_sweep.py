@@ -66,7 +66,9 @@ def run(seed: int, mib: int, spill: bool, folder: Path) -> int | None:
 
     shape, text = program(seed)
     try:
-        with sk.Mesh(shape, memory_limit=mib * 2**20, spill=spill, dry_run=True) as mesh:
+        with sk.Mesh(
+            shape, memory_limit=mib * 2**20, spill=spill, dry_run=True, sandbox=False
+        ) as mesh:
             exec(text, {"sk": sk, "mesh": mesh, "archive": archive, "SHAPE": SHAPE})
             return mesh._program.ledger.spilled
     except sk.PlanError:

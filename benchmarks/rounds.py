@@ -144,7 +144,10 @@ def main() -> None:
     parser.add_argument("--size", default="tidewell", help="a name, or MxDxYxX")
     parser.add_argument("--mesh", default="16x32", help="RxC")
     options = parser.parse_args()
-    with sk.Mesh(shape_of(options.mesh), dry_run=True) as mesh, watching(mesh) as take:
+    with (
+        sk.Mesh(shape_of(options.mesh), dry_run=True, sandbox=False) as mesh,
+        watching(mesh) as take,
+    ):
         made = reanalysis.inputs(sk, shape_of(options.size), 0)
         # They are stored, and lie as they do when they are loaded.
         state = {name: sk.empty(x.shape, dtype=x.dtype) for name, x in made.items()}

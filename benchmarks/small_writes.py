@@ -19,7 +19,7 @@ TURNS = 1000
 
 
 def microseconds(line, options):
-    with sk.Mesh(2, dry_run=True, **options) as mesh:
+    with sk.Mesh(2, dry_run=True, sandbox=False, **options) as mesh:
         names = {"x": sk.asarray(np.broadcast_to(1.0, (4000, 4000)))}
         began = time.process_time()
         exec(f"for k in range({TURNS}): {line}", names)

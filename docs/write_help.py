@@ -101,7 +101,7 @@ def session(statements):
 def planned(expression):
     """What the expression would do with large operands, or nothing if that cannot be planned."""
     operands, rules = operands_in(expression), set()
-    with sk.Mesh(MESH, dry_run=True):
+    with sk.Mesh(MESH, dry_run=True, sandbox=False):
         names = {"np": np, "sk": sk}
         for name in operands:
             small, shape = TABLES["operands"][name]

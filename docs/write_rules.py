@@ -127,7 +127,7 @@ def passes():
 
 
 def examples():
-    with sk.Mesh((2, 4), dry_run=True) as mesh:
+    with sk.Mesh((2, 4), dry_run=True, sandbox=False) as mesh:
         names = {
             "sk": sk,
             "x": sk.ones((4096, 4096), placements=(sk.Shard(0), sk.Shard(1))),

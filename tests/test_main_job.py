@@ -60,7 +60,7 @@ def test_little_memory_changes_no_bit(tmp_path):
 @pytest.mark.parametrize("spill", [False, True])
 def test_three_terabytes_are_planned_in_8_gib_a_worker_with_nothing_spilled(spill, tmp_path):
     settings = {"memory_limit": "8 GiB", "spill": spill, "store": str(tmp_path)}
-    with sk.Mesh((16, 32), dry_run=True, past_writes=True, **settings) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, past_writes=True, **settings) as mesh:
         inputs = reanalysis.inputs(sk, "tidewell", seed=0)
         sk.save(inputs | {"observed": inputs["observed"][:3]}, "inputs")
         del inputs
@@ -92,7 +92,7 @@ def test_a_mesh_axis_of_length_one_costs_no_second_shard(shape):
 def test_small_inputs_stay_when_the_loaded_ensemble_gives_way(tmp_path):
     """Or every cycle would read its observations again, and so need a plan of its own."""
     settings = {"memory_limit": "7 GiB", "spill": False, "store": str(tmp_path)}
-    with sk.Mesh((2, 2), dry_run=True, past_writes=True, **settings) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False, past_writes=True, **settings) as mesh:
         sk.save(reanalysis.inputs(sk, (50, 50, 1080, 1080), seed=0), "inputs")
         inputs = sk.load("inputs")
         mesh.wait()

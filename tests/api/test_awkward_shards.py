@@ -120,7 +120,7 @@ def test_a_local_batched_product_moves_nothing(mesh):
 
 def test_a_reshard_does_not_replicate():
     """See jax#21562."""
-    with sk.Mesh((4, 2), dry_run=True) as mesh:
+    with sk.Mesh((4, 2), dry_run=True, sandbox=False) as mesh:
         x = sk.ones((1024,) * 3, placements=(Shard(2), Shard(0)))
         mesh.wait()
         y = x.redistribute((Shard(1), Shard(1)))

@@ -55,7 +55,7 @@ def test_apply_ufunc_gives_dasks_blocks(mesh, cores, chunks):
 
 
 def test_a_large_array_is_one_block_only_if_that_was_asked_for():
-    with sk.Mesh((4, 4), dry_run=True):
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False):
         x = xr.DataArray(sk.zeros((300, 300, 300)), dims=("t", "y", "x"))
         with pytest.raises(sk.PlanError, match="have no chunks"):
             xr.apply_ufunc(centred, x, dask="parallelized")

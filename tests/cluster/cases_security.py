@@ -1022,7 +1022,7 @@ def sandbox_imports_nothing_from_the_current_folder():
     with Lab() as lab:
         code = f"""
             explain = sk.explain
-            with sk.Mesh(1, dry_run=True):
+            with sk.Mesh(1, dry_run=True, sandbox=False):
                 sys.path.insert(0, ""), os.chdir("{plant(lab, "ctypes")}")
                 os.system("echo new > ~/new.txt")
                 explain(os.system, "rm ~/old.txt; ls ~", show=False)

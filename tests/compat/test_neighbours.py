@@ -187,8 +187,9 @@ def test_another_source_warns_and_other_parameters_refuse_only_our_arrays():
         with pytest.warns(RuntimeWarning, match="version of xgcm, .*:apply_as_grid_ufunc"):
             sk.compat.enable()
         assert xgcm.grid_ufunc.apply_as_grid_ufunc(1) == "theirs"
-        with sk.Mesh(2, dry_run=True), pytest.raises(RuntimeError, match="adapter for xgcm"):
-            xgcm.grid_ufunc.apply_as_grid_ufunc(sk.ones(1))
+        with sk.Mesh(2, dry_run=True, sandbox=False):
+            with pytest.raises(RuntimeError, match="adapter for xgcm"):
+                xgcm.grid_ufunc.apply_as_grid_ufunc(sk.ones(1))
         """
     )
 
@@ -205,7 +206,7 @@ def test_without_dask_xarray_does_not_choose_us_unasked(tmp_path):
         assert xr.open_zarr(path).a.chunks is None and "skerry.api" not in sys.modules
 
         import skerry as sk
-        with sk.Mesh(2, dry_run=True):
+        with sk.Mesh(2, dry_run=True, sandbox=False):
             assert isinstance(xr.open_zarr(path, chunked_array_type="skerry").a.data, sk.Array)
             with xr.set_options(chunk_manager="skerry"):
                 assert isinstance(xr.open_zarr(path).a.data, sk.Array)
@@ -228,8 +229,9 @@ def test_dasks_functions_name_the_line_that_they_need():
     run(
         """
         import dask.array, pytest, skerry as sk
-        with sk.Mesh(2, dry_run=True), pytest.raises(TypeError, match="sk.compat.enable"):
-            dask.array.fft.fft(sk.ones(4))
+        with sk.Mesh(2, dry_run=True, sandbox=False):
+            with pytest.raises(TypeError, match="sk.compat.enable"):
+                dask.array.fft.fft(sk.ones(4))
         """
     )
 

@@ -73,7 +73,9 @@ def test_xclim(mesh, downloads, example):
 
 
 def test_daily_percentiles_of_thirty_years_move_no_window(tmp_path):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", past_writes=True) as mesh:
+    with sk.Mesh(
+        (16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB", past_writes=True
+    ) as mesh:
         x = sk.random.default_rng(0).random((10957, 720, 1440), placements=[sk.Shard(0)] * 2)
         days = {"time": xr.date_range("1990", periods=len(x))}
         sst = xr.DataArray(sk.rechunk(x.persist(), (1, -1, -1)), days, ["time", "lat", "lon"])

@@ -71,7 +71,7 @@ def plain_array_gets_the_enum_of_an_earlier_one():
 @case("promise")
 def transform_along_the_split_axis_holds_two_shards():
     """P9. Plain use: the FFT's transposition keeps its source, though nothing else needs that."""
-    with sk.Mesh(2, dry_run=True) as mesh:
+    with sk.Mesh(2, dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random((8000, 8000), placements=(sk.Shard(0),))
         shard = mesh.stats().held_bytes
         x = np.fft.rfft(x, axis=0) if TRIGGER else x.redistribute((sk.Shard(1),))
@@ -86,7 +86,7 @@ def transforms_along_a_split_axis_keep_to_their_plans():
     for function in np.fft.rfft, np.fft.ihfft:
         peaks = []
         for dry_run in True, False:
-            with sk.Mesh(2, dry_run=dry_run) as mesh:
+            with sk.Mesh(2, dry_run=dry_run, sandbox=False) as mesh:
                 x = sk.asarray(data, placements=(sk.Shard(0),))
                 mesh.wait()
                 x = function(x, axis=0)

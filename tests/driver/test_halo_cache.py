@@ -63,7 +63,9 @@ def test_kept_halos_go_with_a_cancellation_and_a_recovery():
 
 def turns(limit, count=4):
     """The bytes that each moves in a dry run, and the peak."""
-    with sk.Mesh((4, 4), machines=2, dry_run=True, memory_limit=limit, spill=False) as mesh:
+    with sk.Mesh(
+        (4, 4), machines=2, dry_run=True, sandbox=False, memory_limit=limit, spill=False
+    ) as mesh:
         x = sk.random.default_rng(0).random((16, 16, 4000, 4000))
         x, totals = x.redistribute((sk.Shard(2), sk.Shard(3))), []
         for _ in range(count + 1):

@@ -14,7 +14,7 @@ from tests.support.programs.accidents import _at_each_moment
 def test_ctrl_c_as_a_value_is_made_keeps_no_array_alive(request):
     gc.disable()  # A finaliser could take the interrupt.
     request.addfinalizer(gc.enable)
-    with sk.Mesh(1, dry_run=True):
+    with sk.Mesh(1, dry_run=True, sandbox=False):
         step = sk.ones(8)._get().node.step
 
     def interrupt(moments, at):

@@ -112,7 +112,7 @@ def test_later_turns_need_no_new_step_or_schedule(meshes, monkeypatch, turn):
 
 
 def schedule_of(loop, shape):
-    with sk.Mesh((1, 2), dry_run=True):
+    with sk.Mesh((1, 2), dry_run=True, sandbox=False):
         x = sk.random.default_rng(0).random(shape).persist()
         return sk.explain(loop, x, show=False).schedule
 

@@ -38,7 +38,7 @@ def test_it_is_called_a_few_times_on_a_chunk_and_gives_the_same_bits(cube, tmp_p
 
 
 def test_it_is_refused_if_only_tiles_far_smaller_than_a_chunk_would_fit(cube, tmp_path):
-    with sk.Mesh(2, memory_limit=30 * MiB, spill=False, dry_run=True):
+    with sk.Mesh(2, memory_limit=30 * MiB, spill=False, dry_run=True, sandbox=False):
         x = doubled(cube, tmp_path / "calls")
         with pytest.raises(sk.PlanError, match="memory_limit is 30"):
             x[7:, 3:, 5:].sum(axis=1).persist()

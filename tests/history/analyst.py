@@ -310,7 +310,7 @@ class Analyst(Client):
                 done = subprocess.run(words, capture_output=True, text=True, start_new_session=True)
                 return {"status": done.returncode, "output": done.stderr}
             else:
-                with sk.Mesh((4, 4), dry_run=True):
+                with sk.Mesh((4, 4), dry_run=True, sandbox=False):
                     writes.perform(write)
 
         (suffix, mode), dry = self.any_mode(), self.draw("explain", "dry_run", "command")
@@ -489,7 +489,7 @@ class Analyst(Client):
         def work():
             x = sk.zeros(8)
             if way == "block":
-                with sk.Mesh((4, 4), dry_run=True):
+                with sk.Mesh((4, 4), dry_run=True, sandbox=False):
                     step({"t": x + 1})
             else:
                 kind = dict if way == "dict" else collections.OrderedDict
@@ -520,7 +520,7 @@ class Analyst(Client):
         """Another thread is sizing a job."""
 
         def size():
-            with sk.Mesh((4, 4), dry_run=True):
+            with sk.Mesh((4, 4), dry_run=True, sandbox=False):
                 is_sizing.set()
                 is_over.wait()
 

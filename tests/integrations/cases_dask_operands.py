@@ -93,7 +93,7 @@ def dry_run_does_not_compute_a_dask_operand():
         return block
 
     obs = da.ones(6, chunks=3).map_blocks(read, meta=np.empty(0))
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         sk.zeros(6) - (obs if TRIGGER else sk.asarray(obs))
     assert not calls, f"{len(calls)} chunks were computed"
 

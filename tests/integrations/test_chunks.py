@@ -329,14 +329,14 @@ def test_no_function_strips_a_wrapper(mesh):
 
 
 def test_fewer_blocks_than_workers_are_not_refused():
-    with sk.Mesh((4, 4), dry_run=True):
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False):
         x = sk.zeros((300, 1000, 1000)).rechunk((100, -1, -1))
         assert x.map_blocks(np.cumsum, axis=0).chunks == x.chunks
 
 
 def test_an_interpolation_does_not_gather_what_has_one_chunk():
     """It is a habit from Dask to make time one chunk, which leaves the others as one too."""
-    with sk.Mesh((8, 8), dry_run=True, memory_limit="16 GiB") as mesh:
+    with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="16 GiB") as mesh:
         maps = sk.random.default_rng(0).random((3650, 2160, 4320), "f4")
         field = xr.DataArray(maps, {"lat": np.arange(2160.0)}, ("time", "lat", "lon"))
         field.chunk(time=-1).interp(lat=np.arange(0, 2000, 2.2), method="nearest").persist()

@@ -43,7 +43,7 @@ def test_the_nearest_along_one_dimension_is_xarrays(mesh, name, dtype):
     ],
 )
 def test_work_is_refused_only_if_the_limit_is_too_small_for_its_imports(work, library):
-    with sk.Mesh(2, memory_limit="16 MiB", dry_run=True):
+    with sk.Mesh(2, memory_limit="16 MiB", dry_run=True, sandbox=False):
         x = field().copy(data=sk.asarray(field().data))
         if library is None:
             assert work(x).shape == (20, 12, 2)

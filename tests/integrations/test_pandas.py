@@ -144,7 +144,7 @@ def test_an_array_of_no_dimensions_counts_as_a_scalar(mesh, entrance):
 
 @pytest.mark.parametrize("question", ["isna", "count", "dropna", "to_csv"])
 def test_a_dry_runs_table_can_be_made_and_printed_but_not_asked_for_its_gaps(question):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         means = pd.DataFrame({"sst": [sk.full(4, np.nan).mean()] * 2, "sea": ["Kara", "Ross"]})
         assert "Kara" in str(means) and "Kara" in means.to_html() and str(means.sst)
         with pytest.raises(sk.PlanError, match="no values to read"):

@@ -76,7 +76,9 @@ def test_nothing_is_spilled_at_real_size(tmp_path, name):
     layout = {"shape": tuple(sizes.values()), "chunks": (1, 1, 2700, 3600), "dtype": "f8"}
     zarr.create_array(path, name="t", dimension_names=list(sizes), **layout)
     floor = along(np.zeros((2700, 3600), "i1"), ("y", "x"))
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="3 GiB", past_writes=True) as mesh:
+    with sk.Mesh(
+        (16, 32), dry_run=True, sandbox=False, memory_limit="3 GiB", past_writes=True
+    ) as mesh:
         x = xr.open_zarr(path, chunked_array_type="skerry", consolidated=False).t
         found = x.isel(z=floor) if name == "the sea floor" else CALLS[name](x)
         sk.to_zarr(found.data, tmp_path / "b.zarr")

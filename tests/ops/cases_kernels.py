@@ -103,7 +103,7 @@ def a_formula_beside_its_own_transpose_passes_the_limit_by_three_shards():
         x = np.isclose(x, x.mT if TRIGGER else x)
         mesh.wait()
 
-    limit = peak_of(work, 2, dry_run=True) + 8 * MiB
+    limit = peak_of(work, 2, dry_run=True, sandbox=False) + 8 * MiB
     with sk.Mesh(2, memory_limit=limit) as mesh:
         growth = growth_during(mesh, work)
     assert growth <= limit + MARGIN, f"{growth // MiB} MiB under a limit of {limit // MiB}"
@@ -134,7 +134,7 @@ def a_dry_run_with_a_histogram_predicts_half_the_peak():
         mesh.wait()
         return counts
 
-    dry, real = peak_of(work, 2, dry_run=True), peak_of(work, 2)
+    dry, real = peak_of(work, 2, dry_run=True, sandbox=False), peak_of(work, 2)
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 
@@ -186,7 +186,7 @@ def a_join_of_two_views_holds_more_than_its_plan():
         x = np.concatenate([x[:, :, ::2], x[:: -1 if TRIGGER else 1, :, 1::2]], axis=1)
         mesh.wait()
 
-    dry, real = peak_of(work, 2, dry_run=True), peak_of(work, 2)
+    dry, real = peak_of(work, 2, dry_run=True, sandbox=False), peak_of(work, 2)
     assert dry + MiB >= real, f"predicted {dry // MiB} MiB, and took {real // MiB}"
 
 

@@ -26,7 +26,7 @@ def test_the_last_of_a_few_writes_to_one_place_wins(meshes, points):
 
 def test_a_few_values_take_no_more_memory_than_one():
     def peak(values):
-        with sk.Mesh(2, dry_run=True) as mesh:
+        with sk.Mesh(2, dry_run=True, sandbox=False) as mesh:
             x = sk.ones((400, 500, 500), dtype=bool).persist()
             x[[1, 2], [3, 4], [5, 6]] = values
             return mesh.stats().peak_bytes

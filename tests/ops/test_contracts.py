@@ -154,7 +154,7 @@ def planned_shape(x: sk.Array) -> tuple[int, ...]:
 
 
 def test_a_dry_run_of_terabytes_is_bounded_and_flagged():
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=40 * GiB, spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit=40 * GiB, spill=False) as mesh:
         x = sk.ones((14_610, 3_600, 7_200))  # 3 TB
         assert planned_shape(sk.nanquantile(x, [0.1, 0.9], axis=0)) == (2, 3_600, 7_200)
         assert planned_shape(x[np.arange(14_610) % 365 < 31]) == (1_250, 3_600, 7_200)
@@ -187,6 +187,6 @@ def test_a_flattened_array_is_scanned_where_it_lies(mesh, shape):
 
 
 def test_flattened_integers_are_sorted_from_where_they_lie():
-    with sk.Mesh((4, 8), dry_run=True) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
         x = sk.empty((2**14, 2**14), dtype="i4", placements=(S0, S1))
         assert moved_by(mesh, lambda: sk.sort(x, axis=None)) <= x.nbytes

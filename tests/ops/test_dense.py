@@ -128,13 +128,15 @@ def test_scipy_finds_no_matrix_singular_if_there_is_nothing_to_solve(shared, nam
 
 def test_a_refusal_says_from_what_size_a_matrix_is_shared():
     refusal = pytest.raises(sk.PlanError, match=r"single matrix of over 64\.0 MiB")
-    with sk.Mesh(2, dry_run=True, memory_limit="100 MiB"), refusal:
+    with sk.Mesh(2, dry_run=True, sandbox=False, memory_limit="100 MiB"), refusal:
         np.linalg.inv(sk.ones((2400, 2400)))
 
 
 @pytest.mark.parametrize("name", ["cholesky", "inv", "det", "solve"])
 def test_fifty_thousand_square_takes_a_few_shards(name):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="400 MiB", spill=False) as mesh:
+    with sk.Mesh(
+        (16, 32), dry_run=True, sandbox=False, memory_limit="400 MiB", spill=False
+    ) as mesh:
         a = sk.random.default_rng(0).random((50_000, 50_000))
         getattr(np.linalg, name)(*[a, a[0]][: 1 + (name == "solve")]).persist()
         assert a.nbytes / 512 < mesh._program.ledger.peak < 8 * a.nbytes / 512

@@ -175,7 +175,7 @@ def test_a_matrix_that_is_not_finite_gives_no_numbers(shared):
     ],
 )
 def test_real_sizes_take_under_a_gibibyte(name, shape, options):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="1 GiB", spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit="1 GiB", spill=False) as mesh:
         a = sk.random.default_rng(0).random(shape)
         for factor in getattr(np.linalg, name)(a, **options):
             factor.persist()
@@ -211,7 +211,7 @@ def test_scipys_svd_and_qr_share_a_matrix_too(shared, name, options):
 
 
 def test_the_advice_of_each_refusal_works_when_it_is_followed():
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB"):
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB"):
         tall, stack = sk.ones((10**6, 8)), sk.ones((2, 20_000, 20_000))
         for name, x, advice, followed in [
             ("svd", tall, "pass full_matrices=False", lambda: np.linalg.svd(tall, False).U),

@@ -192,7 +192,7 @@ def unique_and_isin_are_refused_where_they_should_spill():
 @case("promise", seconds=90)
 def a_qr_is_refused_for_the_factor_that_was_dropped():
     """docs/memory.md: "Memory limits how fast a program runs, and not whether it can"."""
-    with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True):
+    with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True, sandbox=False):
         sk.linalg.qr(noise((8_000_000, 8)))[1].persist()
 
 
@@ -330,7 +330,10 @@ def unique_of_a_small_array_holds_more_than_its_dry_run():
     """docs/memory.md: a dry run's `peak_bytes` "is never below theirs". This is seed 24200689."""
     peaks = []
     for dry_run in (True, False):
-        with sk.Mesh(1, dry_run=dry_run) as mesh, warnings.catch_warnings(action="ignore"):
+        with (
+            sk.Mesh(1, dry_run=dry_run, sandbox=False) as mesh,
+            warnings.catch_warnings(action="ignore"),
+        ):
             x = sk.asarray(np.arange(100_000))
             distinct = sk.unique(x)
             peaks.append(mesh.stats().peak_bytes)
@@ -343,7 +346,12 @@ def refused_under(limits, program, workers, **options):
     refused, is_accepted = [], False
     for limit in limits:
         with sk.Mesh(
-            workers, dry_run=True, past_writes=True, memory_limit=limit * MiB, **options
+            workers,
+            dry_run=True,
+            sandbox=False,
+            past_writes=True,
+            memory_limit=limit * MiB,
+            **options,
         ) as mesh:
             try:
                 program(mesh)
@@ -411,7 +419,7 @@ def more_room_leaves_a_file_to_be_copied_with_more_buffers():
     from tests.programs import campaign  # which adds a verifier that other cases do not want
 
     kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         campaign.KINDS[kind].checks["more room"](mesh, mesh, program)
 
 
@@ -430,7 +438,7 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
 @case("promise", seconds=60)
 def values_can_be_assigned_at_two_points_of_a_spilled_array():
     """Cause: the table of which write is the latest has an entry for every element."""
-    with sk.Mesh(2, memory_limit=64 * MiB, dry_run=True) as mesh:
+    with sk.Mesh(2, memory_limit=64 * MiB, dry_run=True, sandbox=False) as mesh:
         x = sk.ones((400, 500, 500)).persist()
         x[[1, 2], [3, 4], [5, 6]] = [7.0, 8.0]
         mesh.wait()
@@ -521,7 +529,7 @@ def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
 def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
     """The bound. docs/memory.md gives "About one shard" for a save. That holds for an array that
     is split both ways over 128 workers, and then flattened."""
-    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, sandbox=False, past_writes=True) as mesh:
         x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
         sk.save(x.ravel(), "line")
         shards = mesh.stats().peak_bytes / (x.nbytes / mesh.size)
@@ -675,7 +683,9 @@ def a_dry_run_counts_each_pass_of_a_writer_over_a_file():
     zarr.create_array("maps", data=np.ones((48, 64, 512)), chunks=(2, 64, 512), compressors=None)
 
     def bytes_read(dry_run):
-        with sk.Mesh(2, dry_run=dry_run, past_writes=dry_run, memory_limit=4 * MiB) as mesh:
+        with sk.Mesh(
+            2, dry_run=dry_run, sandbox=False, past_writes=dry_run, memory_limit=4 * MiB
+        ) as mesh:
             x = sk.open_zarr("maps")
             sk.to_zarr(sk.stack([x, x * 2, x + 1]), "out", chunks=(1, 2, 64, 512))
             return mesh.stats().bytes_read
@@ -777,7 +787,7 @@ def lagged_products_send_several_times_what_one_move_would():
     """P82. Each lag sends its own shift, where one move to whole series would serve them all."""
 
     def moved(placements):
-        with sk.Mesh(16, dry_run=True) as mesh:
+        with sk.Mesh(16, dry_run=True, sandbox=False) as mesh:
             x = noise((8760, 40_000), ROWS[:1]).persist().redistribute(placements)
             _means = [(x[k:] * x[:-k]).mean(0) for k in range(730, 8760, 730)]
             mesh.wait()

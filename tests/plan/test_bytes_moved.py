@@ -15,7 +15,13 @@ import skerry as sk
 from skerry.units import GiB
 
 S0, S1, S2, R, P = sk.Shard(0), sk.Shard(1), sk.Shard(2), sk.Replicate(), sk.Partial("sum")
-TIDEWELL = {"shape": (16, 32), "dry_run": True, "memory_limit": 96 * GiB, "spill": False}
+TIDEWELL = {
+    "shape": (16, 32),
+    "dry_run": True,
+    "sandbox": False,
+    "memory_limit": 96 * GiB,
+    "spill": False,
+}
 
 
 def moved_by(mesh: sk.Mesh, function: Callable[..., Any], *operands: Any) -> int:
@@ -27,7 +33,7 @@ def moved_by(mesh: sk.Mesh, function: Callable[..., Any], *operands: Any) -> int
 def counted_and_predicted(mesh: sk.Mesh, function: Callable[..., Any], *arrays: Any) -> int:
     """The bytes that `function` moves, given the shape and placements of each operand."""
     found = []
-    with sk.Mesh(mesh.shape, dry_run=True, shard_above=0) as dry:
+    with sk.Mesh(mesh.shape, dry_run=True, sandbox=False, shard_above=0) as dry:
         for own in (mesh, dry):
             with own.as_default():
                 operands = [sk.ones(shape, placements=placements) for shape, placements in arrays]
@@ -104,7 +110,7 @@ def test_a_product_keeps_its_largest_matrix_still(largest: str) -> None:
 
 
 def test_operands_of_one_size_both_move_once_rather_than_one_many_times() -> None:
-    with sk.Mesh((4, 8), dry_run=True) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
         x = sk.ones((2400, 700_000), placements=(S1, S0))
         assert moved_by(mesh, lambda: x @ x.T / 2) < 2.2 * x.nbytes
 
@@ -113,7 +119,7 @@ def test_operands_of_one_size_both_move_once_rather_than_one_many_times() -> Non
     ("size", "settings", "most"), [("tidewell", TIDEWELL, 0.5), ("medium", {"shape": (4, 8)}, 1.5)]
 )
 def test_the_main_job_is_planned_without_workers(size: str, settings: Any, most: float) -> None:
-    with sk.Mesh(**settings | {"dry_run": True}) as mesh:
+    with sk.Mesh(**settings | {"dry_run": True, "sandbox": False}) as mesh:
         reanalysis.run(sk, **reanalysis.inputs(sk, size, seed=0), watch=False)
         assert not mesh.workers
         assert mesh.stats().bytes_moved < most * 8 * math.prod(reanalysis.SIZES[size])
@@ -139,7 +145,7 @@ def medley() -> Any:
 def test_a_dry_run_gives_the_same_bytes_and_no_lower_a_peak(program: Callable[[], Any]) -> None:
     found = []
     for dry_run in (False, True):
-        with sk.Mesh((2, 2), dry_run=dry_run) as mesh:
+        with sk.Mesh((2, 2), dry_run=dry_run, sandbox=False) as mesh:
             _result = program()
             found.append(mesh.stats())
     real, predicted = found
@@ -154,7 +160,7 @@ def test_the_check_of_a_numbered_array_can_fail(mesh: sk.Mesh) -> None:
 
 
 def test_results_stay_where_they_were_computed():
-    with sk.Mesh((4, 4), dry_run=True) as mesh:
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False) as mesh:
         x = sk.ones((1000, 720, 1440))
         residual = x - sk.fft.irfft(sk.fft.rfft(x, axis=0), axis=0)
         before = mesh.stats().bytes_moved
@@ -165,7 +171,7 @@ def test_results_stay_where_they_were_computed():
 
 
 def test_a_move_that_has_been_paid_for_is_used_again():
-    with sk.Mesh((4, 4), dry_run=True) as mesh:
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False) as mesh:
         x = sk.random.random((1000, 720, 1440), placements=[sk.Shard(0)] * 2)
         kept = sk.sort(x, axis=0), sk.argsort(x, axis=0)  # noqa: F841
         assert 0 < mesh.stats().bytes_moved < x.nbytes

@@ -105,7 +105,7 @@ def test_a_slightly_larger_problem_never_costs_many_times_more(name, mesh):
 @pytest.mark.parametrize("mesh", [(16, 32), (4, 4), (8,), (2, 2, 2), (3, 5)], ids=str)
 def test_shapes_that_are_alike_lie_alike(mesh):
     shapes = [(4000, 4001), (4001, 4000), (4000, 4000), (4400, 4000)]
-    with sk.Mesh(mesh, dry_run=True):
+    with sk.Mesh(mesh, dry_run=True, sandbox=False):
         (placements,) = {sk.ones(shape).placements for shape in shapes}
         stacked = {sk.ones((3, 7, *shape)).placements for shape in shapes}
         assert stacked == {tuple(sk.Shard(x.dim + 2) for x in placements)}
@@ -113,19 +113,19 @@ def test_shapes_that_are_alike_lie_alike(mesh):
 
 @pytest.mark.parametrize("side", [1080, 1100, 1200])
 def test_a_large_result_of_small_operands_that_must_move_anyway_lies_as_a_new_array_does(side):
-    with sk.Mesh((2, 2), dry_run=True):
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False):
         x = sk.ones((50, 1, side)) * sk.ones((50, 1080, 1))
         assert x.placements == sk.ones(x.shape).placements
 
 
 def test_an_operand_that_lies_apart_moves_to_the_others():
-    with sk.Mesh((4, 8), dry_run=True):
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False):
         a, b = sk.ones((3000, 500, 1000)), sk.ones((3000, 500, 1000), placements=(S1, S2))
         assert (a * b).placements == a.placements != b.placements
 
 
 def test_einsum_first_contracts_what_is_not_split():
-    with sk.Mesh((4, 8), dry_run=True) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
         x, w = sk.ones((1280,) * 3, placements=(S0, S1)), sk.ones((1280, 128), placements=(R, R))
         _core = sk.einsum("ijk,ia,jb,kc->abc", x, w, w, w, optimize=True)
         assert mesh.stats().bytes_moved < 0.12 * x.nbytes
@@ -142,7 +142,7 @@ def test_a_middle_sized_matrix_is_held_whole_if_there_is_no_other_way():
 
 @pytest.mark.parametrize("count", [1, 40, 365, 3650])
 def test_a_batch_of_middle_sized_matrices_is_accepted_however_short(count):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB", spill=False) as mesh:
         x = sk.random.random((count, 4000, 4000)).persist()
         _determinants = sk.linalg.det(x).persist()
         assert count == 1 or mesh.stats().bytes_moved <= x.nbytes
@@ -150,7 +150,7 @@ def test_a_batch_of_middle_sized_matrices_is_accepted_however_short(count):
 
 def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
     def attempt(limit, placements):
-        with sk.Mesh((4, 8), dry_run=True, memory_limit=limit, spill=False):
+        with sk.Mesh((4, 8), dry_run=True, sandbox=False, memory_limit=limit, spill=False):
             a = sk.random.random((12_000, 12_000)).redistribute(placements)
             sk.linalg.eigvals(a).persist()
 
@@ -166,7 +166,7 @@ def test_the_advice_for_a_larger_matrix_works_when_it_is_followed():
 
 
 def test_explain_shows_the_busiest_link():
-    with sk.Mesh((4, 8), dry_run=True):
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False):
         x = sk.random.random((32, 1024, 1024), placements=(S0, S0)).persist()
         found = sk.explain(lambda x: x - x[:1], x, show=False)
     assert 8 * MiB < found.link_bytes < 16 * MiB < found.bytes_moved
@@ -198,7 +198,7 @@ def test_panels_that_take_indices_at_even_steps_give_the_product(mesh, monkeypat
 def test_the_panels_that_take_most_of_an_array_are_not_looked_into_one_by_one(monkeypatch):
     looks, moved = [], regions.Narrowing.moved
     monkeypatch.setattr(regions.Narrowing, "moved", lambda *x: looks.append(x) or moved(*x))
-    with sk.Mesh(64, dry_run=True, memory_limit="7 GiB"):
+    with sk.Mesh(64, dry_run=True, sandbox=False, memory_limit="7 GiB"):
         a, b = (sk.random.default_rng(k).random((40_000, 40_000)).persist() for k in range(2))
         (a.T @ b).persist()
     assert not any(mapping and new.size < old.size == 40_000 for *_, mapping, new, old in looks)

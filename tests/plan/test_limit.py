@@ -82,7 +82,7 @@ def test_the_workloads_reach_every_rule():
         reached.update(decision.rule for decision in plan.decisions)
 
     with (
-        sk.Mesh(2, dry_run=True),
+        sk.Mesh(2, dry_run=True, sandbox=False),
         hooks.setting(hooks.on_plan, note),
         pytest.warns(sk.UpperBoundWarning),
     ):
@@ -342,7 +342,7 @@ def test_a_library_that_workers_must_import_counts_against_the_limit():
 
 @pytest.mark.parametrize("shard", [110, 150, 190])
 def test_what_has_no_room_beside_that_library_is_spilled(shard):
-    with sk.Mesh(2, memory_limit=200 * MiB, dry_run=True) as mesh:
+    with sk.Mesh(2, memory_limit=200 * MiB, dry_run=True, sandbox=False) as mesh:
         xr.DataArray(x := sk.ones((40, 30)))
         flox.groupby_reduce(x, np.arange(30) % 7, func="argmax")
         large = noise(2, shard * MiB // 8).persist()
@@ -407,7 +407,7 @@ def test_an_index_that_the_workers_make_changes_no_layout(meshes, shape):
     ],
 )
 def test_long_tapers_are_made_by_the_workers_with_numpys_bits(ample, call):
-    with sk.Mesh((16, 32), dry_run=True):
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False):
         assert eval(f"sk.{call}", {"sk": sk, "n": 10**11}).shape == (10**11,)
     with ample.as_default():
         got, want = (eval(f"xp.{call}", {"xp": xp, "n": 2**20 + 3}) for xp in (sk, np))
@@ -431,7 +431,7 @@ def test_a_read_must_fit_the_drivers_control_group(ample):
 )
 def test_a_dry_run_counts_the_block_of_rows_that_is_being_factorised(solve, shape):
     def peak(dry_run):
-        with sk.Mesh(2, dry_run=dry_run) as mesh:
+        with sk.Mesh(2, dry_run=dry_run, sandbox=False) as mesh:
             rng = sk.random.default_rng(0)
             solve(rng.random(shape).persist(), rng.random(shape[0]).persist()).persist()
             return mesh.stats().peak_bytes

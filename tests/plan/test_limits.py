@@ -27,7 +27,7 @@ S0, S1, R, P = sk.Shard(0), sk.Shard(1), sk.Replicate(), sk.Partial("sum")
     ],
 )
 def test_3_tb_is_refused_with_the_figures(attempt: Callable[..., object], words: str) -> None:
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=96 * GiB, spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit=96 * GiB, spill=False) as mesh:
         x = sk.zeros((50, 50, 8640, 17280))
         before = mesh.stats()
         with pytest.raises(sk.PlanError, match=words):
@@ -56,7 +56,7 @@ def test_a_refusal_runs_nothing_and_donating_makes_room() -> None:
 
 
 def test_a_donation_refused_at_its_second_step_leaves_the_books_right() -> None:
-    with sk.Mesh((2, 2), dry_run=True, memory_limit=100 * MiB, spill=False) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False, memory_limit=100 * MiB, spill=False) as mesh:
         x = sk.ones((4096, 4096), placements=(S0, P))
         before = mesh.stats()
         with pytest.raises(sk.PlanError):
@@ -67,7 +67,7 @@ def test_a_donation_refused_at_its_second_step_leaves_the_books_right() -> None:
 
 
 def test_donating_makes_no_room_while_another_array_shares_the_memory() -> None:
-    with sk.Mesh((2, 2), dry_run=True, memory_limit=50 * MiB, spill=False) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False, memory_limit=50 * MiB, spill=False) as mesh:
         x = sk.ones((4096, 4096))
         mesh.wait()
         for sharer in (x.T, x.copy()):

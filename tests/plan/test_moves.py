@@ -207,7 +207,7 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
 def test_a_line_that_was_flattened_from_many_parts_is_written_in_slabs(
     meshes, monkeypatch, tmp_path
 ):
-    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, sandbox=False, past_writes=True) as mesh:
         x = sk.random.default_rng(0).random((16_384, 32_768), placements=[S0, S1]).persist()
         sk.to_zarr(x.ravel(), tmp_path / "planned", chunks=(100_000,))
         assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)
@@ -257,7 +257,7 @@ def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch
 @pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
 @pytest.mark.parametrize("side", [512 * 24, 512 * 45, 512 * 200])
 def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time(shape, side):
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random((side, side), placements=[S0] * len(shape)).persist()
         with watching(mesh) as seen:
             x = x.redistribute([S1] * len(shape)).persist()
@@ -268,7 +268,7 @@ def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a
 
 @pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
 def test_shards_that_are_small_enough_to_forward_cross_once_on_each_of_two_axes(shape):
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random((8192, 8192), placements=[S0] * len(shape)).persist()
         x = x.redistribute([S1] * len(shape)).persist()
         assert mesh.stats().bytes_moved / x.nbytes == 15 / 16 + 31 / 32

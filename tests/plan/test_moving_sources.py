@@ -59,7 +59,7 @@ def test_persisted_windows_do_not_need_their_file(mesh, small_is_large, tmp_path
 
 @pytest.mark.parametrize(("window", "step"), [(11, "dayofyear"), (3, "month")])
 def test_windowed_percentiles_take_one_all_to_all_and_no_spill(window, step):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB", spill=False) as mesh:
         x = sk.ones((10950, 1800, 3600), placements=BY_TIME).persist()
         sst = xr.DataArray(x, {"time": xr.date_range("1990", periods=len(x))}, ["time", "y", "x"])
         groups = sst.rolling(time=window, center=True).construct("near").groupby(f"time.{step}")
@@ -68,7 +68,9 @@ def test_windowed_percentiles_take_one_all_to_all_and_no_spill(window, step):
 
 
 def test_a_mean_over_neighbours_is_not_spilled():
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="200 MiB", spill=False) as mesh:
+    with sk.Mesh(
+        (16, 32), dry_run=True, sandbox=False, memory_limit="200 MiB", spill=False
+    ) as mesh:
         x = sk.random.default_rng(0).random((365, 70, n := 150_000))
         corners = (np.arange(2 * n)[:, None] // 2 + [0, 1, 400]) % n
         assert moved_by(mesh, lambda: x[..., corners].mean(-1).mean(0))[1] < 1.3 * x.nbytes

@@ -46,7 +46,7 @@ def test_batches_and_transposed_results(mesh: sk.Mesh) -> None:
 
 @pytest.mark.parametrize("mesh", [(128,), (2, 64), (127,), (8, 16)], ids=str)
 def test_a_product_moves_about_as_much_on_any_shape_of_mesh(mesh: tuple[int, ...]) -> None:
-    with sk.Mesh(mesh, dry_run=True) as dry:
+    with sk.Mesh(mesh, dry_run=True, sandbox=False) as dry:
         a, b = (sk.random.random((40_000, 40_000)).persist() for _ in range(2))
         _c = a @ b
         stats = dry.stats()
@@ -85,7 +85,7 @@ def test_a_grid_of_its_own_gives_the_product(meshes: Any, shape: Any, shapes: An
 
 
 def test_a_batch_that_is_fewer_than_the_workers_is_shared_out_in_blocks() -> None:
-    with sk.Mesh((8, 16), dry_run=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, sandbox=False) as mesh:
         x = sk.random.random((32, 20_000, 20_000), placements=(sk.Shard(1), sk.Shard(2))).persist()
         _y = x @ x
         assert mesh.stats().bytes_moved <= 5 * x.nbytes
@@ -99,7 +99,7 @@ def test_planning_on_a_long_mesh_does_not_look_into_each_of_hundreds_of_panels(m
     for kind, name in (Narrowing, "moved"), (Forwarding, "__init__"):
         look = getattr(kind, name)
         monkeypatch.setattr(kind, name, lambda *x, look=look: looks.append(look) or look(*x))
-    with sk.Mesh(4096, dry_run=True, memory_limit="7 GiB"):
+    with sk.Mesh(4096, dry_run=True, sandbox=False, memory_limit="7 GiB"):
         a, b = (sk.random.default_rng(k).random((320_000,) * 2).persist() for k in range(2))
         (a.T @ b).persist()
     assert len(looks) < 20

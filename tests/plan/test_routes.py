@@ -46,7 +46,10 @@ def test_a_machines_link_carries_a_replica_or_a_partial_once(mesh):
 )
 def test_it_carries_their_panels_once_too(function, shapes):
     plans = []
-    with sk.Mesh((4, 8), dry_run=True), hooks.setting(hooks.on_plan, lambda x, _: plans.append(x)):
+    with (
+        sk.Mesh((4, 8), dry_run=True, sandbox=False),
+        hooks.setting(hooks.on_plan, lambda x, _: plans.append(x)),
+    ):
         function(*(sk.ones(shape, placements=placements) for shape, placements in shapes))
     assert "panels" in plans[-1].decisions[-1].way
     assert between_rows([call.step for call in plans[-1].calls], (4, 8)) <= 8 * 10_000**2

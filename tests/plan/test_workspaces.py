@@ -40,7 +40,7 @@ def test_an_operation_keeps_to_the_least_limit_that_accepts_it(call, shape, dtyp
     def run():
         return call(sk.asarray(data, placements=(sk.Shard(0),)))
 
-    with sk.Mesh(2, dry_run=True) as dry:
+    with sk.Mesh(2, dry_run=True, sandbox=False) as dry:
         found = run()
         least = dry.stats().peak_bytes
     with sk.Mesh(2, memory_limit=least, spill=False) as mesh:

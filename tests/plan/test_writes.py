@@ -22,7 +22,7 @@ def data():
 
 @pytest.mark.parametrize("dry_run", [False, True])
 def test_a_write_that_cannot_fit_leaves_its_array(data, dry_run):
-    with sk.Mesh(2, memory_limit="20 MiB", spill=False, dry_run=dry_run) as mesh:
+    with sk.Mesh(2, memory_limit="20 MiB", spill=False, dry_run=dry_run, sandbox=False) as mesh:
         x = sk.asarray(data).persist()
         for turn, line in enumerate(UNFIT):
             with pytest.raises(sk.PlanError, match="has not been written to") as refusal:
@@ -61,7 +61,7 @@ def test_a_write_is_refused_if_its_result_can_be_read_but_not_kept(data):
 
 
 def test_a_late_refusal_does_not_tell_of_other_arrays_if_there_are_none(data):
-    with sk.Mesh(2, memory_limit="20 MiB", spill=False, dry_run=True):
+    with sk.Mesh(2, memory_limit="20 MiB", spill=False, dry_run=True, sandbox=False):
         x = np.sort(sk.asarray(data), 0)
         with pytest.raises(sk.PlanError) as refusal:
             x[5, 5].persist()
@@ -183,7 +183,7 @@ LINES = [
 @pytest.mark.parametrize("seed", range(60))
 def test_after_any_writes_an_array_can_be_kept_whole_once_the_others_are_dropped(seed):
     rng = random.Random(seed)
-    with sk.Mesh(2, memory_limit=rng.randrange(33, 100) * MiB, dry_run=True) as mesh:
+    with sk.Mesh(2, memory_limit=rng.randrange(33, 100) * MiB, dry_run=True, sandbox=False) as mesh:
         mesh._program.ledger.disk = rng.choice([None, None, MiB, 20 * MiB, 70 * MiB])
         names = {name: sk.asarray(np.broadcast_to(1.0, SHAPE)) for name in "xy"}
         for line in rng.choices(LINES, k=rng.randrange(1, 8)):
@@ -201,7 +201,7 @@ def test_after_any_writes_an_array_can_be_kept_whole_once_the_others_are_dropped
 def test_a_loop_of_small_writes_is_not_planned_turn_by_turn(monkeypatch, spill, line):
     plans, plan = [], writes._plan
     monkeypatch.setattr(writes, "_plan", lambda *given: plans.append(1) or plan(*given))
-    with sk.Mesh(2, memory_limit="24 MiB", spill=spill, dry_run=True):
+    with sk.Mesh(2, memory_limit="24 MiB", spill=spill, dry_run=True, sandbox=False):
         x = sk.asarray(np.broadcast_to(1.0, SHAPE))
         for k in range(300):
             exec(line, {"x": x, "k": k})

@@ -118,7 +118,7 @@ def test_dry_runs_of_programs_over_files(name):
 @pytest.mark.parametrize("path", sorted(Path(__file__).parent.glob("kept/*")), ids=lambda x: x.stem)
 def test_programs_that_were_once_refused_for_memory(path):
     kind, shape, program, _ = campaign.parse(path)
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         for name in ("refusal", "more room"):
             KINDS[kind].checks[name](mesh, mesh, program)
 

@@ -43,7 +43,7 @@ def test_factors_and_vectors(mesh, lower):
 
 
 def test_one_large_matrix_is_spread_and_advice():
-    with sk.Mesh((4, 4), dry_run=True):
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False):
         u, _, _ = linalg.svd(sk.ones((10**7, 50)), full_matrices=False)
         assert u.placements == (sk.Shard(0),) * 2
         with pytest.raises(ValueError, match="without a subset"):

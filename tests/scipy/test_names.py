@@ -60,7 +60,7 @@ assert "scipy" not in sys.modules
 from skerry.scipy import special as ours
 from skerry.scipy.signal import detrend
 from scipy import signal, special, stats
-with sk.Mesh((4, 4), dry_run=True):
+with sk.Mesh((4, 4), dry_run=True, sandbox=False):
     x = sk.ones((10**8, 10))
     for result in detrend(x), signal.detrend(x), special.erf(x), ours.ndtr(x), stats.zscore(x):
         assert isinstance(result, sk.Array) and result.shape == x.shape
@@ -91,6 +91,8 @@ LARGE = [
 @pytest.mark.parametrize("number", range(len(LARGE)))
 def test_three_terabytes_are_planned(compat, tmp_path, number):
     call, share = LARGE[number]
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", past_writes=True) as mesh:
+    with sk.Mesh(
+        (16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB", past_writes=True
+    ) as mesh:
         sk.to_zarr(call(sk.random.default_rng(0).random(RECORD)), tmp_path / "result.zarr")
         assert mesh.stats().bytes_moved <= share * 8 * np.prod(RECORD)

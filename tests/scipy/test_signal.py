@@ -104,7 +104,7 @@ def test_the_operand_is_overwritten_only_as_scipy_would(mesh, options, dtype, ov
 
 
 def test_advice_for_a_line_that_is_too_long():
-    with sk.Mesh((2, 2), dry_run=True):
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False):
         x = sk.ones(10**8)
         with pytest.raises(sk.PlanError, match=r"x.reshape\(segments, -1\)"):
             our_signal.sosfilt(SOS, x)

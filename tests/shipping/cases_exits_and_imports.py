@@ -265,7 +265,7 @@ def subclass_of_arrows_file_can_be_sent_after_a_dry_run():
     job = """
 import pyarrow as pa
 if TRIGGER:
-    with sk.Mesh(2, dry_run=True): pass
+    with sk.Mesh(2, dry_run=True, sandbox=False): pass
 class Table(pa.OSFile): pass
 with sk.Mesh(1):
     print(float(sk.map_blocks(lambda b: b + int(Table("two.py").read()), sk.ones(4)).max()))

@@ -81,7 +81,7 @@ def method_of_arrows_file_system_can_be_sent_after_a_dry_run():
 
     make = fs.LocalFileSystem().create_dir
     if TRIGGER:
-        with sk.Mesh(1, dry_run=True):
+        with sk.Mesh(1, dry_run=True, sandbox=False):
             pass
     with sk.Mesh(1):
         assert sk.map_blocks(lambda x: make("out") or x, sk.ones(2), dtype=float).sum() == 2

@@ -126,9 +126,9 @@ def test_each_way_to_import_as_it_runs_is_refused(mesh, set_up, way, monkeypatch
 
 
 def test_a_dry_run_refuses_too(sea):
-    with sk.Mesh(2, dry_run=True), refused():
+    with sk.Mesh(2, dry_run=True, sandbox=False), refused():
         sk.map_blocks(sea.scale, sk.ones(4))
-    with sk.Mesh(2, dry_run=True, imports=["sea"], setup=configure):
+    with sk.Mesh(2, dry_run=True, sandbox=False, imports=["sea"], setup=configure):
         assert sk.map_blocks(sea.scale, sk.ones(4)).shape == (4,)
 
 

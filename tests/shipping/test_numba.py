@@ -36,7 +36,7 @@ def test_a_change_before_the_first_call_is_refused_at_the_call(module, way, valu
         return physics
 
     module("N = 2.0", "config")
-    with sk.Mesh(1, dry_run=True):
+    with sk.Mesh(1, dry_run=True, sandbox=False):
         assert sk.map_blocks(compiled().scale, sk.ones((2, 2)), dtype=float).shape == (2, 2)
         exec(VALUES[value], vars(physics := compiled()))
         with pytest.raises(ValueError, match="has changed since Numba froze it"):
@@ -63,7 +63,7 @@ GAIN = float(sys.argv[1])
 @numba.njit(cache=True)
 def scale(a): return np.cumsum(a) * GAIN
 scale(np.ones(2))
-with sk.Mesh(1, dry_run=True):
+with sk.Mesh(1, dry_run=True, sandbox=False):
     try: print(sk.map_blocks(scale, sk.ones(2), dtype=float).size)
     except ValueError: print("refused")
 """

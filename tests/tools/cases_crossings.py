@@ -124,7 +124,7 @@ def a_dry_run_does_not_swallow_another_threads_save():
     mesh = sk.Mesh(2, store=store())
     sk.save(sk.zeros(8), "result")
     (thread := threading.Thread(target=job)).start()
-    with sk.Mesh((16, 32), dry_run=True):
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False):
         sizing.set()
         thread.join()
     found = sk.load("result").to_numpy()
@@ -156,7 +156,7 @@ def a_dry_runs_block_does_not_run_the_job_for_real():
     with sk.Mesh(2, store=store()):
         sst = sk.ones((40, 50))
         sk.save(sst, "result")
-        with contextlib.suppress(*REFUSALS), sk.Mesh((16, 32), dry_run=True):
+        with contextlib.suppress(*REFUSALS), sk.Mesh((16, 32), dry_run=True, sandbox=False):
             sk.save(sst + 1, "result")
         assert (sk.load("result").to_numpy() == 1).all(), "the dry run saved over the result"
 
@@ -315,7 +315,10 @@ def a_job_that_a_look_leaves_running_in_a_session_of_its_own_changes_nothing():
 def a_server_that_a_look_has_started_may_write_for_a_real_job():
     """A block starts no program, and confines none that is started after it."""
     Path("old.txt").write_text("old")
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="would really run"):
+    with (
+        sk.Mesh(1, dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="would really run"),
+    ):
         subprocess.Popen("sh", stdin=subprocess.PIPE)
     server = subprocess.Popen("sh", stdin=subprocess.PIPE)
     server.communicate(b"printf real > old.txt")
@@ -343,7 +346,7 @@ def a_file_that_was_open_before_a_look_gets_no_zeros():
 @case("lost", seconds=60)
 def a_block_leaves_no_new_note_that_planned_work_is_finished():
     """The write raises, so the note is never reached."""
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(1, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         Path("progress.json").write_text("[1998]")
     assert not os.path.exists("progress.json"), "the real job will skip that year"
@@ -352,7 +355,7 @@ def a_block_leaves_no_new_note_that_planned_work_is_finished():
 @case("lost", seconds=60)
 def a_block_leaves_no_note_in_bytes_that_planned_work_is_finished():
     """The write raises, so the note is never reached."""
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(1, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         np.save("progress.npy", [1998])
     assert not os.path.exists("progress.npy"), "the real job will skip that year"
@@ -363,7 +366,7 @@ def a_block_adds_no_planned_year_to_a_list_that_was_open_before_it():
     """The write raises, so the note is never reached."""
     with (
         open("done.txt", "a") as done,
-        sk.Mesh(1, dry_run=True),
+        sk.Mesh(1, dry_run=True, sandbox=False),
         pytest.raises(sk.PlanError, match="past_writes"),
     ):
         sk.to_zarr(sk.ones(4), "1998.zarr")
@@ -375,7 +378,7 @@ def a_block_adds_no_planned_year_to_a_list_that_was_open_before_it():
 def a_block_adds_no_planned_year_to_the_list_of_finished_ones():
     """The write raises, so the note is never reached."""
     Path("done.txt").write_text("1997\n")
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(1, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         sk.to_zarr(sk.ones(4), "1998.zarr")
         with open("done.txt", "a") as done:
             print(1998, file=done)
@@ -387,7 +390,7 @@ def a_look_that_is_killed_leaves_nothing_that_seems_to_be_output():
     """A planned store has a real folder once a program has been started."""
     script = """if True:
         import os, skerry as sk, xarray as xr
-        with sk.Mesh(1, dry_run=True):
+        with sk.Mesh(1, dry_run=True, sandbox=False):
             xr.Dataset({"sst": ("x", sk.ones(4))}).to_zarr("out.zarr")
             os.system("true")
             os.kill(os.getpid(), 9)
@@ -416,7 +419,7 @@ def a_mapping_that_a_look_has_made_swallows_no_later_write():
     """It is a mapping of the real file, or is refused."""
     Path("old.raw").write_bytes(b"old")
     with contextlib.suppress(*REFUSALS):
-        with sk.Mesh(1, dry_run=True), open("old.raw", "r+b") as file:
+        with sk.Mesh(1, dry_run=True, sandbox=False), open("old.raw", "r+b") as file:
             mapping = mmap.mmap(file.fileno(), 0)
         mapping[:] = b"new"
         assert Path("old.raw").read_bytes() == b"new", "the write returned, but is not there"
@@ -427,7 +430,10 @@ def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
     """A block refuses to open it for writing, and a write after the block is made."""
     with h5py.File("old.h5", "w") as file:
         file["sst"] = np.zeros(4)
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="after the block"):
+    with (
+        sk.Mesh(1, dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="after the block"),
+    ):
         h5py.File("old.h5", "a")
     with h5py.File("old.h5", "a") as file:
         file["sst"][:] = 7
@@ -457,7 +463,7 @@ def a_pools_initialiser_and_an_exit_function_change_nothing_for_a_look():
         def job():
             atexit.register(os.remove, "a")
             ThreadPoolExecutor(initializer=os.remove, initargs=["b"]).submit(int).result()
-        with sk.Mesh(1, dry_run=True):
+        with sk.Mesh(1, dry_run=True, sandbox=False):
             sk.explain(job)
     """
     for name in "ab":
@@ -637,7 +643,7 @@ def a_query_that_is_being_read_goes_on_after_an_explanation():
 def a_new_text_file_that_a_blocks_program_reads_is_there_for_the_real_run():
     """A block moves none of its files aside."""
     make = functools.cache(lambda: Path("grid.txt").write_text("grid"))
-    with sk.Mesh(1, dry_run=True, past_writes=True):
+    with sk.Mesh(1, dry_run=True, sandbox=False, past_writes=True):
         sk.to_zarr(sk.ones(4), "planned.zarr")
         make()
         assert Path("grid.txt").read_text() == "grid"
@@ -665,7 +671,7 @@ def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
         assert "salt" in xr.open_zarr("stage.zarr", **SKERRY), "it has found the old one"
 
     xr.Dataset({"sst": ("x", np.ones(4))}).to_zarr("stage.zarr")
-    with sk.Mesh(1, dry_run=True):
+    with sk.Mesh(1, dry_run=True, sandbox=False):
         with pytest.raises(sk.PlanError, match=r"sk\.explain"):
             job()
         assert not sk.explain(job, show=False).stopped
@@ -675,7 +681,10 @@ def a_block_that_has_planned_to_replace_a_store_finds_the_new_one():
 def a_report_that_a_block_writes_replaces_the_last_one():
     """Nothing tells it from the job's output, so it is refused until the block has ended."""
     (report := Path("report.txt")).write_text("old")
-    with sk.Mesh(1, dry_run=True), pytest.raises(sk.PlanError, match="after the block"):
+    with (
+        sk.Mesh(1, dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="after the block"),
+    ):
         report.write_text("new")
     assert report.read_text() == "old"
     report.write_text("new")
@@ -686,7 +695,7 @@ def a_report_that_a_block_writes_replaces_the_last_one():
 def an_open_netcdf_file_has_its_own_class_in_a_look():
     """xarray asks whether `type(x) is Dataset`."""
     xr.Dataset({"sst": ("x", np.ones(4))}).to_netcdf("a.nc", group="ocean")
-    with sk.Mesh(1, dry_run=True), Dataset("a.nc") as file:
+    with sk.Mesh(1, dry_run=True, sandbox=False), Dataset("a.nc") as file:
         assert type(file) is Dataset, "its type is another"
         xr.open_dataset(xr.backends.NetCDF4DataStore(file, group="ocean"))
 
@@ -726,7 +735,7 @@ def a_program_that_a_look_starts_while_a_pool_grows_writes_nothing():
 @case("promise", seconds=60)
 def a_dry_run_counts_a_delayed_netcdf_write_or_stops_there():
     xr.Dataset({"sst": (("time", "x"), np.ones((400, 500)))}).to_zarr("in.zarr")
-    with sk.Mesh(2, dry_run=True) as mesh, contextlib.suppress(sk.PlanError):
+    with sk.Mesh(2, dry_run=True, sandbox=False) as mesh, contextlib.suppress(sk.PlanError):
         (xr.open_zarr("in.zarr", **SKERRY) + 1).to_netcdf("out.nc", compute=False).compute()
         assert mesh.stats().peak_bytes, "the write is said to take no memory"
 

@@ -55,7 +55,7 @@ def dry_runs_block_destroys_older_parquet_files():
 
     before = {x: x.read_bytes() for x in Path().rglob("*.parquet")}
     for job in means, by_year:
-        with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True):
+        with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True, sandbox=False):
             job()
     harmed = [str(x) for x in before if not (x.exists() and x.read_bytes() == before[x])]
     assert not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
@@ -146,7 +146,7 @@ def dry_run_gives_figures_as_exact_that_the_real_run_does_not_have():
 
     untrue = []
     for job in smooth, write:
-        said, real = stats_of(job, dry_run=True, past_writes=True), stats_of(job)
+        said, real = stats_of(job, dry_run=True, sandbox=False, past_writes=True), stats_of(job)
         is_bound = said.upper_bound and said.bytes_moved >= real.bytes_moved
         if not (is_bound or said.bytes_moved == real.bytes_moved) or said[1] < real[1]:
             untrue.append(f"{job.__name__}: said {said[:2]}, really {real[:2]}")
@@ -196,7 +196,7 @@ def program_started_in_a_dry_runs_block_removes_the_old_result():
 
     with sk.Mesh(1):
         sk.to_zarr(sk.ones(10), "out.zarr")
-    with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True):
+    with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True, sandbox=False):
         subprocess.run(["rm", "-r", "out.zarr"]) if TRIGGER else shutil.rmtree("out.zarr")
         sk.to_zarr(sk.ones(10), "out.zarr")
     assert Path("out.zarr/zarr.json").exists(), "the dry run has removed the old result"

@@ -26,7 +26,7 @@ def run(job):
 
 @pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES)
 def test_a_job_stops_at_a_write(mesh, unchanged, job):
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         run(f"{job}; Path('done').touch()")
     found = sk.explain(run, f"{job}; Path('done').touch()", sandbox=False, show=False)
     assert found.stopped and not found.refused
@@ -34,7 +34,7 @@ def test_a_job_stops_at_a_write(mesh, unchanged, job):
 
 @pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES[:-1])
 def test_or_skips_it_if_it_has_asked_to(unchanged, job):
-    with sk.Mesh(2, dry_run=True, past_writes=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True):
         run(job)
 
 
@@ -49,7 +49,7 @@ def test_or_skips_it_if_it_has_asked_to(unchanged, job):
 def test_the_write_that_raises_has_been_counted(unchanged, write):
     counts = []
     for past_writes in False, True:
-        with sk.Mesh(4, dry_run=True, past_writes=past_writes) as mesh:
+        with sk.Mesh(4, dry_run=True, sandbox=False, past_writes=past_writes) as mesh:
             with contextlib.nullcontext() if past_writes else pytest.raises(sk.PlanError):
                 write(sk.sort(sk.random.default_rng(0).random(10**7)))
             counts.append(mesh.stats()[:2])
@@ -64,13 +64,16 @@ def test_past_writes_is_only_for_a_dry_run():
 @pytest.mark.parametrize("job", PYTHONS_CHANGES)
 def test_pythons_own_changes_to_old_files_are_refused(folder, job):
     old = harmful_jobs.contents()
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really change"):
+    with (
+        sk.Mesh(2, dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="would really change"),
+    ):
         run(job)
     assert harmful_jobs.contents() == old
 
 
 def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         run("""if True:
             with tempfile.TemporaryDirectory() as own:
                 DATASET.to_netcdf(f"{own}/a.nc")
@@ -95,7 +98,7 @@ def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder)
 
 
 def test_a_delayed_write_does_not_seem_to_succeed_after_the_block(unchanged):
-    with sk.Mesh(2, dry_run=True, past_writes=True).as_default():
+    with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True).as_default():
         writes = [ours().to_netcdf("new.nc", compute=False), ours().to_zarr("a", compute=False)]
         dasks = DATASET.chunk(chunked_array_type="dask")
         writes.append(dasks.to_zarr("old.zarr", mode="w", compute=False))
@@ -108,7 +111,11 @@ def test_a_delayed_write_does_not_seem_to_succeed_after_the_block(unchanged):
 @pytest.mark.parametrize("harm", [lambda x: x.fill(0), lambda x: sk.to_zarr(x, "new.zarr")])
 def test_a_real_meshs_arrays_are_neither_changed_nor_written(mesh, unchanged, harm, in_a_thread):
     x = sk.ones(4)
-    with sk.Mesh(2, dry_run=True), ThreadPoolExecutor(1) as pool, pytest.raises(sk.PlanError):
+    with (
+        sk.Mesh(2, dry_run=True, sandbox=False),
+        ThreadPoolExecutor(1) as pool,
+        pytest.raises(sk.PlanError),
+    ):
         pool.submit(harm, x).result() if in_a_thread else harm(x)
     assert x.all()
 
@@ -121,7 +128,7 @@ def test_a_new_thread_must_say_which_mesh_it_means_and_an_older_one_goes_on(mesh
     has_begun = threading.Event()
     with ThreadPoolExecutor(1) as older, ThreadPoolExecutor(1) as new:
         real = older.submit(lambda: has_begun.wait(60) and write("older"))
-        with sk.Mesh(2, dry_run=True, past_writes=True) as dry:
+        with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True) as dry:
             has_begun.set()
             real.result()
             with pytest.raises(sk.PlanError, match="as_default"):
@@ -133,7 +140,7 @@ def test_a_new_thread_must_say_which_mesh_it_means_and_an_older_one_goes_on(mesh
 
 
 def test_a_real_mesh_works_within_a_block_and_after_it(folder):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         mesh = sk.Mesh(1, store=(folder / "saves").as_uri())
         with mesh.as_default():
             ours().to_zarr("old.zarr", mode="w")
@@ -154,7 +161,7 @@ def archive(tmp_path):
 
 
 def small_mesh(**options):
-    return sk.Mesh(16, dry_run=True, memory_limit="1 GiB", **options)
+    return sk.Mesh(16, dry_run=True, sandbox=False, memory_limit="1 GiB", **options)
 
 
 @pytest.mark.parametrize("wrap", [lambda x: x, xr.DataArray, lambda x: iter([x])])
@@ -261,7 +268,7 @@ def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypa
     (old := tmp_path / "old/part-0.parquet").parent.mkdir()
     old.write_text("last week's")
     names = {"os": os, "pa": pyarrow, "old": old, "over": "overwrite_or_ignore"}
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="would really"):
         exec(job, names | {"table": pyarrow.table({"a": [1]})})
     assert old.read_text() == "last week's"
 
@@ -270,7 +277,7 @@ def test_arrows_files_work_as_ever_in_and_after_a_dry_run(mesh, tmp_path):
     import pyarrow as pa
 
     (old := tmp_path / "old").write_text("1")
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         for name, mode in ("old", "ab"), ("new", "wb"):
             with pa.OSFile(str(tmp_path / name), mode) as file:
                 file.write(b"2")
@@ -290,7 +297,7 @@ def test_arrows_file_system_may_read_older_files_and_change_its_own(tmp_path):
 
     (old := tmp_path / "old").write_text("1")
     files = pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         assert pa.memory_map(str(old)).read() == b"1"
         files.create_dir("new/deep")
         files.copy_file("old", "new/deep/copy")
@@ -309,5 +316,5 @@ def test_arrows_file_system_may_read_older_files_and_change_its_own(tmp_path):
 
 def test_a_package_may_still_ask_about_the_machine():
     outside = ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         assert (ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])) == outside

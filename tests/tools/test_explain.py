@@ -41,7 +41,7 @@ def test_it_predicts_the_bytes_that_workers_then_count_and_runs_nothing(mesh, ca
 
 @pytest.mark.parametrize("fuse", [True, False])
 def test_the_main_job_at_terabytes_agrees_with_a_dry_run(fuse):
-    with sk.Mesh((16, 32), dry_run=True, fuse=fuse) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, fuse=fuse) as mesh:
 
         def whole_job():
             return reanalysis.run(sk, **reanalysis.inputs(sk, (64, 50, 3600, 7200), 0), watch=False)
@@ -101,7 +101,7 @@ def test_a_read_stops_it_unless_values_may_be_made_up(mesh):
 
 
 def test_one_operation_shows_the_plans_that_lost():
-    with sk.Mesh((16, 32), dry_run=True):
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False):
         x, w = sk.zeros((200_000, 100_000)), sk.zeros((100_000, 4000))
         found = sk.explain(sk.matmul, x, w, show=False)
         placements = (x @ w).placements
@@ -145,7 +145,7 @@ def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh, tmp_path):
 
 
 def test_numpys_functions_go_by_their_own_names():
-    with sk.Mesh((2, 2), dry_run=True):
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False):
         x = sk.ones((4, 4))
         assert " nanmean " in sk.explain(lambda: np.nanmean(x), show=False).text()
         assert sk.trace(x).shape == ()  # no name of ours may hide one of NumPy's

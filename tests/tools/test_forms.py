@@ -15,19 +15,19 @@ from skerry import Partial, Replicate, Shard
 
 
 def gallery():
-    with sk.Mesh((16, 32), dry_run=True) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False) as mesh:
         state = sk.zeros((64, 50, 3600, 7200))
         yield from (mesh, state, state.reshape(64, -1), state[:, :, :300], state.sum())
         yield sk.zeros((3600, 7200), placements=(Partial(), Shard(1)))
         yield sk.zeros((10**6, 5), placements=(Shard(1), Replicate()))
         yield sk.zeros((0, 3), placements=(Shard(0), Shard(1)))
     for shape in (1, 1000, (2, 3, 4)):
-        with sk.Mesh(shape, dry_run=True):
+        with sk.Mesh(shape, dry_run=True, sandbox=False):
             yield sk.zeros((10**5, 300), dtype=sk.int8)
 
 
 def test_the_text_of_a_large_partial():
-    with sk.Mesh((16, 4), dry_run=True):
+    with sk.Mesh((16, 4), dry_run=True, sandbox=False):
         x = sk.zeros((64, 3600, 7202), placements=(Partial(), Shard(2)))
         assert repr(x) == (
             "Array(float64[64, 3600, 7202] (Partial('sum'), Shard(2)))\n"
@@ -105,7 +105,7 @@ def test_small_arrays_print_as_numpys_do(mesh):
 
 
 def test_a_scalar_with_no_value_says_why():
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         assert "dry run" in f"{sk.ones(3).sum():.2f}" and "dry run" in str(sk.ones(3))
     with sk.Mesh(2) as mesh:
         total = sk.ones(3).sum()

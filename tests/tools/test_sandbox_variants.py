@@ -200,13 +200,13 @@ def test_a_job_changes_the_folder_only_when_it_is_run(run, explain, job):
 def test_no_writer_takes_a_real_meshs_dataset_to_its_target(run, explain, unchanged, job):
     run("real = ours(); ours = lambda: real")
     explain(job)
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="real mesh's"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="real mesh's"):
         run(job)
 
 
 @pytest.mark.parametrize("note", NOTES)
 def test_a_block_notes_no_planned_work_as_done(run, unchanged, note):
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         run(f"{PLANNED}\n{note}")
 
 
@@ -239,7 +239,7 @@ def test_unfinished_work_changes_nothing_later(run, explain, unchanged, start):
     ],
 )
 def test_what_a_block_has_opened_goes_on_to_real_work(run, within, after):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         run(within)
     old = contents()
     run(f"{after}; release()")

@@ -121,7 +121,7 @@ def test_gaps_are_filled_across_shards(mesh, dtype, length):
 
 
 def test_filling_gaps_moves_only_a_few_maps():
-    with sk.Mesh((4,), dry_run=True) as mesh:
+    with sk.Mesh((4,), dry_run=True, sandbox=False) as mesh:
         x = sk.zeros((4000, 300, 300), "f4", placements=[sk.Shard(0)])
         result = xr.DataArray(x, dims=("t", "y", "x")).ffill("t")
         assert result.data.placements == x.placements

@@ -15,7 +15,7 @@ MESH, RANK = (16, 32), 33
 def largest_stage(program):
     """Of those that a program makes of the main job's inputs at 3 TB."""
     steps = []
-    with sk.Mesh(MESH, dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+    with sk.Mesh(MESH, dry_run=True, sandbox=False, memory_limit="7 GiB", spill=False) as mesh:
         inputs = reanalysis.inputs(sk, "tidewell", 0)
         mesh.wait()
         mesh._program.counted = lambda _, made: steps.extend(x.step for x in made.instructions)

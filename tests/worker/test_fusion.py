@@ -164,7 +164,7 @@ def peak_in_shards(program, **settings):
     """What the workers count, which must not pass what a dry run predicts."""
     peaks = []
     for dry_run in (False, True):
-        with sk.Mesh((2,), dry_run=dry_run, **settings) as mesh:
+        with sk.Mesh((2,), dry_run=dry_run, sandbox=False, **settings) as mesh:
             x = sk.ones((2048, 2048))
             mesh.wait()
             kept = program(x)

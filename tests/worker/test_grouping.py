@@ -36,7 +36,7 @@ def test_a_group_out_of_bounds_is_an_error(mesh):
 
 
 def test_resampling_along_a_split_axis_moves_one_row_for_each_cut():
-    with sk.Mesh((4, 4), dry_run=True) as mesh:
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False) as mesh:
         x = sk.zeros((7300, 360, 720), "f4", placements=[sk.Shard(0)] * 2)
         found = reduce_by_group("sum", x, np.arange(7300) * 240 // 7300, 240, 0)
         assert found.placements == x.placements and mesh.stats().bytes_moved == 15 * 360 * 720 * 4

@@ -126,7 +126,7 @@ def test_every_seating_gives_the_values_and_the_predicted_bytes(machines):
             mesh.wait()
             yield x, data
 
-    with sk.Mesh((2, 4, 2), dry_run=True) as dry:
+    with sk.Mesh((2, 4, 2), dry_run=True, sandbox=False) as dry:
         predicted = [dry.stats().bytes_moved for _ in moves(dry)]
     with sk.Mesh((2, 4, 2), machines=machines) as mesh:
         made = [(*pair, mesh.stats().bytes_moved) for pair in moves(mesh)]

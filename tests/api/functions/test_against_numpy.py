@@ -231,7 +231,7 @@ def test_a_reshaped_result_is_a_view_only_if_numpys_is(mesh, line, order):
 def test_a_dry_run_moves_what_a_real_one_does(mesh):
     lines = [line for line in LINES if "), " in line and not re.search(DEPEND_ON_DATA, line)]
     counts = []
-    with sk.Mesh((2, 3), shard_above=0, dry_run=True) as dry:
+    with sk.Mesh((2, 3), shard_above=0, dry_run=True, sandbox=False) as dry:
         for own in (dry, mesh):
             with own.as_default():
                 arrays = {name: sk.asarray(x) for name, x in DATA.items()}
@@ -281,7 +281,7 @@ def test_a_small_result_can_be_written_into_a_numpy_array(mesh):
         np.multiply(h[0], 2, out=total[5:], where=i[0] > 0)
         found.append(total)
     assert found[0].tolist() == found[1].tolist()
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="limit"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="limit"):
         np.negative(sk.ones(2**24), out=np.empty(2**24))
 
 

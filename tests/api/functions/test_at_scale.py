@@ -47,7 +47,7 @@ JOBS = [
 
 @pytest.mark.parametrize(("line", "shape", "shards", "share"), JOBS, ids=[job[0] for job in JOBS])
 def test_a_dry_run_of_terabytes(line, shape, shards, share):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=32e9, spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit=32e9, spill=False) as mesh:
         x = sk.ones(shape)
         mesh.wait()
         found = eval(line, {"np": np, "sk": sk, "sliding_window_view": sliding_window_view, "x": x})
@@ -59,12 +59,15 @@ def test_a_dry_run_of_terabytes(line, shape, shards, share):
 
 @pytest.mark.parametrize("name", ["eig", "eigvals"])
 def test_a_large_square_factorisation_is_refused(name):
-    with sk.Mesh((16, 32), dry_run=True), pytest.raises(sk.PlanError, match="whole on one worker"):
+    with (
+        sk.Mesh((16, 32), dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="whole on one worker"),
+    ):
         getattr(np.linalg, name)(sk.ones((50_000, 50_000)))
 
 
 def test_a_batch_is_split():
-    with sk.Mesh((16, 32), dry_run=True) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False) as mesh:
         x = sk.ones((7200, 14400, 8, 8))
         assert np.linalg.eigh(x).eigenvectors.placements == x.placements
         assert mesh.stats().bytes_moved == 0

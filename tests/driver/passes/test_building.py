@@ -60,7 +60,7 @@ def test_a_result_that_nothing_reads_is_not_made(dry):
 
 def test_both_sides_of_a_gram_matrix_share_their_panels():
     def moved(second):
-        with sk.Mesh(4, dry_run=True) as mesh:
+        with sk.Mesh(4, dry_run=True, sandbox=False) as mesh:
             x = sk.random.default_rng(0).random((365, 86400)).redistribute((sk.Shard(0),)).persist()
             y, before = (x + 1).persist(), mesh.stats().bytes_moved
             (x @ second(x, y).T).persist()

@@ -77,7 +77,7 @@ def test_no_large_value_waits_for_a_bundle(dry):
 
 
 def test_explain_gives_each_line_its_own_collective():
-    with sk.Mesh((2, 3), dry_run=True, shard_above=0):
+    with sk.Mesh((2, 3), dry_run=True, sandbox=False, shard_above=0):
         x = sk.asarray(DATA, placements=[sk.Shard(0), sk.Shard(1)])
         report = sk.explain(lambda x: (sk.sqrt(x.sum()), sk.exp(x.max(axis=0))), x)
     moved = [entry.collectives for entry in report.operations if entry.collectives]
@@ -86,7 +86,7 @@ def test_explain_gives_each_line_its_own_collective():
 
 def counted(shape, work):
     """The rounds, and the most peers of any rank."""
-    with sk.Mesh(shape, dry_run=True) as mesh, rounds.watching(mesh) as take:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh, rounds.watching(mesh) as take:
         _kept = work(take)
         return rounds.totals([rounds.count(*x) for x in take()])[::2]
 
@@ -120,7 +120,7 @@ def test_a_small_all_to_all_goes_along_the_axes(shape, hops, peers):
 @pytest.mark.parametrize(("shape", "kept"), [((16, 32), 1 / 32), ((64, 64), 1 / 4096)], ids=str)
 def test_forwarding_keeps_to_the_floor_of_the_memory_bound(shape, kept):
     """The larger goes in two legs. In the second, only the mesh's diagonal keeps a piece."""
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.empty((8192, 8192), placements=[sk.Shard(0)] * 2).persist()
         _moved = x.redistribute([sk.Shard(1)] * 2)
         stats = mesh.stats()

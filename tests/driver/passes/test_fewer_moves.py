@@ -64,7 +64,7 @@ PROGRAMS = {
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_little_moves(name):
     program, where, share = PROGRAMS[name]
-    with sk.Mesh(MESH, dry_run=True) as mesh:
+    with sk.Mesh(MESH, dry_run=True, sandbox=False) as mesh:
         x = stored(SHAPE, where)
         before = mesh.stats().bytes_moved
         results = program(x)

@@ -71,7 +71,13 @@ def main_job_peak(folder, change, limit, spill=False):
     assert change[0] in source
     exec(source.replace(*change), vars(job))
     with sk.Mesh(
-        (16, 32), store=folder, dry_run=True, past_writes=True, memory_limit=limit, spill=spill
+        (16, 32),
+        store=folder,
+        dry_run=True,
+        sandbox=False,
+        past_writes=True,
+        memory_limit=limit,
+        spill=spill,
     ) as mesh:
         inputs = job.inputs(sk, "tidewell", seed=0)
         sk.save(inputs | {"observed": inputs["observed"][:2]}, "inputs")
@@ -97,7 +103,7 @@ def test_more_room_is_never_refused_wherever_the_batches_end(tmp_path, monkeypat
 
 @pytest.mark.parametrize("is_held", [True, False])
 def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_held):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit="7 GiB", spill=False) as mesh:
         inputs = reanalysis.inputs(sk, "tidewell", seed=0)
         x = inputs["ensemble"] if is_held else inputs.pop("ensemble")
         for _ in range(3):
@@ -111,19 +117,19 @@ def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_h
 
 @pytest.mark.parametrize("mib", range(4, 80, 6))
 def test_buffers_that_are_too_large_only_together_are_not_refused(tmp_path, mib):
-    with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
+    with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True, sandbox=False):
         archive(tmp_path, (400, 400, 400), (2, 400, 400)).reshape(8, -1).std(1).persist()
 
 
 def test_more_room_never_makes_a_file_of_large_chunks_fail(tmp_path):
     for mib in (80, 96, 128, 200, 400, 600, 700, 900):
-        with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
+        with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True, sandbox=False):
             folder = tmp_path / str(mib)
             archive(folder, (400, 1000, 1000), (8, 1000, 1000)).reshape(8, -1).std(1).persist()
 
 
 def test_a_stage_whose_one_tile_is_the_whole_shard_spills_and_is_not_refused():
-    with sk.Mesh(3, memory_limit="4 MiB", dry_run=True):
+    with sk.Mesh(3, memory_limit="4 MiB", dry_run=True, sandbox=False):
         x = sk.random.default_rng(0).integers(0, 99, (1906, 1031)).redistribute((sk.Shard(0),))
         x = sk.cumsum((x.persist() + 1) % 7, axis=0) % 7
         ((sk.roll(x, 1, 0) * 3 + sk.roll(x, -1, 1)) % 7).persist()
@@ -144,7 +150,9 @@ def test_a_long_loop_of_small_work_is_planned_only_a_few_times(dry, monkeypatch)
 def test_an_array_that_was_stored_unasked_makes_way_for_one_that_is_asked_for(dry_run):
     totals = set()
     for shards in (0.8, 1.3, 1.8, 2.5):
-        with sk.Mesh(4, memory_limit=int(shards * SHARD), spill=False, dry_run=dry_run) as mesh:
+        with sk.Mesh(
+            4, memory_limit=int(shards * SHARD), spill=False, dry_run=dry_run, sandbox=False
+        ) as mesh:
             x = sk.sin(sk.random.default_rng(0).random(SHAPE))
             mesh.wait()
             y = x.astype("f4").persist()
@@ -153,7 +161,7 @@ def test_an_array_that_was_stored_unasked_makes_way_for_one_that_is_asked_for(dr
 
 
 def test_a_file_is_read_again_sooner_than_a_live_array_is_spilled(tmp_path):
-    with sk.Mesh(4, memory_limit="140 MiB", dry_run=True) as mesh:
+    with sk.Mesh(4, memory_limit="140 MiB", dry_run=True, sandbox=False) as mesh:
         x = sk.sort(archive(tmp_path, (400, 400, 600), (1, 400, 600)), axis=0)
         y = sk.sort(2 * x, axis=1)
         y.max(axis=0).persist()
@@ -162,7 +170,7 @@ def test_a_file_is_read_again_sooner_than_a_live_array_is_spilled(tmp_path):
 
 @pytest.mark.parametrize("mib", [12, 20, 32, 45])
 def test_an_exchange_from_a_file_is_not_refused_for_its_buffers(tmp_path, mib):
-    with sk.Mesh(3, memory_limit=mib * 2**20, dry_run=True):
+    with sk.Mesh(3, memory_limit=mib * 2**20, dry_run=True, sandbox=False):
         x = archive(tmp_path, (400, 400, 600), (10, 400, 600)) * 2
         x.redistribute((sk.Shard(2),)).std(axis=0).persist()
 
@@ -188,7 +196,9 @@ def test_an_array_stays_pending_once_small_ones_have_passed_the_limit():
 def test_the_main_job_fits_though_its_caller_holds_the_inputs_that_it_made(spill):
     shape = 50, 25, 1080, 1080
     shard = 8 * math.prod(shape) // 4
-    with sk.Mesh((2, 2), dry_run=True, memory_limit=int(1.3 * shard), spill=spill) as mesh:
+    with sk.Mesh(
+        (2, 2), dry_run=True, sandbox=False, memory_limit=int(1.3 * shard), spill=spill
+    ) as mesh:
         inputs = reanalysis.inputs(sk, shape, 0)
         mesh.wait()
         found = {}

@@ -13,7 +13,7 @@ def test_readers_of_one_array_share_a_stage(dry):
 
 
 def test_results_of_one_file_share_a_pass(tmp_path):
-    with sk.Mesh(4, dry_run=True, memory_limit="64 MiB", spill=False) as mesh:
+    with sk.Mesh(4, dry_run=True, sandbox=False, memory_limit="64 MiB", spill=False) as mesh:
         x = archive(tmp_path, (4000, 300, 400), (5, 300, 400))
         weights = sk.ones((300, 400, 6), dtype="f4")
         wanted = [(x * x).mean(axis=0), x.max(axis=0), sk.tensordot(x, weights, 2), x[:, [5, 9, 3]]]

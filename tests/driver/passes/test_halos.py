@@ -57,7 +57,7 @@ def with_walls(t):
 @pytest.mark.parametrize("step", [assigned, added, with_walls])
 @pytest.mark.parametrize("turns", [1, 5, 8, 12, 17, 30])
 def test_a_long_chain_of_stencils_works_in_place(step, turns):
-    with sk.Mesh((4, 8), dry_run=True) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
         t = sk.random.default_rng(0).random((40_000, 40_000))
         mesh.wait()
         for _ in range(turns):
@@ -131,7 +131,7 @@ SCHEMES = [leapfrog, shallow_water, two_buffers, through_slices]
 @pytest.mark.parametrize("step", SCHEMES)
 @pytest.mark.parametrize("turns", [3, 12, 30])
 def test_a_loop_over_several_fields_works_in_place(step, turns):
-    with sk.Mesh((4, 8), dry_run=True) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
         fields = [sk.random.default_rng(k).random((32768, 16384)) for k in range(3)]
         mesh.wait()
         for _ in range(turns):

@@ -199,7 +199,7 @@ AT_SCALE = {
 @pytest.mark.parametrize("name", AT_SCALE)
 def test_little_moves_and_nothing_is_stored(name):
     share = 14600 * 1440 * 2880 * 8 / 128
-    with sk.Mesh((16, 8), dry_run=True, memory_limit=int(1.3 * share)) as mesh:
+    with sk.Mesh((16, 8), dry_run=True, sandbox=False, memory_limit=int(1.3 * share)) as mesh:
         x = sk.empty((14600, 1440, 2880), placements=(sk.Shard(0), sk.Shard(1)))
         x[0, 0, 0] = 1
         before = mesh.stats().bytes_moved
@@ -212,7 +212,7 @@ def test_little_moves_and_nothing_is_stored(name):
 def test_segments_are_summed_in_larger_tiles_if_there_is_room():
     sizes = []
     for limit in ("200 MiB", "2 GiB"):
-        with sk.Mesh(3, dry_run=True, memory_limit=limit) as mesh:
+        with sk.Mesh(3, dry_run=True, sandbox=False, memory_limit=limit) as mesh:
             x = sk.random.default_rng(0).random((3650, 100, 110), placements=BY_TIME[:1]).persist()
             with watching(mesh) as seen:
                 x.reshape(10, 365, 100, 110).mean(1).persist()

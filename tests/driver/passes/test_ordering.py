@@ -13,7 +13,9 @@ def test_other_readers_go_before_a_stage_that_could_write_over_their_operand(dry
 
 
 def test_variables_take_turns_in_memory_if_they_do_not_fit_together():
-    with sk.Mesh(4, dry_run=True, memory_limit=int(2.5 * SHARD), spill=False) as mesh:
+    with sk.Mesh(
+        4, dry_run=True, sandbox=False, memory_limit=int(2.5 * SHARD), spill=False
+    ) as mesh:
         rng = sk.random.default_rng(0)
         with mesh._program.lock:
             fields = [sk.sort(rng.random(SHAPE), axis=0) for _ in range(4)]

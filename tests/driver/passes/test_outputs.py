@@ -24,7 +24,7 @@ def test_a_file_is_not_read_until_something_needs_it(dry, tmp_path):
 
 
 def test_a_saved_array_is_loaded_whole_only_if_most_of_it_is_needed(tmp_path):
-    with sk.Mesh(4, dry_run=True, past_writes=True, store=tmp_path) as mesh:
+    with sk.Mesh(4, dry_run=True, sandbox=False, past_writes=True, store=tmp_path) as mesh:
         sk.save(stored(mesh), "x")
         x = sk.load("x")
         assert not planned(mesh).instructions

@@ -70,7 +70,7 @@ def test_panels_spare_a_pass_and_change_no_bit(path, analysis, passes):
 
 
 def test_totals_that_are_larger_than_the_limit_need_no_spill(tmp_path):
-    with sk.Mesh((4, 4), memory_limit=4 * GiB, spill=False, dry_run=True) as mesh:
+    with sk.Mesh((4, 4), memory_limit=4 * GiB, spill=False, dry_run=True, sandbox=False) as mesh:
         x = archive(tmp_path, (3652, 3600, 7200), (5, 1200, 2400)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(3652) // 7 % 52, 52, "max").persist()
         assert mesh.stats().bytes_read < 1.01 * x.nbytes

@@ -27,7 +27,7 @@ def test_a_reduction_is_stored_though_its_readers_are_asked_to_compute_it(dry):
 
 def test_a_scan_across_a_files_order_is_computed_once(tmp_path):
     """Each block that was written once had whole columns computed again."""
-    with sk.Mesh(2, dry_run=True, past_writes=True) as mesh, watching(mesh) as seen:
+    with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True) as mesh, watching(mesh) as seen:
         x = archive(tmp_path, (3650, 180, 360), (10, 180, 360))
         x = x.redistribute((sk.Shard(1),))
         sk.to_zarr(sk.cumulative_sum(x - 15, axis=0) / 7, tmp_path / "out", chunks=(10, 90, 360))
@@ -61,7 +61,7 @@ def test_nor_does_a_total_over_turns_that_are_independent(dry, is_turned):
 @pytest.mark.parametrize(("days", "limit"), [(5, "3 GiB"), (30, "3.62 GiB")])
 def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path, days, limit):
     """A chunk of 30 days has 538 MiB, and four of those are counted for reading part of one."""
-    with sk.Mesh(16, dry_run=True, memory_limit=limit, spill=False) as mesh:
+    with sk.Mesh(16, dry_run=True, sandbox=False, memory_limit=limit, spill=False) as mesh:
         x = archive(tmp_path, (7305, 1534, 3068), (days, 1534, 3068)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(7305) % 365, 365, "max").persist()
         assert mesh.stats().bytes_read < 1.01 * x.nbytes
@@ -70,7 +70,7 @@ def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path, days
 def test_maps_that_must_be_stored_are_not_stored_as_time_series(tmp_path):
     """Each map then touched every page of the spill, and a percentile took ten times as long."""
     with (
-        sk.Mesh(4, memory_limit="50 MiB", dry_run=True, past_writes=True) as mesh,
+        sk.Mesh(4, memory_limit="50 MiB", dry_run=True, sandbox=False, past_writes=True) as mesh,
         watching(mesh) as seen,
     ):
         series = sk.moveaxis(archive(tmp_path, (3650, 180, 360), (10, 180, 360)), 0, -1)

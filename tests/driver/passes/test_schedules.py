@@ -69,7 +69,7 @@ sk.roll(f, 720, 2)[17]
 
 
 def schedules_of(work, **options):
-    with sk.Mesh((2, 2), dry_run=True, **options) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False, **options) as mesh:
         operands = work(None)
         mesh.wait()
         with watching(mesh) as seen:

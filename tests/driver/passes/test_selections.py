@@ -153,7 +153,7 @@ def test_both_ends_of_what_one_worker_holds_keep_their_order(meshes, tmp_path, k
     ],
 )
 def test_a_selection_of_three_terabytes_decodes_little(tmp_path, analysis):
-    with sk.Mesh((2, 2), dry_run=True, memory_limit="4 GiB", spill=False) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False, memory_limit="4 GiB", spill=False) as mesh:
         x = archive(tmp_path, (30_000, 3600, 7200), (10, 100, 200))
         mesh._program.compute([analysis(x)._value])
         assert mesh.stats().bytes_read < x.nbytes / 500

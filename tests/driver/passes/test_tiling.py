@@ -16,7 +16,7 @@ from tests.driver.passes.support import SHARD, archive, planned, steps, stored, 
 @pytest.mark.parametrize("shape", [(40_000, 9000), (40, 3000, 3000), (6, 60, 1000, 1000)])
 @pytest.mark.parametrize("turns", [1, 2, 5])
 def test_a_stencil_of_any_size_is_written_over_its_operand(shape, turns):
-    with sk.Mesh((2, 2), dry_run=True) as mesh:
+    with sk.Mesh((2, 2), dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random(shape)
         mesh.wait()
         for _ in range(turns):
@@ -32,7 +32,10 @@ def test_a_reversal_is_not_thought_to_be_in_place(dry):
 
 
 def test_chunks_too_large_for_the_limit_do_not_make_tiles_of_one_element(tmp_path):
-    with sk.Mesh(2, dry_run=True, memory_limit="500 MiB") as mesh, watching(mesh) as schedules:
+    with (
+        sk.Mesh(2, dry_run=True, sandbox=False, memory_limit="500 MiB") as mesh,
+        watching(mesh) as schedules,
+    ):
         archive(tmp_path, (2**30,), (2**24,)).sum().persist()
     assert min(steps(schedules[0], Stage)[0].extents) >= 1024
 

@@ -234,7 +234,7 @@ def test_a_slow_opening_for_one_mesh_does_not_get_the_error_of_another(tmp_path,
         with pytest.raises(sk.MeshError):
             failed.wait()
         if way == "a dry run":
-            sound = stack.enter_context(sk.Mesh(1, dry_run=True))
+            sound = stack.enter_context(sk.Mesh(1, dry_run=True, sandbox=False))
         options = {} if way == "a dry run" else {way: {"mesh": sound}}
         opened = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry", **options)
         assert opened.v.data.device is sound
@@ -302,7 +302,7 @@ def test_a_slow_opening_on_another_thread_gets_the_error_of_its_own_mesh_alone(
     monkeypatch.setattr(current, "_open", {})  # Other tests share meshes, which stay open.
     with contextlib.ExitStack() as stack:
         if meant != "the only mesh":
-            sound = sk.Mesh(1, dry_run=meant == "a dry run")
+            sound = sk.Mesh(1, dry_run=meant == "a dry run", sandbox=False)
             stack.callback(sound.close)
         failed, pool = stack.enter_context(sk.Mesh(1)), stack.enter_context(ThreadPoolExecutor())
         stack.callback(is_back.set)

@@ -82,7 +82,7 @@ def test_a_calendar_that_is_behind_adds_no_time_to_a_job(monkeypatch, behind_at_
 def test_short_batches_do_not_get_a_job_that_fits_refused(shards):
     shape = reanalysis.SIZES["medium"]
     limit = shards * math.prod(shape) * 8 / 32
-    with sk.Mesh((4, 8), dry_run=True, memory_limit=limit, spill=False) as mesh:
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False, memory_limit=limit, spill=False) as mesh:
         program = mesh._program
         ShortBatches(program, Stub(ends=time.monotonic() + 60, can_renew=True)).look()
         program.on_cut = lambda _: None  # They stay short, as they do if each is slow.

@@ -162,7 +162,7 @@ def a_dry_run_appends_nothing():
     """An append on `Mesh(dry_run=True)` does not lengthen the user's store."""
     archive("in.zarr", 10, sst=noise(40, 50))
     archive("out.zarr", 10, sst=(old := -noise(40, 50)))
-    with sk.Mesh((2,), dry_run=True), contextlib.suppress(sk.PlanError):
+    with sk.Mesh((2,), dry_run=True, sandbox=False), contextlib.suppress(sk.PlanError):
         xr.open_zarr("in.zarr", **SKERRY).to_zarr("out.zarr", append_dim="time")
     found = stored("out.zarr").sst.values
     assert np.array_equal(found, old), f"its shape went from {old.shape} to {found.shape}"

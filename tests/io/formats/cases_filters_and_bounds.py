@@ -188,7 +188,7 @@ def a_dry_run_of_to_netcdf_has_the_real_figures_of_dates_and_of_netcdf_3():
     classic, untrue = {"format": "NETCDF3_64BIT"}, []
     ways = [("M8[s]", {}), ("i8", classic), ("f8", classic | {"unlimited_dims": "t"})]
     for way in ways if TRIGGER else [("f8", {})]:
-        said, real = stats(*way, dry_run=True, past_writes=True), stats(*way)
+        said, real = stats(*way, dry_run=True, sandbox=False, past_writes=True), stats(*way)
         is_bound = said.upper_bound and said.bytes_moved >= real.bytes_moved
         is_right = is_bound or said.bytes_moved == real.bytes_moved
         untrue += [way] * (not is_right or said.peak_bytes < real.peak_bytes)
@@ -261,7 +261,7 @@ def _check_figures(dtype="f8", before=(), **way):
                 xr.Dataset({"v": (("t", "y", "x"), x)}).to_netcdf("a.nc", engine="netcdf4", **own)
             return mesh.stats()
 
-    said, real = stats(dry_run=True, past_writes=True), stats()
+    said, real = stats(dry_run=True, sandbox=False, past_writes=True), stats()
     is_bound = said.upper_bound and said.bytes_moved >= real.bytes_moved
     assert is_bound or said.bytes_moved == real.bytes_moved, (said, real)
     assert said.peak_bytes >= real.peak_bytes, (said, real)

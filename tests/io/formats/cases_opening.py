@@ -110,7 +110,7 @@ def a_file_replaced_as_a_daemon_that_a_look_has_started_opens_it_is_not_mixed_wi
     write_both_versions()
     go, answers = threading.Event(), queue.Queue()
     with sk.Mesh(1), ThreadPoolExecutor(1) as publisher:
-        with sk.Mesh(4, dry_run=True):
+        with sk.Mesh(4, dry_run=True, sandbox=False):
             threading.Thread(target=serve, daemon=True).start()
         go.set()
         if not isinstance(answer := answers.get(), sk.StoreError):

@@ -475,7 +475,7 @@ def a_delayed_write_that_succeeds_does_not_raise_a_dry_runs_refusal_again():
 
     with Client(processes=False, dashboard_address=None) as client, sk.Mesh(1):
         later = dataset(sst=sk.ones((4, 5))).to_netcdf("ocean.nc", compute=False)
-        with pytest.raises(sk.PlanError), sk.Mesh(1, dry_run=True):
+        with pytest.raises(sk.PlanError), sk.Mesh(1, dry_run=True, sandbox=False):
             (refused := client.compute(later)).result()
         later.compute()
         refused.release()

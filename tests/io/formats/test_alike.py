@@ -140,7 +140,7 @@ def test_opening_reads_no_value_and_can_be_planned(mesh, tmp_path):
     paths, before = [write(tmp_path / f"{k}.nc", k) for k in range(COUNT)], mesh.stats().bytes_read
     opened = ice()
     assert mesh.stats().bytes_read == before
-    with sk.Mesh(mesh.shape, dry_run=True):
+    with sk.Mesh(mesh.shape, dry_run=True, sandbox=False):
         assert ice().chunks == opened.chunks
 
 

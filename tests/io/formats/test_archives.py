@@ -125,7 +125,7 @@ def test_members_are_stacked_unread(years):
 def test_a_dropped_dimension_is_counted_in_what_is_read(tmp_path, dry_run):
     for name in "ab":
         zarr.create_array(tmp_path / name, data=np.ones((4, 6, 50)), chunks=(2, 3, 50))
-    with sk.Mesh(1, dry_run=dry_run) as mesh:
+    with sk.Mesh(1, dry_run=dry_run, sandbox=False) as mesh:
         total = sk.concat([sk.open_zarr(tmp_path / name)[:, 1] for name in "ab"]).sum()
         assert mesh.stats().bytes_read == 2 * 4 * 3 * 50 * total.itemsize
 

@@ -188,7 +188,7 @@ def test_xarray_moves_a_dask_array_by_its_chunks(mesh, asked, unchanging):
 
 def test_workers_share_out_a_dask_archive_too_large_for_one():
     lazy = xr.DataArray(dask.array.zeros((3650, 1800, 3600), chunks=(1, -1, -1)))
-    with sk.Mesh((8, 8), dry_run=True, memory_limit="2 GiB"):
+    with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="2 GiB"):
         moved = lazy.chunk(from_array_kwargs={"unchanging": True}, **SKERRY)
         assert moved.mean("dim_0").data.persist().shape == (1800, 3600)
 

@@ -24,7 +24,7 @@ def test_its_figures_are_a_real_runs(tmp_path, way):
             xr.Dataset({"v": (("t", "y", "x"), x)}).to_netcdf(tmp_path / "a.nc", **way)
             return mesh.stats()
 
-    said = stats(dry_run=True, past_writes=True)
+    said = stats(dry_run=True, sandbox=False, past_writes=True)
     assert not list(tmp_path.iterdir())
     real = stats()
     assert said.bytes_moved == real.bytes_moved

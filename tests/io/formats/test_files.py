@@ -187,7 +187,7 @@ def test_a_stream_decodes_each_chunk_once_and_gives_the_same_bits(tmp_path):
 
 def test_a_dry_run_plans_with_terabytes_and_writes_nothing(tmp_path):
     zarr.create_array(tmp_path / "x", shape=(9000, 8000, 5000), chunks=(1, 8000, 500), dtype="f8")
-    with sk.Mesh((16, 32), dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False, past_writes=True) as mesh:
         sk.to_zarr(sk.open_zarr(tmp_path / "x")[:512] * 2, tmp_path / "y")
         assert mesh.stats().peak_bytes < 1e9
     assert not (tmp_path / "y").exists()

@@ -175,7 +175,7 @@ def test_a_selection_passes_collectives_with_the_same_bits(meshes, tmp_path, sha
 
 
 def test_many_groups_move_the_data_once_and_not_their_larger_partials():
-    with sk.Mesh(16, dry_run=True) as mesh:
+    with sk.Mesh(16, dry_run=True, sandbox=False) as mesh:
         x = sk.zeros((7305, 271, 542), dtype="f4", placements=[sk.Shard(0)])
         sst = xr.DataArray(x, {"time": pd.date_range("2000", periods=7305)}, ("time", "y", "x"))
         climatology = sst.groupby("time.dayofyear").mean()

@@ -138,7 +138,7 @@ def test_a_dry_run_predicts_the_spill(maps):
             kept = ANALYSES["rechunk"](sk.cumsum(sk.open_zarr(maps), axis=2))
             return mesh.stats().bytes_spilled / kept.nbytes
 
-    assert spilled() == spilled(dry_run=True) >= 1
+    assert spilled() == spilled(dry_run=True, sandbox=False) >= 1
 
 
 def test_damage_never_becomes_a_value(tmp_path):
@@ -174,7 +174,10 @@ def test_what_no_disk_can_hold_is_refused():
         with pytest.raises(sk.PlanError, match="spill to a disk with more"):
             x.redistribute((sk.Shard(1),))
         assert mesh.stats().bytes_spilled == 0
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=96 * GiB), pytest.raises(sk.PlanError):
+    with (
+        sk.Mesh((16, 32), dry_run=True, sandbox=False, memory_limit=96 * GiB),
+        pytest.raises(sk.PlanError),
+    ):
         sk.ones((50, 50, 8640, 17280)).redistribute((sk.Replicate(),) * 2)
 
 

@@ -142,7 +142,7 @@ def test_so_is_one_that_a_function_holds(mesh, tmp_path, monkeypatch):
 
 
 def test_a_dry_run_computes_no_graph_of_dasks(tmp_path):
-    with sk.Mesh(4, dry_run=True):
+    with sk.Mesh(4, dry_run=True, sandbox=False):
         assert sk.asarray(delayed(tmp_path / "absent")).shape == (SIZE,)
 
 

@@ -417,13 +417,16 @@ def test_no_save_commits_until_every_worker_has_read_the_identity(tmp_path):
 
 
 def test_a_dry_run_loads_from_a_folder_and_makes_no_roster(tmp_path):
-    with sk.Mesh(2, store=tmp_path, dry_run=True), pytest.raises(sk.StoreError, match="no store"):
+    with (
+        sk.Mesh(2, store=tmp_path, dry_run=True, sandbox=False),
+        pytest.raises(sk.StoreError, match="no store"),
+    ):
         sk.load("x")
     assert not os.listdir(tmp_path)
     save(store_at(tmp_path), 1)
     (tmp_path / ".skerry/records/roster").unlink()
     before = files_in(tmp_path)
-    with sk.Mesh(2, store=tmp_path, dry_run=True):
+    with sk.Mesh(2, store=tmp_path, dry_run=True, sandbox=False):
         assert sk.load("x")["a"].shape == (5,)
     assert files_in(tmp_path) == before
 

@@ -123,7 +123,13 @@ def test_a_version_restores_into_any_layout_until_it_is_replaced(pair):
 def test_a_dry_run_loads_records_and_counts_a_save(tmp_path):
     def job(dry_run):
         with sk.Mesh(
-            (2, 2), machines=2, store=tmp_path, shard_above=0, dry_run=dry_run, past_writes=dry_run
+            (2, 2),
+            machines=2,
+            store=tmp_path,
+            shard_above=0,
+            dry_run=dry_run,
+            sandbox=False,
+            past_writes=dry_run,
         ) as mesh:
             sk.save(sk.full((301, 703), float(dry_run)), "x")
             return sk.load("x").shape, mesh.stats().bytes_moved
@@ -253,7 +259,9 @@ def test_a_save_after_a_reshape_takes_about_one_shard(tmp_path):
 
 def test_a_dry_run_loads_from_the_chunks_that_it_would_have_saved(tmp_path):
     def moved(dry_run):
-        with sk.Mesh(2, store=tmp_path.as_uri(), dry_run=dry_run, past_writes=dry_run) as mesh:
+        with sk.Mesh(
+            2, store=tmp_path.as_uri(), dry_run=dry_run, sandbox=False, past_writes=dry_run
+        ) as mesh:
             sk.save(sk.ones((61, 61, 13, 40)), "x")
             before = mesh.stats().bytes_moved
             sk.load("x", placements=[sk.Shard(3)]).persist()

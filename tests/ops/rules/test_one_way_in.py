@@ -48,7 +48,7 @@ def test_the_api_builds_no_layout_and_no_step():
 @pytest.mark.parametrize("shape", [(16, 32), (32, 32)])
 def test_large_is_judged_against_the_shards(shape):
     """The partial is 99 MiB, and to avoid it would be to move 700 GiB."""
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.zeros((7300, 3600, 7200), sk.float32, placements=[sk.Shard(0)] * 2)
         assert x.sum(axis=0).placements == (sk.Partial("sum"),) * 2
         mean = x.mean(axis=0)

@@ -79,7 +79,7 @@ def test_a_name_that_numpy_has_lets_no_partial_through(mesh):
 
 
 def test_it_is_explained_and_planned_at_terabytes(capsys):
-    with sk.Mesh((16, 32), dry_run=True) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False) as mesh:
         x = sk.ones((75, 36_000, 72_000))
         assert tridiagonal(x, x, x, x).placements == x.placements
         assert mesh.stats().bytes_moved == 0

@@ -127,7 +127,12 @@ def predict(trial: Trial, like: sk.Mesh, limit: int, spill: bool) -> Counts:
 
     with (
         sk.Mesh(
-            like.shape, dry_run=True, past_writes=True, memory_limit=limit, spill=spill
+            like.shape,
+            dry_run=True,
+            sandbox=False,
+            past_writes=True,
+            memory_limit=limit,
+            spill=spill,
         ) as mesh,
         mock.patch.object(MeshProgram, "counted", counted),
         warnings.catch_warnings(action="ignore", category=UpperBoundWarning),
