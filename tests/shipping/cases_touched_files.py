@@ -72,7 +72,6 @@ def first_import_may_read_a_dataset_that_another_module_has_opened():
         assert sk.map_blocks(scale, sk.ones(2)).to_numpy().tolist() == [4, 4]
 
 
-@known_bug
 @case("promise")
 def method_of_arrows_file_system_can_be_sent_after_a_dry_run():
     """P40. The compiled class stays patched, so a method that was bound before is no longer found

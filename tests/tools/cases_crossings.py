@@ -427,13 +427,10 @@ def a_mapping_that_a_look_has_made_swallows_no_later_write():
 
 @case("lost", seconds=60)
 def a_part_of_a_file_that_a_look_has_opened_swallows_no_later_write():
-    """A block refuses to open it for writing, and a write after the block is made."""
+    """A bare block is refused before it can open it, and a write after the block is made."""
     with h5py.File("old.h5", "w") as file:
         file["sst"] = np.zeros(4)
-    with (
-        sk.Mesh(1, dry_run=True, sandbox=False),
-        pytest.raises(sk.PlanError, match="after the block"),
-    ):
+    with pytest.raises(sk.PlanError, match=r"sk\.explain"), sk.Mesh(1, dry_run=True):
         h5py.File("old.h5", "a")
     with h5py.File("old.h5", "a") as file:
         file["sst"][:] = 7

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import runpy
 import shutil
 import subprocess
 import sys
@@ -20,18 +21,7 @@ from tests.support.scenes.sites import (
 
 @case("lost", seconds=60)
 def dry_runs_block_destroys_older_parquet_files():
-    """P42 and P117: a block refuses to overwrite or remove an older file through pandas or Arrow's
-    Parquet writer. Plain use.
-
-    A `ParquetWriter` is opened on "~/means.parquet". It empties last week's file, and the block
-    then stops at its first read, so the table is gone. With the same path spelt out, it is refused.
-    And `DataFrame.to_parquet` with `partition_cols` and "delete_matching" removes the older files.
-
-    Cause: `_open` in integrations/for_parquet.py reports the text of the path, whereas Arrow
-    expands "~" and takes "file://". `_to_parquet` in integrations/pandas/dry_writing.py reports a
-    folder, which `OldFiles.audit` in driver/old_files.py passes as having nothing to lose. Other
-    writers of the listed libraries that work in C are not seen either.
-    """
+    """Arrow would empty last week's files, and the job would then stop at its first read."""
     need("pandas", "pyarrow")
     import pandas as pd
     import pyarrow as pa
@@ -53,12 +43,64 @@ def dry_runs_block_destroys_older_parquet_files():
         options = {"existing_data_behavior": "delete_matching"} if TRIGGER else {}
         frame.assign(mean=0.0).to_parquet("by-year", partition_cols=["year"], **options)
 
-    before = {x: x.read_bytes() for x in Path().rglob("*.parquet")}
-    for job in means, by_year:
-        with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True, sandbox=False):
+    assert_sizing_spares(Path().rglob("*.parquet"), means, by_year)
+
+
+@case("lost", seconds=60)
+def dry_runs_block_replaces_a_table_through_pandas():
+    """SQLite would drop the older table, and Arrow would write over the file at a URL."""
+    need("pandas", "pyarrow")
+    script(
+        "job.py",
+        """
+        import contextlib, pathlib, sqlite3, pandas, pyarrow.parquet
+        frame = pandas.DataFrame({"mean": [14.1, 14.3]})[: 0 if os.path.exists("means.db") else 2]
+        with contextlib.closing(sqlite3.connect("means.db")) as base:
+            frame.to_sql("means", base, if_exists="replace")
+        url = pathlib.Path("means.parquet").absolute().as_uri()
+        pyarrow.parquet.write_table(pyarrow.Table.from_pandas(frame), url)
+        """,
+    )
+    assert_sizing_a_script_spares("means.*")
+
+
+@case("lost", seconds=120)
+def a_dry_run_keeps_the_geotiff_of_the_last_real_run():
+    """GDAL puts a blank file in the old one's place before it asks for any values."""
+    need("rioxarray")
+    script(
+        "job.py",
+        """
+        import rioxarray, xarray
+        coords = {"y": 50 - np.arange(300) / 100, "x": np.arange(400) / 100}
+        with sk.Mesh(2):
+            depth = xarray.DataArray(sk.ones((300, 400), dtype="f4"), coords)
+            depth.rio.write_crs(4326).rio.to_raster("result.tif")
+        """,
+    )
+    assert_sizing_a_script_spares("result.tif")
+
+
+def assert_sizing_a_script_spares(pattern):
+    assert run(sys.executable, "job.py")[0] == 0
+    before = {x: x.read_bytes() for x in Path().glob(pattern)}
+    status, said = run(*SKERRY, "explain", "job.py", "--mesh=4x4")
+    assert status == 0, said
+    assert before == {x: x.read_bytes() for x in before}
+    assert_sizing_spares(before, lambda: runpy.run_path("job.py", run_name="__main__"))
+
+
+def assert_sizing_spares(paths, *jobs):
+    """A bare block is refused, and in the sandbox each job runs."""
+    import skerry as sk
+
+    before = {x: x.read_bytes() for x in paths}
+    for job in jobs:
+        with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True):
             job()
+        assert not sk.explain(job, show=False).refused
     harmed = [str(x) for x in before if not (x.exists() and x.read_bytes() == before[x])]
-    assert not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
+    assert before and not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
 
 
 @case("promise", seconds=60)

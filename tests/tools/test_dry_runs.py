@@ -14,6 +14,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.driver import current, dry_run
 from tests.tools import harmful_jobs
 from tests.tools.harmful_jobs import DATASET, OUR_NETCDF_WRITES, OUR_WRITES, PYTHONS_CHANGES, ours
 
@@ -56,6 +57,29 @@ def test_the_write_that_raises_has_been_counted(unchanged, write):
     assert counts[0] == counts[1] and all(counts[0])
 
 
+@pytest.mark.parametrize("block", [lambda mesh: mesh, lambda mesh: mesh.as_default()])
+def test_a_bare_block_is_refused_before_it_runs(unchanged, block):
+    mesh = sk.Mesh(2, dry_run=True)
+    with pytest.raises(sk.PlanError, match=r"sk\.explain.*sandbox=False"), block(mesh):
+        run("h5py.File('old.h5', 'w').close()")
+    assert dry_run.here() is None and current.innermost() is not mesh
+
+
+def test_but_not_in_the_sandbox(unchanged):
+    def job():
+        with sk.Mesh((16, 32), dry_run=True):
+            run("h5py.File('old.h5', 'w').close()")
+            return sk.ones((600_000, 600_000)).T + sk.ones((600_000, 600_000))
+
+    found = sk.explain(job, show=False)
+    assert found.bytes_moved and not found.stopped
+
+
+def test_a_condition_that_is_a_number_starts_no_workers():
+    with sk.Mesh(2, dry_run=True, sandbox=False) as mesh:
+        assert xr.where(True, xr.DataArray(sk.ones(4)), 0.0).data.mesh is mesh
+
+
 def test_past_writes_is_only_for_a_dry_run():
     with pytest.raises(ValueError, match="dry_run=True"):
         sk.Mesh(1, past_writes=True)
@@ -83,11 +107,6 @@ def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder)
             for text in "first", "second":
                 Path("draft").write_text(text)
                 os.replace("draft", "report.txt")
-            for kind in netCDF4.Dataset, h5py.File:
-                kind("old.nc").close()
-                kind("own.nc", "w").close(), kind("own.nc", "a").close()
-                in_a_thread(os.remove, "own.nc")
-            h5py.File(io.BytesIO(), "w").close()
             DATASET.to_zarr("in.zarr")
             DATASET.to_zarr("in.zarr", append_dim="x")
             with open("old.txt", "a") as table:
@@ -224,94 +243,11 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
 
 
 @pytest.mark.parametrize(
-    "job",
-    [
-        "os.system('rm old/part-0.parquet')",
-        "os.waitpid(os.posix_spawnp('rm', ['rm', str(old)], os.environ), 0)",
-        "pa.parquet.write_table(table, old.as_uri())",
-        "table.to_pandas().to_parquet(old.as_uri())",
-        "pa.csv.write_csv(table, old)",
-        "pa.csv.CSVWriter(old, table.schema).close()",
-        "pa.OSFile(str(old), 'wb').close()",
-        "pa.OSFile(path=bytes(old), mode='w').close()",
-        "pa.orc.write_table(table, where=old)",
-        "pa.output_stream(old).close()",
-        "pa.create_memory_map(str(old), 1).close()",
-        "pa.MemoryMappedFile.create(str(old), 1).close()",
-        "pa.memory_map(str(old)).create(str(old), 1).close()",
-        "pa.memory_map(str(old), 'r+').write(b'.')",
-        "pa.CompressedOutputStream(old, 'gzip').close()",
-        "pa.ipc.read_message(table.schema.serialize()).serialize_to(old)",
-        "(q := pa.parquet).write_table(table, 'a'); q.read_metadata('a').write_metadata_file(old)",
-        "pa.fs.LocalFileSystem().open_output_stream(str(old)).close()",
-        "pa.fs.LocalFileSystem().delete_dir('old')",
-        "pa.fs.LocalFileSystem().delete_dir_contents('old')",
-        "pa.fs.LocalFileSystem().move(str(old), 'new')",
-        "pa.fs.LocalFileSystem().copy_file(os.__file__, dest=str(old))",
-        "pa.fs.FileSystem.from_uri(old)[0].delete_file(str(old))",
-        "pa.fs.SubTreeFileSystem('old', pa.fs.LocalFileSystem()).delete_file(old.name)",
-        "pa.fs.copy_files(os.__file__, old.as_uri())",
-        "os.mkdir('a'); open(f'a/{old.name}', 'x').close(); pa.fs.copy_files('a', 'old')",
-        "pa.feather.write_feather(table, old)",
-        "pa.ipc.new_file(str(old), table.schema).close()",
-        "pa.dataset.write_dataset(table, 'old', format='parquet', existing_data_behavior=over)",
-    ],
+    "job", ["os.system('rm old.txt')", "os.posix_spawnp('rm', ['rm', 'old.txt'], os.environ)"]
 )
-def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypatch, job):
-    import pyarrow.csv
-    import pyarrow.dataset
-    import pyarrow.feather
-    import pyarrow.orc
-    import pyarrow.parquet
-
-    monkeypatch.chdir(tmp_path)
-    (old := tmp_path / "old/part-0.parquet").parent.mkdir()
-    old.write_text("last week's")
-    names = {"os": os, "pa": pyarrow, "old": old, "over": "overwrite_or_ignore"}
-    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="would really"):
-        exec(job, names | {"table": pyarrow.table({"a": [1]})})
-    assert old.read_text() == "last week's"
-
-
-def test_arrows_files_work_as_ever_in_and_after_a_dry_run(mesh, tmp_path):
-    import pyarrow as pa
-
-    (old := tmp_path / "old").write_text("1")
-    with sk.Mesh(2, dry_run=True, sandbox=False):
-        for name, mode in ("old", "ab"), ("new", "wb"):
-            with pa.OSFile(str(tmp_path / name), mode) as file:
-                file.write(b"2")
-        with pa.OSFile(str(old)) as file, pa.input_stream(old) as stream:
-            assert file.read() == b"12" and isinstance(stream, pa.OSFile)
-    held, path = pa.OSFile, str(old)
-    for add in (
-        lambda x: x + int(pa.OSFile(path).read()),
-        lambda x: x + int(held(path).read()),
-    ):
-        assert sk.map_blocks(add, sk.zeros(4)).max() == 12
-
-
-def test_arrows_file_system_may_read_older_files_and_change_its_own(tmp_path):
-    import pyarrow as pa
-    import pyarrow.fs
-
-    (old := tmp_path / "old").write_text("1")
-    files = pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())
-    with sk.Mesh(2, dry_run=True, sandbox=False):
-        assert pa.memory_map(str(old)).read() == b"1"
-        files.create_dir("new/deep")
-        files.copy_file("old", "new/deep/copy")
-        pa.fs.copy_files(str(tmp_path / "new/deep"), str(tmp_path))
-        files.move("copy", "moved")
-        for name in "old", "log":
-            with files.open_append_stream(name) as file:
-                file.write(b"2")
-        pa.CompressedOutputStream(files.open_output_stream("moved"), "gzip").close()
-        files.delete_file("moved"), files.delete_file("log")
-        files.delete_dir_contents("new"), files.delete_dir("new")
-    assert old.read_text() == "12"
-    files.delete_file("old")
-    assert not os.listdir(tmp_path)
+def test_no_other_program_may_be_started(unchanged, job):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="really run"):
+        run(job)
 
 
 def test_a_package_may_still_ask_about_the_machine():

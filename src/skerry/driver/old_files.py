@@ -1,8 +1,8 @@
 """Refusing Python's own removals and overwrites in a dry run that has no sandbox.
 
 A job often clears its last output first, and a dry run would then stop before it made another.
-Python's audit events do not show what C libraries do. Nor do they show what another program does,
-so none may be started.
+Python's audit events do not show what compiled libraries do, which is why such a dry run must be
+asked for. Nor do they show what another program does, so none may be started.
 """
 
 import os

@@ -34,19 +34,8 @@ for_numpy = Switch(__name__, {"numpy.polynomial": ("for_polynomials",)}, suit_an
 for_zarrs = Switch(__name__, {"zarr": ("for_zarr",)}, suit_any_version=True)
 # Nor does h5py.
 for_h5pys = Switch(__name__, {"h5py": ("for_h5py_values",)}, suit_any_version=True)
-# These tell a dry run what Python's audit events do not. They go on as the first one begins.
-for_old_files = Switch(
-    __name__,
-    {
-        "h5py": ("for_h5py",),
-        "netCDF4": ("for_netcdf4",),
-        "pandas": ("pandas.dry_writing",),
-        "pyarrow": ("for_arrow",),
-        "pyarrow.parquet": ("for_parquet",),
-        "threading": ("for_threading",),
-    },
-    suit_any_version=True,
-)
+# No audit event tells a dry run of its threads. This goes on as the first one begins.
+for_old_files = Switch(__name__, {"threading": ("for_threading",)}, suit_any_version=True)
 
 
 def guard_writers() -> None:

@@ -5,9 +5,7 @@ turned on. `patches.toml` has each patch, the source that it was tested against,
 that package which would retire it.
 """
 
-import ctypes
 import functools
-import gc
 import hashlib
 import importlib
 import inspect
@@ -27,7 +25,6 @@ Function = Callable[..., Any]
 
 # Everybody's programs lean on these packages, so none of their own modules is searched and changed.
 FOUNDATIONS = ("dask", "pint", "scipy", "sparse", "zarr")
-_IMMUTABLE = 1 << 8  # Py_TPFLAGS_IMMUTABLETYPE
 
 
 class Patch(NamedTuple):
@@ -79,7 +76,7 @@ class Switch:
     def _restore(self, kept: int) -> None:
         """Take out all but the first `kept` replacements."""
         while len(self._replaced) > kept:
-            _assign(*self._replaced.pop())
+            setattr(*self._replaced.pop())
 
     def rebind_in(self, module: ModuleType) -> None:
         """Patch what `module` has already imported by name."""
@@ -146,8 +143,6 @@ class Switch:
             if type(inner := getattr(owner, step)) is ModuleType:
                 self._replace(owner, step, _overlay(inner))
             owner = getattr(owner, step)
-        if _is_immutable(owner) and name.startswith("__"):
-            return None  # Some builds of a compiled package have such classes.
         fits, found = _fits(patch.wrapper, original), original
         # A script may have imported a public function by name, before anything was patched.
         is_public = not owners and getattr(sys.modules[package], name, None) is found
@@ -167,9 +162,6 @@ class Switch:
             return patch.wrapper(original, *args, **kwargs)
 
         wrapped.__module__, wrapped.__qualname__ = module, path  # where `pickle` will look for it
-        if isinstance(found, type):
-            self._replace(owner, name, _made_by(wrapped, found))
-            return original
         if is_redirected:
             self._redirect(found, wrapped)
         if patch.in_place:
@@ -191,20 +183,6 @@ class Switch:
 
     def _replace(self, owner: Any, name: str, new: Any) -> None:
         self._replaced.append((owner, name, getattr(owner, name)))
-        _assign(owner, name, new)
-
-
-def _is_immutable(owner: Any) -> bool:
-    return isinstance(owner, type) and bool(owner.__flags__ & _IMMUTABLE)
-
-
-def _assign(owner: Any, name: str, new: Any) -> None:
-    """A compiled class is changed as its own extension would, which special methods do not heed."""
-    if _is_immutable(owner):
-        own = gc.get_referents(vars(owner))[0]
-        own[name] = staticmethod(new) if type(own.get(name)) is staticmethod else new
-        ctypes.pythonapi.PyType_Modified(ctypes.py_object(owner))
-    else:
         setattr(owner, name, new)
 
 
@@ -228,25 +206,6 @@ def _duplicate(function: Function) -> Function:
     for name in (*functools.WRAPPER_ASSIGNMENTS, "__dict__"):
         setattr(twin, name, getattr(function, name))
     return twin
-
-
-class _Twin(type):
-    """A user's subclass has this type too, even on a worker, but behaves as any class does."""
-
-    def __call__(cls, *args: Any, **kwargs: Any) -> Any:
-        return vars(cls).get("_skerry_call", super().__call__)(*args, **kwargs)
-
-    def __subclasscheck__(cls, other: type) -> bool:
-        return type.__subclasscheck__(cls.__mro__["_skerry_call" in vars(cls)], other)
-
-    def __instancecheck__(cls, x: Any) -> bool:
-        return issubclass(type(x), cls)
-
-
-def _made_by(wrapped: Function, compiled: type) -> type:
-    """What stands for a class that cannot be changed. A call of it goes to `wrapped`."""
-    names = {"__module__": wrapped.__module__, "__doc__": compiled.__doc__, "_skerry_call": wrapped}
-    return _Twin(compiled.__name__, (compiled,), names)
 
 
 def _overlay(module: ModuleType) -> ModuleType:

@@ -5,7 +5,6 @@ alone. `patching` puts the wrappers in place.
 """
 
 import functools
-import os
 import sys
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
@@ -78,12 +77,6 @@ def setting(variable: ContextVar[Any], value: Any = True) -> Function:
             variable.reset(token)
 
     return wrapper
-
-
-def report_opening(file: object, writes: bool) -> None:
-    """Raise Python's audit event for a file that a library is about to open in C."""
-    if isinstance(file, (str, bytes, os.PathLike)):
-        sys.audit("open", os.fspath(file), None, os.O_RDWR if writes else os.O_RDONLY)
 
 
 def _has_ours(args: Any, kwargs: Any) -> bool:

@@ -104,6 +104,6 @@ def _in_memory(engine: str) -> Iterator[Any]:
         return
     import netCDF4
 
-    name: Any = None  # or our wrapper would take it for a file that is being written
+    name: Any = None  # The file is only in memory.
     with NETCDF4_PYTHON_LOCK, netCDF4.Dataset(name, "w", memory=1, auto_complex=True) as file:
         yield NetCDF4DataStore(file, mode="w", lock=False)
