@@ -69,7 +69,7 @@ def test_but_not_in_the_sandbox(unchanged):
     def job():
         with sk.Mesh((16, 32), dry_run=True):
             run("h5py.File('old.h5', 'w').close()")
-            return sk.ones((600_000, 600_000)).T + sk.ones((600_000, 600_000))
+            return (x := sk.random.default_rng(0).random((60_000, 60_000))) + x.T
 
     found = sk.explain(job, show=False)
     assert found.bytes_moved and not found.stopped

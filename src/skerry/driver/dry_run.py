@@ -185,6 +185,12 @@ def guard_thread(thread: threading.Thread) -> None:
         vars(thread)["run"] = partial(context.run, thread.run)
 
 
+def check_overwrite(path: str) -> None:
+    """To be called before one of xarray's engines opens a file for writing, which it does in C."""
+    if scope := _guarding():
+        scope.files.audit("open", (path, None, os.O_RDWR))
+
+
 def check_write(program: "Program") -> None:
     """To be called before a file or a save is touched. It returns if `program` has workers and may
     really write, or if it has none and may count the write, which `end_write` must then follow."""

@@ -42,6 +42,8 @@ def unless_dry_run(wrapper: Function) -> Function:
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
         if not (scope := dry_run.here() or (dry_run.around_thread() if arrays else None)):
+            if isinstance(path := call.get("filepath", call.get("path_or_file")), (str, Path)):
+                dry_run.check_overwrite(os.path.expanduser(path))  # in a thread of the block's
             return wrapper(original, *args, **kwargs)
         if "datasets" in call:  # `save_mfdataset` passes each one on to `to_netcdf`
             return original(**call)
