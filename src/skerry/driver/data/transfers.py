@@ -4,10 +4,12 @@ import _thread
 import contextlib
 import itertools
 import math
-import mmap
+import os
 import pickle
+import re
 import threading
 import warnings
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import lru_cache, partial
 from pathlib import Path
@@ -35,6 +37,7 @@ from skerry.plan.kernel import ShapeDtype
 from skerry.plan.movement import room_for
 from skerry.plan.operation import Rule
 from skerry.plan.steps import Download, Upload
+from skerry.system.linux import ProcessTree
 from skerry.units import KiB, MiB, format_bytes
 from skerry.worker.shards import CHECK
 
@@ -42,6 +45,7 @@ _UPLOAD = Upload()
 _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
 _IN_FLIGHT = 64 * MiB
 _CARRIED = 8 * MiB  # at a time, from one mesh to another
+_UNCHECKED = 8 * MiB  # To find the room for a smaller read would take longer than the read.
 _COPIERS = 4  # threads
 _Turn = list[tuple[list[int], Box, np.ndarray]]  # a tile for each shard, and the ranks that hold it
 _WIDE_ROW, _MOST_ROWS = 512 * KiB, 1024
@@ -264,12 +268,7 @@ def _past_a_full_disk(value: Value) -> np.ndarray:
 def _from_workers(value: Value) -> np.ndarray:
     if (known := scalars.recall(value)) is not None:
         return known
-    if value.spec.nbytes > _INLINE and value.spec.nbytes > (room := _driver_room()):
-        raise PlanError(
-            f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "
-            f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
-            f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
-        )
+    _check_room(value, value.spec.nbytes)
     whole = np.empty(value.shape, value.dtype)
     if value.layout.partial or not value.layout.plain:
         (value,) = operations.apply(placing.readable, [value])
@@ -305,8 +304,20 @@ def _from_workers(value: Value) -> np.ndarray:
             while missing:
                 missing -= (count := read_next())
                 job.stage(count * out.itemsize)
+                if index == 2:  # By now the workers hold all that they will.
+                    _check_room(value, missing * out.itemsize)
     copying.wait()
     return whole
+
+
+def _check_room(value: Value, nbytes: int) -> None:
+    """Raise unless the driver has room for the `nbytes` of a value that have yet to be read."""
+    if nbytes > _UNCHECKED and nbytes > (room := _driver_room()):
+        raise PlanError(
+            f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "
+            f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
+            f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
+        )
 
 
 def _stored_for_tiles(value: Value) -> Value:
@@ -456,9 +467,21 @@ def _download(spec: Spec) -> Download:
 
 
 def _driver_room() -> int:
-    """Under Slurm or in a container, the driver may use far less than its machine has free."""
-    fields = Path("/proc/meminfo").read_text().split()
-    available = int(fields[fields.index("MemAvailable:") + 1]) * KiB
-    resident, of_files = map(int, Path("/proc/self/statm").read_text().split()[1:3])
-    left = machine_memory() - (resident - of_files) * mmap.PAGESIZE
-    return int(0.8 * max(0, min(available, left)))
+    """Most of the memory that the driver could still take. Under Slurm or in a container it has a
+    limit below its machine's, which it shares with any local workers."""
+    machine, limit = _memory_in("/proc/meminfo"), machine_memory()
+    room = machine["MemAvailable"]
+    if limit < machine["MemTotal"]:
+        family = os.getpid(), *ProcessTree().descendants(os.getpid())
+        held = [_memory_in(f"/proc/{pid}/status") for pid in family]
+        shared = max(x["RssShmem"] for x in held)  # It is mostly the same pages in each.
+        room = min(room, limit - shared - sum(x["RssAnon"] for x in held))
+    return int(0.8 * max(0, room))
+
+
+def _memory_in(path: str) -> Counter[str]:
+    """The sizes in a file of /proc, in bytes. A process that has ended has none."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        sizes = re.findall(rb"(?m)^(\w+):\s+(\d+) kB$", Path(path).read_bytes())
+        return Counter({name.decode(): int(size) * KiB for name, size in sizes})
+    return Counter()
