@@ -1,24 +1,31 @@
 """What a read of a Zarr store was really given, of which zarr tells nothing."""
 
+import asyncio
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
 from zarr.abc.store import RangeByteRequest, SuffixByteRequest
 
+from skerry.errors import StoreError
 from skerry.io.formats.reading import web
 from skerry.io.formats.zarr import references, stores
 from skerry.io.formats.zarr.wrapper import Wrapper
 
 _heard = ContextVar[set[int]]("heard")  # the versions in the answers to one `get`
+_given = ContextVar[set[str]]("given")  # the keys that the innermost store gave for it
 
 
 class Answers(Wrapper):
-    """`note` is told each key's version, if that came with its bytes, and 0 if it was absent."""
+    """`note` is told each key's version, if that came with its bytes, and 0 if it was absent.
 
-    def __init__(self, store: Any, note: Callable[[str, int], object]) -> None:
+    If the store `is_watched`, a key's bytes must come from the file whose version stands for them.
+    """
+
+    def __init__(self, store: Any, note: Callable[[str, int], object], is_watched: bool) -> None:
         super().__init__(store)
         self._note = note
+        self._may_rename = is_watched and stores.may_rename(store)
         self._listening: Any = None
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
@@ -29,16 +36,39 @@ class Answers(Wrapper):
 
     async def with_versions(self, key: str, prototype: Any, part: Any = None) -> tuple[Any, Any]:
         if self._listening is None:
-            self._listening = await _listening(self._store)
+            listening = await _listening(self._store)
+            self._listening = _noting_keys(listening) if self._may_rename else listening
         _heard.set(heard := set[int]())
+        _given.set(given := set[str]())
         if (stored := await self._listening.get(key, prototype, part)) is None:
             return None, {0}
         if not _has_its_length(len(stored), part):
             raise ValueError(f"{key} is cut short, or is not the range that was asked for")
+        if self._may_rename and (
+            (given and key not in given)
+            or not await asyncio.to_thread(stores.Stamps(self._store).of, key)
+        ):
+            raise StoreError(
+                f"{key} is not in a file of that name, as its store has a class that renames "
+                f"chunks, so a change to it would go unnoticed. If the store will not change, open "
+                f"it with unchanging=True"
+            )
         inner = stores.Stamps(self._store).store if heard else None
         if references.are_in(inner):
             heard = {references.version_of(references.at(inner, key), x) for x in heard}
         return stored, heard
+
+
+def _noting_keys(store: Any) -> Any:
+    """The same store, which notes the keys that are found beneath its wrappers."""
+    inner = stores.Stamps(store).store
+
+    async def get(key: str, *args: Any, **kwargs: Any) -> Any:
+        if (stored := await inner.get(key, *args, **kwargs)) is not None:
+            _given.get(set()).add(key)
+        return stored
+
+    return stores.wrapped_in(stores.wrappers_of(store), stores.altered(inner, get=get))
 
 
 def _has_its_length(length: int, part: Any) -> bool:

@@ -30,7 +30,7 @@ class ZarrFile(File):
         self.locations = (stores.location(array.store_path),)
         self.is_relative = stores.is_relative(self.array.store)
         self.can_be_sent = stores.can_be_sent(self.array.store)
-        self.is_local = stores.local_root(array.store) is not None
+        self.is_local = bool(stores.local_root(array.store)) and not stores.may_rename(array.store)
         self._answered: dict[str, set[int]] = {}  # versions by key, until they are checked
         if (inner := Stamps(array.store)).kind == "ZipStore":
             self.paths = (str(inner.store.path),)
@@ -76,9 +76,8 @@ class ZarrFile(File):
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
         store = RevalidatingStore(array.store, self.revalidated)
-        place = zarr.storage.StorePath(
-            Answers(store, functools.partial(_note, self._answered, self.is_checked)), array.path
-        )
+        note = functools.partial(_note, self._answered, self.is_checked)
+        place = zarr.storage.StorePath(Answers(store, note, self.is_checked), array.path)
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
     def stamp(self, part: tuple[int, ...]) -> int:

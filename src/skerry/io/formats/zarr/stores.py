@@ -685,6 +685,12 @@ def is_relative(store: Any) -> bool:
     return not kind  # a store of another package's may do anything
 
 
+def may_rename(store: Any) -> bool:
+    """Whether its keys have versions, but are read by a class that may give them other names."""
+    packages = {type(layer).get.__module__.partition(".")[0] for layer in _layers(store)}
+    return _kind(store) not in ("", "MemoryStore") and not packages <= {"zarr", "skerry"}
+
+
 def _is_loop(path: str) -> bool:
     """Whether it is a link to a folder above it. Two of those would be followed for ever."""
     return os.path.islink(path) and any(above.samefile(path) for above in Path(path).parents)
