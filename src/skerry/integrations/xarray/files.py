@@ -39,7 +39,7 @@ from skerry.units import MiB
 
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
 _numbers = itertools.count(1)
-_in_sandbox: dict[int, Any] = {}
+_in_sandbox: dict[int, "Wrapped"] = {}
 _has_version = weakref.WeakKeyDictionary[Any, bool]()  # by xarray's managers of remote files
 
 
@@ -81,25 +81,32 @@ class Wrapped(Sliced):
             yield unscrambled(self.array)
 
     def read(self, key: Key) -> np.ndarray:
+        if self.may_crash:
+            return self._read_in_sandbox(key)
         try:
             with self.reading() as array:
-                return self._read_in_sandbox(key) if self.may_crash else numbers_of(array, key)
+                return numbers_of(array, key)
         finally:
-            has_parts = self._source and isinstance(self._source.file, ZarrFile)
-            sides = (range(x.start, x.stop, x.step)[: None if has_parts else 1] for x in key)
-            self.verify([np.arange(x.start, x.stop, x.step) for x in sides])
+            self._verify_read(key)
+
+    def _verify_read(self, key: Key) -> None:
+        has_parts = self._source and isinstance(self._source.file, ZarrFile)
+        sides = (range(x.start, x.stop, x.step)[: None if has_parts else 1] for x in key)
+        self.verify([np.arange(x.start, x.stop, x.step) for x in sides])
 
     def _read_in_sandbox(self, key: Key) -> np.ndarray:
-        """An answer must fit in one message."""
+        """A copy of this file reads there, and checks what it has read. An answer must fit in one
+        message."""
         self._number = self._number or next(_numbers)
-        pickled, sides = (
-            cloudpickle.dumps(self.array),
-            [range(x.start, x.stop, x.step) for x in key],
-        )
+        pickled, sides = cloudpickle.dumps(self), [range(x.start, x.stop, x.step) for x in key]
         out = np.empty(tuple(map(len, sides)), self.dtype)
         for box in tiles(out.shape, _MOST_AT_ONCE // out.itemsize):
             part = tuple(span(positions[side]) for positions, side in zip(sides, box, strict=True))
-            out[box] = reader_process.call(_read_there, self._number, pickled, self.paths, part)
+            try:
+                out[box] = reader_process.call(_read_there, self._number, pickled, part)
+            except RuntimeError:  # A change to the file may be what has crashed it.
+                self._verify_read(key)
+                raise
         return out
 
     def close(self) -> None:
@@ -146,16 +153,16 @@ def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
         handles.opened(paths, lambda: manager)
 
 
-def _read_there(number: int, pickled: bytes, paths: tuple[str, ...], key: Key) -> np.ndarray:
+def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
     if number not in _in_sandbox:
         _in_sandbox[number] = pickle.loads(pickled)
-    _note_handle(innermost(_in_sandbox[number]), paths)
-    return numbers_of(unscrambled(_in_sandbox[number]), key)
+        _in_sandbox[number].may_crash = False
+    return _in_sandbox[number].read(key)
 
 
 def _close_there(number: int) -> None:
-    if (array := _in_sandbox.pop(number, None)) is not None:
-        innermost(array).datastore.close()
+    if (file := _in_sandbox.pop(number, None)) is not None:
+        innermost(file.array).datastore.close()
 
 
 def source_of(data: Any, unchanging: bool) -> File | None:
@@ -208,12 +215,21 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
             return file, ... if _is_whole(data) else (*(key or ()), ...)
     grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
     wrapped = Wrapped(data, grain, source, unchanging)
-    if data.shape and isinstance(source, NetcdfFile) and source.has_index:
-        # If a chunk would take most of the sandbox's memory, the worker must take its chance.
-        wrapped.may_crash = math.prod(source.grain) * backend.dtype.itemsize <= _MOST_AT_ONCE
-    elif data.shape and isinstance(source, NetcdfFile):
-        wrapped.may_crash = type(backend).__name__ == "ScipyArrayWrapper"  # It maps the file.
+    wrapped.may_crash = bool(data.shape) and _may_crash(backend, source)
     return wrapped, ...
+
+
+def _may_crash(backend: Any, source: File | None) -> bool:
+    """Whether a damaged file could crash its reader, and the sandbox can read it instead."""
+    if isinstance(source, NetcdfFile):
+        if type(backend).__name__ == "ScipyArrayWrapper":  # It maps the file.
+            return True
+        chunks = source.has_index and source.grain
+    else:
+        is_remote = xarray_layers.remote_file_of(getattr(backend, "datastore", None))
+        chunks = is_remote and xarray_layers.is_known(backend) and _chunks(backend)
+    # If a chunk would take most of the sandbox's memory, the worker must take its chance.
+    return bool(chunks) and math.prod(chunks) * backend.dtype.itemsize <= _MOST_AT_ONCE
 
 
 def _is_whole(data: Any) -> bool:
