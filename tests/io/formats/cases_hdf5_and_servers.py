@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import http.server
+import itertools
 import os
 import re
 import shutil
@@ -279,6 +280,35 @@ def file_whose_server_counts_whole_seconds_is_not_read_in_two_versions():
                 shutil.copy("1.nc", "a.nc")
             with contextlib.suppress(*[sk.StoreError] * TRIGGER):
                 assert not x.values.any(), key
+
+
+@case("lost", seconds=90)
+def writing_a_linked_variable_spares_its_namesake_in_the_main_file():
+    """h5netcdf gives a linked variable its name in the other file, which the main one has too."""
+    import h5py
+
+    made = xr.Dataset({"sst": (("time", "x"), np.ones((400, 1000)))})
+    with sk.Mesh(2):
+        new = made.copy(data={"sst": sk.full((400, 1000), 2.0)})
+        how = {"mode": "a", "engine": "h5netcdf"}
+        writes = (
+            lambda: xr.save_mfdataset([new], ["main.nc"], groups=["before"], **how),
+            lambda: new.to_netcdf("main.nc", group="before", **how),
+            lambda: new.to_netcdf("main.nc", group="before", compute=False, **how).compute(),
+        )
+        for write, is_compressed in itertools.product(writes, (False, True)):
+            for name in "main.nc", "before.nc":
+                made.to_netcdf(name, encoding={"sst": {"zlib": is_compressed}})
+            if TRIGGER:
+                with h5py.File("main.nc", "r+") as file:
+                    file["before"] = h5py.ExternalLink(os.path.abspath("before.nc"), "/")
+            try:
+                write()
+                assert (xr.load_dataset("main.nc", group="before").sst == 2).all()
+            except sk.StoreError as error:
+                assert TRIGGER and "before.nc" in str(error)
+                assert xr.load_dataset("before.nc").equals(made)
+            assert xr.load_dataset("main.nc").equals(made), "another variable was overwritten"
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 import xarray
 from xarray.backends.common import BackendArray, _normalize_path
+from xarray.backends.writers import get_default_netcdf_write_engine
 from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
@@ -46,8 +47,10 @@ from skerry.io.formats.reading import sliced
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
+from skerry.units import KiB, MiB
 
 _WRITERS = "xarray.backends.writers"
+_HEADER = 16 * KiB  # for each variable. With a few attributes, one takes about 1 KiB.
 
 
 def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
@@ -383,6 +386,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
         return original(data, *args, **kwargs)
     call = _by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"
+    original = partial(_write_if_there_is_room, original, data, name)
     if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
         return original(**call)
     path = call[name] = _normalize_path(call[name])
@@ -401,6 +405,18 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
             return original(**call | {name: draft})
 
     return as_errand(path, arrays, write, _locks_of([data]))
+
+
+def _write_if_there_is_room(original: Function, data: Any, name: str, /, **call: Any) -> Any:
+    """h5py crashes if the disk fills under it, so it must have room for a header and for the
+    variables that it writes itself. The workers write our large ones."""
+    draft = file_drafts.drafts.get(call[name]) if isinstance(call[name], str) else None
+    engine = call["engine"] or (draft and get_default_netcdf_write_engine(draft.final, None))
+    if draft and engine == "h5netcdf":
+        variables = _variables_of([data])
+        sizes = (min(x.nbytes, MiB) if is_chunked_array(x._data) else x.nbytes for x in variables)
+        draft.check_room(MiB + _HEADER * len(variables) + sum(sizes))
+    return original(**call)
 
 
 def _check_templates(arrays: list[Any], datasets: Any, paths: list[str], mode: str) -> None:

@@ -30,6 +30,7 @@ from skerry.io.store.disks import rights
 from skerry.system import linux, nfs
 from skerry.system.linux import allow_many_files, has_writers
 from skerry.system.watchdog import comes_true
+from skerry.units import format_bytes
 
 _POSIX_LIST, _NFS_LIST = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
@@ -54,6 +55,13 @@ class Draft:
         for name in filter(partial(hasattr, manager), watchers):
             self.closers.append(partial(delattr, manager, name))
             setattr(manager, name, watchers[name](getattr(manager, name)))
+
+    def check_room(self, nbytes: int) -> None:
+        """Raise if its disk has less room than this. Some file systems give no sizes at all."""
+        total, _, free = shutil.disk_usage(os.path.dirname(self.own_path))
+        if total and free < nbytes:
+            reason = f"No space left on device: the write needs {format_bytes(nbytes)} to begin"
+            raise OSError(errno.ENOSPC, reason, self.final)
 
     def close(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -127,6 +135,7 @@ def draft_of_file(
                 _refuse_if_writers_are_hidden(old, path, final)
             with publish_steps.moving_all_of(old):
                 shutil.copyfile(f"/proc/self/fd/{old}", given)
+                hdf5_sources.refuse_to_write_through(given, path)
             copied = os.fstat(old)
             heirs = [x for x in list(_lineages) if x.is_of(copied)]
         draft = Draft(given, os.path.join(above, hidden, own), final)

@@ -15,6 +15,7 @@ from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.base import absolute, opening
 from skerry.io.formats.reading import reader_process
+from skerry.system.signals import held_back
 
 # Each kind of reference is known by the environment variable that lists folders to seek it in.
 _VIRTUAL, _LINK, _RAW = "HDF5_VDS_PREFIX", "HDF5_EXT_PREFIX", "HDF5_EXTFILE_PREFIX"
@@ -42,6 +43,22 @@ def sources_of(path: str) -> tuple[str, ...]:
                 seen.add(real)
                 files.append(candidate)
     return tuple(x for x in paths if x != path)
+
+
+def refuse_to_write_through(draft: str, name: object) -> None:
+    """Raise if a draft refers to other files. HDF5 would seek those from the draft's folder, and
+    would change them at once, even if the write then failed."""
+    others = []
+    # With no h5py, or if the file is damaged, it is left to the library that is to write it.
+    with held_back(), contextlib.suppress(ImportError, OSError, RuntimeError, LookupError):
+        references = list_references(draft) if has_signature(draft) else []
+        others = [file for _, file, _ in references if file != "."]
+    if others:
+        raise StoreError(
+            f"{name} cannot be changed, as it takes values from {others[0]}, by an HDF5 link, a "
+            f"virtual dataset or external storage. Write to the file that holds the values, or to "
+            f"a new one, or call compute() on the data first"
+        )
 
 
 @contextlib.contextmanager
