@@ -19,7 +19,7 @@ from skerry.io.store.disks.keys import HEADER
 from skerry.io.store.disks.stalls import advance
 
 _T = TypeVar("_T")
-_FOLDER = os.O_PATH | os.O_DIRECTORY
+_FOLDER = getattr(os, "O_PATH", 0) | os.O_DIRECTORY  # A dry run imports this on macOS too.
 _MOST_LINKS = 40  # as in the kernel
 
 
