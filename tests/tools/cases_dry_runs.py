@@ -9,11 +9,14 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.sites import (
     SKERRY,
     last_line,
     need,
+    python,
     run,
     script,
 )
@@ -242,6 +245,71 @@ def program_started_in_a_dry_runs_block_removes_the_old_result():
         subprocess.run(["rm", "-r", "out.zarr"]) if TRIGGER else shutil.rmtree("out.zarr")
         sk.to_zarr(sk.ones(10), "out.zarr")
     assert Path("out.zarr/zarr.json").exists(), "the dry run has removed the old result"
+
+
+@case("promise", seconds=120)
+def a_groupby_is_explained_though_no_cache_can_be_written():
+    """The environment and the user's cache are both outside the folders that the sandbox lends."""
+    need("xarray", "flox")
+    code = """
+        def job():
+            import xarray as xr
+            days = {"time": xr.date_range("2001", periods=730)}
+            with sk.Mesh((16, 32)):
+                return xr.DataArray(sk.ones(730), days).groupby("time.month").mean()
+
+        print(sk.explain(job, show=False).stopped)
+    """
+    os.environ.pop("NUMBA_CACHE_DIR", None)
+    said = python("job.py", code, HOME=os.getcwd(), XDG_CACHE_HOME="/proc/cache")
+    assert last_line(said) == "False", said
+
+
+@case("promise", seconds=60)
+def an_error_leaves_the_sandbox_though_the_job_has_changed_how_errors_are_pickled():
+    """Dask's client does that as it is imported."""
+    need("tblib")
+    import skerry as sk
+
+    def job():
+        from tblib import pickling_support
+
+        pickling_support.install()
+        raise LookupError("no such year")
+
+    with pytest.raises(LookupError, match="no such year"):
+        sk.explain(job)
+
+
+@case("promise", seconds=60)
+def explaining_starts_no_workers():
+    import skerry as sk
+    from skerry.driver import current
+
+    assert sk.explain(lambda: sk.ones(10**6).cumsum(), show=False).peak_bytes
+    assert not current.all_open()
+
+
+@case("promise", seconds=60)
+def a_job_is_sized_without_linuxs_own_calls():
+    """This only takes away names that macOS lacks."""
+    import mmap
+    import select
+    import socket
+
+    for module, names in {
+        os: "O_PATH O_TMPFILE O_DIRECT sched_getaffinity memfd_create eventfd pidfd_open pipe2",
+        select: "epoll POLLRDHUP",
+        socket: "SO_PEERCRED TCP_KEEPIDLE TCP_USER_TIMEOUT TCP_INFO",
+        mmap: "MADV_HUGEPAGE MADV_NOHUGEPAGE MADV_DONTFORK MADV_REMOVE MAP_POPULATE",
+    }.items():
+        for name in names.split():
+            vars(module).pop(name, None)
+    import skerry as sk
+
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False) as mesh:
+        mean = sk.random.default_rng(0).random((3650, 2700, 3600)).mean(0)
+        assert mesh.stats().peak_bytes >= mean.nbytes / mesh.size
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ import os
 import queue
 import stat
 import sys
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module, reload
@@ -112,6 +113,13 @@ def redirect_output(out: int, err: int) -> None:
             old = getattr(sys, name)
             old.write, old.flush = new.write, new.flush
         setattr(sys, name, new)
+
+
+def move_numbas_cache() -> None:
+    """A package that caches Numba's code, as flox's do, fails if it has nowhere to write."""
+    folder = os.environ["NUMBA_CACHE_DIR"] = os.path.join(tempfile.gettempdir(), "numba")
+    if config := sys.modules.get("numba.core.config"):
+        vars(config)["CACHE_DIR"] = folder
 
 
 def renew_threads() -> None:

@@ -232,6 +232,7 @@ def _answer(
         return pickle.dumps(("unavailable", str(error)))
     gc.enable()
     inherited.renew_threads()
+    inherited.move_numbas_cache()
     pid = os.getpid()
     try:
         return pickle.dumps(("returned", job(confinement)))
@@ -246,11 +247,19 @@ def _pickles_of(error: BaseException) -> list[bytes]:
     """The error, and then its text in each of its classes, in case the caller cannot load it."""
     pickles = []
     with contextlib.suppress(Exception):
-        pickles.append(pickle.dumps(error))
+        pickles.append(_pickled(error))
     for kind in type(error).__mro__[:-1]:
         with contextlib.suppress(Exception):
             plainer = kind(f"{type(error).__name__}: {error}")
             for note in getattr(error, "__notes__", ()):
                 plainer.add_note(note)
-            pickles += [pickle.dumps(plainer)] * isinstance(plainer, BaseException)
+            pickles += [_pickled(plainer)] * isinstance(plainer, BaseException)
     return pickles
+
+
+def _pickled(error: BaseException) -> bytes:
+    """Pickle it without `copyreg`'s table. Dask has that name tblib, which the caller may lack."""
+    pickler = pickle.Pickler(file := io.BytesIO())
+    pickler.dispatch_table = {}
+    pickler.dump(error)
+    return file.getvalue()
