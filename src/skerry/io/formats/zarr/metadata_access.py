@@ -17,7 +17,7 @@ from typing import Any
 from skerry.io.formats.writing.folders import closing
 from skerry.io.store.disks import rights
 
-_PLACE = os.O_PATH | os.O_DIRECTORY
+_PLACE = getattr(os, "O_PATH", 0) | os.O_DIRECTORY  # A dry run imports this on macOS too.
 
 
 class Audience:
