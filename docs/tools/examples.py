@@ -14,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
+from skerry.driver import dry_run
 
 BLOCK = re.compile(
     r"^<!-- python\n(?P<hidden>.*?)^-->"
@@ -30,7 +31,8 @@ def shrink_meshes():
     start = sk.Mesh.__init__
 
     def small(mesh, shape, *, cluster=None, **options):
-        if not options.get("dry_run") and math.prod(np.atleast_1d(shape)) > MOST_WORKERS:
+        is_dry = options.get("dry_run") or dry_run.explanation()
+        if not is_dry and math.prod(np.atleast_1d(shape)) > MOST_WORKERS:
             shape = (2, 3, 1, 1)[: np.size(shape)]
         if cluster or options.get("store"):
             options["store"] = Path("store").absolute().as_uri()

@@ -30,3 +30,7 @@ Programs, other C libraries, older pools, clients of servers, and a build of net
 ## Tests
 
 `PYTHONS_CHANGES` in `tests/tools/harmful_jobs.py`.
+
+## Since
+
+The guards for other libraries have gone, as [a bare block is now refused](../bare-dry-runs.md).

@@ -18,3 +18,7 @@ Cost: two more patches, from the first dry run on. An older file cannot be mappe
 ## Tests
 
 `tests/tools/test_dry_runs.py`: 14 more jobs of `test_neither_a_program_nor_arrow_may_change_an_older_file`, and `test_arrows_file_system_may_read_older_files_and_change_its_own`.
+
+## Since
+
+The guards for other libraries have gone, as [a bare block is now refused](../bare-dry-runs.md).

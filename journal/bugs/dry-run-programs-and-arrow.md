@@ -21,3 +21,7 @@ The cost: a block that runs a harmless program must do so outside, or use `sk.ex
 ## Tests
 
 `dry_runs_block_destroys_older_parquet_files`, `program_started_in_a_dry_runs_block_removes_the_old_result`, `tests/tools/test_dry_runs.py`.
+
+## Since
+
+The guards for other libraries have gone, as [a bare block is now refused](../bare-dry-runs.md).
