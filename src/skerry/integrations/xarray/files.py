@@ -224,7 +224,7 @@ def _may_crash(backend: Any, source: File | None) -> bool:
     if isinstance(source, NetcdfFile):
         if type(backend).__name__ == "ScipyArrayWrapper":  # It maps the file.
             return True
-        chunks = source.has_index and source.grain
+        chunks: Any = source.has_index and source.grain
     else:
         is_remote = xarray_layers.remote_file_of(getattr(backend, "datastore", None))
         chunks = is_remote and xarray_layers.is_known(backend) and _chunks(backend)
