@@ -108,6 +108,12 @@ def warn_if_uncounted() -> None:
         )
 
 
+def needs_sandbox(is_asked_for: bool) -> bool:
+    """Whether a dry run that is opened now may be entered only within an explanation. One that an
+    explained job opens may also be entered by that job's threads."""
+    return is_asked_for and not explanation()
+
+
 def enter(mesh: "Mesh") -> None:
     """A mesh's block begins. Within an explanation, the explanation's rules go on holding."""
     scope = explanation()
