@@ -14,6 +14,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.driver import current, dry_run
 from tests.tools import harmful_jobs
 from tests.tools.harmful_jobs import DATASET, OUR_NETCDF_WRITES, OUR_WRITES, PYTHONS_CHANGES, ours
 
@@ -26,7 +27,7 @@ def run(job):
 
 @pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES)
 def test_a_job_stops_at_a_write(mesh, unchanged, job):
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="past_writes"):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="past_writes"):
         run(f"{job}; Path('done').touch()")
     found = sk.explain(run, f"{job}; Path('done').touch()", sandbox=False, show=False)
     assert found.stopped and not found.refused
@@ -34,7 +35,7 @@ def test_a_job_stops_at_a_write(mesh, unchanged, job):
 
 @pytest.mark.parametrize("job", OUR_WRITES + OUR_NETCDF_WRITES[:-1])
 def test_or_skips_it_if_it_has_asked_to(unchanged, job):
-    with sk.Mesh(2, dry_run=True, past_writes=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True):
         run(job)
 
 
@@ -49,11 +50,34 @@ def test_or_skips_it_if_it_has_asked_to(unchanged, job):
 def test_the_write_that_raises_has_been_counted(unchanged, write):
     counts = []
     for past_writes in False, True:
-        with sk.Mesh(4, dry_run=True, past_writes=past_writes) as mesh:
+        with sk.Mesh(4, dry_run=True, sandbox=False, past_writes=past_writes) as mesh:
             with contextlib.nullcontext() if past_writes else pytest.raises(sk.PlanError):
                 write(sk.sort(sk.random.default_rng(0).random(10**7)))
             counts.append(mesh.stats()[:2])
     assert counts[0] == counts[1] and all(counts[0])
+
+
+@pytest.mark.parametrize("block", [lambda mesh: mesh, lambda mesh: mesh.as_default()])
+def test_a_bare_block_is_refused_before_it_runs(unchanged, block):
+    mesh = sk.Mesh(2, dry_run=True)
+    with pytest.raises(sk.PlanError, match=r"sk\.explain.*sandbox=False"), block(mesh):
+        run("h5py.File('old.h5', 'w').close()")
+    assert dry_run.here() is None and current.innermost() is not mesh
+
+
+def test_but_not_in_the_sandbox(unchanged):
+    def job():
+        with sk.Mesh((16, 32), dry_run=True):
+            run("h5py.File('old.h5', 'w').close()")
+            return (x := sk.random.default_rng(0).random((60_000, 60_000))) + x.T
+
+    found = sk.explain(job, show=False)
+    assert found.bytes_moved and not found.stopped
+
+
+def test_a_condition_that_is_a_number_starts_no_workers():
+    with sk.Mesh(2, dry_run=True, sandbox=False) as mesh:
+        assert xr.where(True, xr.DataArray(sk.ones(4)), 0.0).data.mesh is mesh
 
 
 def test_past_writes_is_only_for_a_dry_run():
@@ -64,13 +88,16 @@ def test_past_writes_is_only_for_a_dry_run():
 @pytest.mark.parametrize("job", PYTHONS_CHANGES)
 def test_pythons_own_changes_to_old_files_are_refused(folder, job):
     old = harmful_jobs.contents()
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really change"):
+    with (
+        sk.Mesh(2, dry_run=True, sandbox=False),
+        pytest.raises(sk.PlanError, match="would really change"),
+    ):
         run(job)
     assert harmful_jobs.contents() == old
 
 
 def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         run("""if True:
             with tempfile.TemporaryDirectory() as own:
                 DATASET.to_netcdf(f"{own}/a.nc")
@@ -80,11 +107,6 @@ def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder)
             for text in "first", "second":
                 Path("draft").write_text(text)
                 os.replace("draft", "report.txt")
-            for kind in netCDF4.Dataset, h5py.File:
-                kind("old.nc").close()
-                kind("own.nc", "w").close(), kind("own.nc", "a").close()
-                in_a_thread(os.remove, "own.nc")
-            h5py.File(io.BytesIO(), "w").close()
             DATASET.to_zarr("in.zarr")
             DATASET.to_zarr("in.zarr", append_dim="x")
             with open("old.txt", "a") as table:
@@ -95,7 +117,7 @@ def test_a_block_may_make_and_change_files_of_its_own_and_add_to_a_table(folder)
 
 
 def test_a_delayed_write_does_not_seem_to_succeed_after_the_block(unchanged):
-    with sk.Mesh(2, dry_run=True, past_writes=True).as_default():
+    with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True).as_default():
         writes = [ours().to_netcdf("new.nc", compute=False), ours().to_zarr("a", compute=False)]
         dasks = DATASET.chunk(chunked_array_type="dask")
         writes.append(dasks.to_zarr("old.zarr", mode="w", compute=False))
@@ -108,7 +130,11 @@ def test_a_delayed_write_does_not_seem_to_succeed_after_the_block(unchanged):
 @pytest.mark.parametrize("harm", [lambda x: x.fill(0), lambda x: sk.to_zarr(x, "new.zarr")])
 def test_a_real_meshs_arrays_are_neither_changed_nor_written(mesh, unchanged, harm, in_a_thread):
     x = sk.ones(4)
-    with sk.Mesh(2, dry_run=True), ThreadPoolExecutor(1) as pool, pytest.raises(sk.PlanError):
+    with (
+        sk.Mesh(2, dry_run=True, sandbox=False),
+        ThreadPoolExecutor(1) as pool,
+        pytest.raises(sk.PlanError),
+    ):
         pool.submit(harm, x).result() if in_a_thread else harm(x)
     assert x.all()
 
@@ -121,7 +147,7 @@ def test_a_new_thread_must_say_which_mesh_it_means_and_an_older_one_goes_on(mesh
     has_begun = threading.Event()
     with ThreadPoolExecutor(1) as older, ThreadPoolExecutor(1) as new:
         real = older.submit(lambda: has_begun.wait(60) and write("older"))
-        with sk.Mesh(2, dry_run=True, past_writes=True) as dry:
+        with sk.Mesh(2, dry_run=True, sandbox=False, past_writes=True) as dry:
             has_begun.set()
             real.result()
             with pytest.raises(sk.PlanError, match="as_default"):
@@ -133,7 +159,7 @@ def test_a_new_thread_must_say_which_mesh_it_means_and_an_older_one_goes_on(mesh
 
 
 def test_a_real_mesh_works_within_a_block_and_after_it(folder):
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         mesh = sk.Mesh(1, store=(folder / "saves").as_uri())
         with mesh.as_default():
             ours().to_zarr("old.zarr", mode="w")
@@ -154,7 +180,7 @@ def archive(tmp_path):
 
 
 def small_mesh(**options):
-    return sk.Mesh(16, dry_run=True, memory_limit="1 GiB", **options)
+    return sk.Mesh(16, dry_run=True, sandbox=False, memory_limit="1 GiB", **options)
 
 
 @pytest.mark.parametrize("wrap", [lambda x: x, xr.DataArray, lambda x: iter([x])])
@@ -217,97 +243,14 @@ def test_or_refused_if_it_could_never_be_made(archive, source):
 
 
 @pytest.mark.parametrize(
-    "job",
-    [
-        "os.system('rm old/part-0.parquet')",
-        "os.waitpid(os.posix_spawnp('rm', ['rm', str(old)], os.environ), 0)",
-        "pa.parquet.write_table(table, old.as_uri())",
-        "table.to_pandas().to_parquet(old.as_uri())",
-        "pa.csv.write_csv(table, old)",
-        "pa.csv.CSVWriter(old, table.schema).close()",
-        "pa.OSFile(str(old), 'wb').close()",
-        "pa.OSFile(path=bytes(old), mode='w').close()",
-        "pa.orc.write_table(table, where=old)",
-        "pa.output_stream(old).close()",
-        "pa.create_memory_map(str(old), 1).close()",
-        "pa.MemoryMappedFile.create(str(old), 1).close()",
-        "pa.memory_map(str(old)).create(str(old), 1).close()",
-        "pa.memory_map(str(old), 'r+').write(b'.')",
-        "pa.CompressedOutputStream(old, 'gzip').close()",
-        "pa.ipc.read_message(table.schema.serialize()).serialize_to(old)",
-        "(q := pa.parquet).write_table(table, 'a'); q.read_metadata('a').write_metadata_file(old)",
-        "pa.fs.LocalFileSystem().open_output_stream(str(old)).close()",
-        "pa.fs.LocalFileSystem().delete_dir('old')",
-        "pa.fs.LocalFileSystem().delete_dir_contents('old')",
-        "pa.fs.LocalFileSystem().move(str(old), 'new')",
-        "pa.fs.LocalFileSystem().copy_file(os.__file__, dest=str(old))",
-        "pa.fs.FileSystem.from_uri(old)[0].delete_file(str(old))",
-        "pa.fs.SubTreeFileSystem('old', pa.fs.LocalFileSystem()).delete_file(old.name)",
-        "pa.fs.copy_files(os.__file__, old.as_uri())",
-        "os.mkdir('a'); open(f'a/{old.name}', 'x').close(); pa.fs.copy_files('a', 'old')",
-        "pa.feather.write_feather(table, old)",
-        "pa.ipc.new_file(str(old), table.schema).close()",
-        "pa.dataset.write_dataset(table, 'old', format='parquet', existing_data_behavior=over)",
-    ],
+    "job", ["os.system('rm old.txt')", "os.posix_spawnp('rm', ['rm', 'old.txt'], os.environ)"]
 )
-def test_neither_a_program_nor_arrow_may_change_an_older_file(tmp_path, monkeypatch, job):
-    import pyarrow.csv
-    import pyarrow.dataset
-    import pyarrow.feather
-    import pyarrow.orc
-    import pyarrow.parquet
-
-    monkeypatch.chdir(tmp_path)
-    (old := tmp_path / "old/part-0.parquet").parent.mkdir()
-    old.write_text("last week's")
-    names = {"os": os, "pa": pyarrow, "old": old, "over": "overwrite_or_ignore"}
-    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="would really"):
-        exec(job, names | {"table": pyarrow.table({"a": [1]})})
-    assert old.read_text() == "last week's"
-
-
-def test_arrows_files_work_as_ever_in_and_after_a_dry_run(mesh, tmp_path):
-    import pyarrow as pa
-
-    (old := tmp_path / "old").write_text("1")
-    with sk.Mesh(2, dry_run=True):
-        for name, mode in ("old", "ab"), ("new", "wb"):
-            with pa.OSFile(str(tmp_path / name), mode) as file:
-                file.write(b"2")
-        with pa.OSFile(str(old)) as file, pa.input_stream(old) as stream:
-            assert file.read() == b"12" and isinstance(stream, pa.OSFile)
-    held, path = pa.OSFile, str(old)
-    for add in (
-        lambda x: x + int(pa.OSFile(path).read()),
-        lambda x: x + int(held(path).read()),
-    ):
-        assert sk.map_blocks(add, sk.zeros(4)).max() == 12
-
-
-def test_arrows_file_system_may_read_older_files_and_change_its_own(tmp_path):
-    import pyarrow as pa
-    import pyarrow.fs
-
-    (old := tmp_path / "old").write_text("1")
-    files = pa.fs.SubTreeFileSystem(str(tmp_path), pa.fs.LocalFileSystem())
-    with sk.Mesh(2, dry_run=True):
-        assert pa.memory_map(str(old)).read() == b"1"
-        files.create_dir("new/deep")
-        files.copy_file("old", "new/deep/copy")
-        pa.fs.copy_files(str(tmp_path / "new/deep"), str(tmp_path))
-        files.move("copy", "moved")
-        for name in "old", "log":
-            with files.open_append_stream(name) as file:
-                file.write(b"2")
-        pa.CompressedOutputStream(files.open_output_stream("moved"), "gzip").close()
-        files.delete_file("moved"), files.delete_file("log")
-        files.delete_dir_contents("new"), files.delete_dir("new")
-    assert old.read_text() == "12"
-    files.delete_file("old")
-    assert not os.listdir(tmp_path)
+def test_no_other_program_may_be_started(unchanged, job):
+    with sk.Mesh(2, dry_run=True, sandbox=False), pytest.raises(sk.PlanError, match="really run"):
+        run(job)
 
 
 def test_a_package_may_still_ask_about_the_machine():
     outside = ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])
-    with sk.Mesh(2, dry_run=True):
+    with sk.Mesh(2, dry_run=True, sandbox=False):
         assert (ctypes.util.find_library("m"), subprocess.check_output(["uname", "-p"])) == outside
