@@ -5,8 +5,6 @@ EXTRAS := dev,bench,s3,examples,ray,mpi,packages,docs,deploy
 # and at most one to 4 GiB. journal/test-budget.md has the figures.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { n = cores * 3 / 4; room = $$2 / 2^22; \
 	n = n < room ? n : room; print n < 3 ? 3 : int(n) }' /proc/meminfo)
-# The tests that count memory or seconds leave most of the machine idle.
-QUIET_JOBS ?= $(shell echo $$(( $(JOBS) < 6 ? ($(JOBS) + 1) / 2 : $(JOBS) / 3 )))
 # The tests start thousands of processes. None should compile the source again, or start a BLAS
 # thread for each core.
 PYTEST := env -u PYTHONDONTWRITEBYTECODE OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q
@@ -68,20 +66,23 @@ NOT_QUICK := chaos cluster driver/recovery fuzzing io/store net programs
 .PHONY: quick quick-tests
 quick:
 	@$(MAKE) --no-print-directory -j2 lint quick-tests
-	$(if $(TESTS),$(PYTEST) -n $(QUIET_JOBS) $(TESTS))
+	$(if $(TESTS),$(PYTEST) --isolate $(TESTS))
 quick-tests: setup tools
 	$(PYTEST) -n $(JOBS) -m "not measured" --ignore-glob "*/cases_*.py" $(NOT_QUICK:%=--ignore tests/%)
 
-# ALSO names more targets to check. On a large machine, two checks at a time run beside the first
-# stage of the tests. The second stage always has the machine to itself.
-AT_ONCE = $(shell echo $$(( $(JOBS) < 16 ? 1 : 3 )))
-.PHONY: test unmeasured-tests
+# Each file has a new process, and each test of faults or of time has cores of its own. It uses every
+# core that taskset allows, and ignores JOBS. ALSO names more targets, which run beside the tests.
+# Durations and failures are written to build/tests as it goes.
+.PHONY: test
 test:
 	@$(MAKE) --no-print-directory -j2 setup tools
-	@$(MAKE) --no-print-directory -j$(AT_ONCE) lint unmeasured-tests newest $(ALSO)
-	$(PYTEST) -n $(QUIET_JOBS) -m measured
-unmeasured-tests: setup tools
-	$(PYTEST) -n $(JOBS) -m "not measured" --durations 20
+	$(PYTEST) --isolate --also "lint $(ALSO) newest" --durations 20
+
+# A new test of faults or of time must give the same outcome 20 times under load, as in:
+# make admit TESTS="tests/cluster/test_faults.py -k NAME"
+.PHONY: admit
+admit: setup tools
+	$(subst pytest -q,python -m tests.admit,$(PYTEST)) $(TESTS)
 
 # The built wheel in a new environment: on the newest Python here with no pins, or on the oldest with
 # the lowest versions allowed. TESTS replaces the sample, as in: make oldest TESTS="tests -n 8"

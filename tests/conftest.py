@@ -13,18 +13,21 @@ os.environ.setdefault("XDG_STATE_HOME", str(Path(__file__).parents[1] / "build/s
 
 import skerry as sk
 from skerry.driver.passes import schedule
-from tests.support import collecting, verifier
+from tests.support import collecting, isolation, verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     # The long forms find bugs that the short ones miss; journal/long-forms.md lists them, and no
     # rate was measured. They are off since they take hours. Run them before a release.
     parser.addoption("--thorough", action="store_true", help="run the long form of each campaign")
+    isolation.add_options(parser)
 
 
 def pytest_configure(config: pytest.Config) -> None:
     logging.getLogger("skerry.tracebacks").setLevel(logging.DEBUG)  # a failure shows every frame
     schedule.observers.append(verifier.verify)
+    if config.getoption("--isolate"):
+        config.pluginmanager.register(isolation.Isolation(config))
     is_thorough = config.getoption("--thorough")
     checks = list(hypothesis.HealthCheck)  # they judge by the clock, and the machine may be busy
     hypothesis.settings.register_profile(

@@ -41,13 +41,15 @@ def case(
     *,
     measured: bool = False,
     long: bool = False,
-    in_memory: bool = False,
+    in_memory: bool | None = None,
+    cores: int | None = None,
 ):
     """Register a case. `kind` is the harm that is done if it fails.
 
-    The other arguments are read by the collector, so they must be literals. `measured` and `long`
-    become pytest's marks of those names. With `in_memory` its folder is on no disk, which suits a
-    case that syncs or deletes many files, but is not about disks.
+    The other arguments are read by the collector, so they must be literals. `measured`, `long` and
+    `cores` become pytest's marks of those names. With `in_memory` its folder is on no disk, which
+    suits a case that syncs or deletes many files, but is not about disks. The last two have
+    defaults by folder, in `tests.support.cores` and `tests.support.collecting`.
     """
     assert kind in KINDS, kind
 

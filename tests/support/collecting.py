@@ -4,6 +4,7 @@ import ast
 import contextlib
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +20,15 @@ from tests.support.cases import SKIPPED
 
 ROOT = Path(__file__).parents[2]
 
+# These folders' cases save often but are not about disks, so a slow disk should not fail them. Most
+# others are about files, or mount things over /dev/shm, or seldom write.
+IN_MEMORY = {"chaos", "driver", "driver/recovery"}
+ABOUT_DISKS = {
+    *("cases_copies_and_logs", "cases_kept_copies", "cases_recoveries", "cases_reruns"),
+    *("cases_reruns_elsewhere", "cases_room_for_saves", "cases_successors"),
+}
+_ROOM_IN_MEMORY = 8 * 2**30  # A container's /dev/shm is often tiny.
+
 
 @dataclass(frozen=True)
 class Case:
@@ -29,7 +39,8 @@ class Case:
     seconds: float = 120
     measured: bool = False
     long: bool = False
-    in_memory: bool = False
+    in_memory: bool | None = None
+    cores: int | None = None
 
 
 def cases_in(path: Path) -> Iterator[Case]:
@@ -58,6 +69,8 @@ class CaseItem(pytest.Item):
         self.add_marker(pytest.mark.timeout(case.seconds + 120))
         if case.measured:
             self.add_marker("measured")
+        if case.cores is not None:
+            self.add_marker(pytest.mark.cores(case.cores))
         if case.long:
             self.add_marker("long")
         if case.is_known_bug:
@@ -67,8 +80,15 @@ class CaseItem(pytest.Item):
     def reportinfo(self) -> tuple[Path, int, str]:
         return self.path, self.case.line - 1, self.name
 
+    def _is_in_memory(self) -> bool:
+        if self.case.in_memory is not None:
+            return self.case.in_memory
+        is_listed = any(self.path.parent == ROOT / "tests" / x for x in IN_MEMORY)
+        is_suited = is_listed and self.path.stem not in ABOUT_DISKS and not self.case.measured
+        return is_suited and shutil.disk_usage("/dev/shm").free > _ROOM_IN_MEMORY
+
     def runtest(self) -> None:
-        within = "/dev/shm" if self.case.in_memory else None
+        within = "/dev/shm" if self._is_in_memory() else None
         with tempfile.TemporaryDirectory(dir=within, ignore_cleanup_errors=True) as name:
             folder = Path(name)
             folder.chmod(0o755)  # some cases act as other users
