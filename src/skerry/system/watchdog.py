@@ -11,9 +11,11 @@ import math
 import select
 import socket
 import struct
+import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from typing import Literal
 
 TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
@@ -26,6 +28,21 @@ _BACKING_OFF, _RECOVERING = struct.Struct("xBBxB3xI"), 3
 _tries_seen = weakref.WeakKeyDictionary[socket.socket, float]()
 
 now = time.monotonic  # A test may put another clock here.
+
+
+class Timer:
+    """The clock as one background chore reads it. A test can stop and step that chore's time alone,
+    while every deadline goes on."""
+
+    def __init__(self, chore: Literal["checkpoints", "epochs", "idle", "repair"]) -> None:
+        self.chore = chore
+
+    def now(self) -> float:
+        return now()
+
+    def wait(self, stopping: threading.Event, seconds: float) -> bool:
+        """Sleep until the chore's next turn, and return whether it is to stop instead."""
+        return stopping.wait(seconds)
 
 
 class Ticker:

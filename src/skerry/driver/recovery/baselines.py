@@ -7,7 +7,6 @@ from their saves or checkpoints, and small ones from the driver.
 import logging
 import math
 import pickle
-import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
@@ -23,6 +22,7 @@ from skerry.io.store.pins import Pin
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.steps import Task
+from skerry.system.watchdog import Timer
 from skerry.units import MiB
 from skerry.worker import repeating
 from skerry.worker.shards import CHECK, FIRST_COPIES
@@ -32,6 +32,7 @@ SHARE = 0.01  # of the job's time, at most
 _LONGEST_REST = 120.0  # seconds, since an attempt may have been slow only for a recovery in it
 _MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
 _MOST_REPLACED = 2  # versions of one name, that stay in the store for the sake of a successor
+_timer = Timer("epochs")
 _log = logging.getLogger("skerry")
 
 
@@ -47,7 +48,8 @@ class Baselines:
     def _follow(self, session: Session) -> None:
         self._session, self._securings = session, 0  # as of the last attempt
         self._made = self._asked = 0.0  # in that session's seconds of work
-        self._not_before, self._outlived = 0.0, set[str]()  # what was replaced by the last attempt
+        self._not_before = -math.inf
+        self._outlived = set[str]()  # what was replaced by the last attempt
 
     def _note_work(self) -> None:
         if (session := self._supervisor.current) is not self._session:
@@ -58,7 +60,7 @@ class Baselines:
             errands.insert(0, self._errand)  # It then comes after any checkpoint.
 
     def _may_try(self) -> bool:
-        return time.monotonic() >= self._not_before or self._is_urgent()
+        return _timer.now() > self._not_before or self._is_urgent()
 
     def _is_urgent(self) -> bool:
         """Where faults are frequent, one that follows a checkpoint is worth whatever it costs.
@@ -82,7 +84,7 @@ class Baselines:
             self._supervisor.restartable(self._attempt)
 
     def _attempt(self) -> None:
-        program, session, began = self._program, self._supervisor.current, time.monotonic()
+        program, session, began = self._program, self._supervisor.current, _timer.now()
         if session is not self._session:
             self._follow(session)
         program.graph.collect()
@@ -92,7 +94,7 @@ class Baselines:
             try:
                 with program.aside():
                     program.ask(CHECK)  # so that work which was under way is not timed
-                    began, self._asked = time.monotonic(), session.worked
+                    began, self._asked = _timer.now(), session.worked
                     self._begin_epoch(session)
             except MeshError:
                 raise
@@ -102,7 +104,7 @@ class Baselines:
             _log.info("skerry: old saves cannot all stay, so for now a fault would cost a restart")
             session.drop_logs()
         self._outlived = set(self._replaced())
-        self._not_before = (now := time.monotonic()) + min((now - began) / SHARE, _LONGEST_REST)
+        self._not_before = (now := _timer.now()) + min((now - began) / SHARE, _LONGEST_REST)
 
     def _fits(self, budget: float) -> bool:
         for node in self._program.graph.stored:

@@ -23,6 +23,7 @@ from skerry.driver.recovery.resuming.job import Job
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
 from skerry.plan.instructions import Fault
+from skerry.system.watchdog import Timer
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import CHECK
 
@@ -35,6 +36,7 @@ _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
 _LONG_LOOP, _LEEWAY = 4096, 4  # After so many nodes, a harvest takes values so many times larger.
 _SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
+_timer = Timer("checkpoints")
 _log = logging.getLogger("skerry")
 
 
@@ -58,7 +60,7 @@ class CheckpointPolicy:
         self._on_full = partial(self.restartable, self._bound)
         program.verdicts.on_keep = partial(self.note_batch, 0)
         supervisor.on_rest = self._harvest_if_due
-        self._harvest_at = time.monotonic() + _HARVEST_EVERY
+        self._harvest_at = _timer.now() + _HARVEST_EVERY
 
     def note_batch(self, nodes: int, nbytes: int) -> None:
         self.lineage.length += nodes
@@ -382,16 +384,16 @@ class CheckpointPolicy:
         return is_made
 
     def _harvest_if_due(self) -> None:
-        if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:
+        if _timer.now() >= self._harvest_at and not self._supervisor.current.busy:
             self.restartable(self._harvest)
 
     def _harvest(self) -> None:
         """Copy small results to the driver, so that a replay can skip the work that made them."""
-        began = time.monotonic()
+        began = _timer.now()
         smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
         leeway = _LEEWAY if self.lineage.growth > _LONG_LOOP else 1
         self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES, leeway=leeway)
-        spent = time.monotonic() - began
+        spent = _timer.now() - began
         self._harvest_at = began + max(_HARVEST_EVERY, spent / _HARVEST_SHARE)
 
     def _cut_small(self) -> None:

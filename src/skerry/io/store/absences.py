@@ -1,7 +1,6 @@
 """How long each disk has been away, as far as the machine that repairs the store has seen."""
 
 import contextlib
-import time
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
@@ -9,9 +8,11 @@ import msgspec
 
 from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.system.watchdog import Timer
 
 _FILE = ".skerry-absences"
 MENDED = 1e9  # seconds, which stand for those of a lost disk whose files have been copied again
+_timer = Timer("repair")
 
 
 class Absences:
@@ -23,11 +24,11 @@ class Absences:
         if self._folder:
             with contextlib.suppress(OSError, msgspec.MsgspecError):
                 self._kept = msgspec.json.decode(self._folder.read(_FILE), type=dict[str, float])
-        self._last_seen = {disk: time.monotonic() - span for disk, span in self._kept.items()}
+        self._last_seen = {disk: _timer.now() - span for disk, span in self._kept.items()}
 
     def count(self, disks: Iterable[str], present: Collection[str]) -> dict[str, float]:
         """The seconds for each that is not `present`, of these disks and all earlier ones."""
-        now = time.monotonic()
+        now = _timer.now()
         self._last_seen = dict.fromkeys(disks, now) | self._last_seen | dict.fromkeys(present, now)
         return {disk: now - seen for disk, seen in self._last_seen.items() if disk not in present}
 
