@@ -35,7 +35,9 @@ from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Version, mend_manifest, unevenly_held
 from skerry.system.threads import in_background
+from skerry.system.watchdog import Timer
 
+_timer = Timer("repair")
 _log = logging.getLogger("skerry")
 
 ABANDONED_AFTER = 60 * RENEWAL  # seconds of silence. Being wrong fails that save, and no more
@@ -506,7 +508,7 @@ class Scrubber:
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._absences = Absences(own)
         self._is_refilling = False
-        self._scrubbed = self._due = time.monotonic()
+        self._scrubbed = self._due = _timer.now()
         self._has_scrubbed = False
         self._was_safe = False  # The last pass left no copy to be made.
         self._disks: dict[str, object] = {}  # as they were before the last pass
@@ -536,7 +538,7 @@ class Scrubber:
                 _log.info("the store cannot be repaired for now: %s", error)
             except Exception:
                 _log.exception("repairing the store failed")
-            if self._stopping.wait(pause):
+            if _timer.wait(self._stopping, pause):
                 return
 
     def _scrub(self, began: float) -> None:
@@ -585,7 +587,7 @@ class Scrubber:
         return restarting, unmended
 
     def _look(self, catalog: Catalog) -> None:
-        now, view = time.monotonic(), catalog.view()
+        now, view = _timer.now(), catalog.view()
         restarting, unmended = self._count_absences(catalog, view)
         held = catalog.fleet.ask(list(view.seats), "versions")
         held |= {x: {} for x, seat in view.seats.items() if "lacks_a_drive" in seat}  # as if empty
@@ -609,7 +611,7 @@ class Scrubber:
                 self._absences.note_mended(unmended)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
-            self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
+            self._due = _timer.now() + min(100 * (time.thread_time() - start), longest)
         if self._scrubbed < math.inf and self._since_scrub(catalog, now) > _SCRUB_INTERVAL:
             self._scrubbed = math.inf
             in_background(self._scrub, now)
