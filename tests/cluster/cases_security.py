@@ -23,6 +23,7 @@ from pathlib import Path
 import psutil
 
 from tests.support.cases import Skipped, case, main
+from tests.support.clock import stop_in_new_processes
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -863,6 +864,7 @@ def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
         assert "thesis" in lab.skerry(ANN, "store", "ls", URL)
         return sum(sum(server.cpu_times()[:2]) for server in servers) - before
 
+    stop_in_new_processes("repair")  # or a timed pass could be counted as part of a listing
     with Lab() as lab:
         usual = lab.with_disks() and cost_of_listing()
         code = """

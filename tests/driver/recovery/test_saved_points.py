@@ -14,6 +14,7 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.recovery import baselines, checkpoints, lineage, policy
 from skerry.io.store import places
 from skerry.system.watchdog import comes_true
+from tests.support.clock import FakeClock
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -44,6 +45,7 @@ def step(x, log, ranks=(0,)):
 @pytest.mark.parametrize("on_failure", ["raise", "recover"])
 def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, monkeypatch, on_failure):
     monkeypatch.setattr(baselines, "INTERVAL", np.inf)  # so that only the saves spare any work
+    FakeClock(monkeypatch, "checkpoints", "epochs")  # Neither rest ever ends, as on a slow machine.
     data, log, store = np.random.default_rng(0).random((900, 700)), tmp_path / "log", tmp_path / "s"
     with sk.Mesh((3,), machines=3, store=store, on_failure=on_failure) as mesh:
         sk.save(sk.asarray(data), "state")
