@@ -1,4 +1,4 @@
-"""The part of `make lint` that keeps each function simple, and most code blind to its callers.
+"""The part of `make lint` that keeps the source small, simple and mostly blind to its callers.
 
 Run it as `python -m tests.limits`. The figures are radon's.
 """
@@ -12,6 +12,7 @@ from radon.raw import analyze
 from radon.visitors import Class, ComplexityVisitor, Function
 
 SOURCE = Path(__file__).parents[1] / "src/skerry"
+MOST_LINES = 113_000  # in all the source, with blank lines and comments
 MOST_COMPLEXITY = 25
 # Functions that are still too complex. This list may only shrink.
 EXCEPTIONS: set[str] = set()
@@ -60,10 +61,11 @@ def complaints_of_frames(readers: set[str]) -> Iterator[str]:
 
 
 def main() -> None:
-    lines, complaints, readers = 0, [], set()
+    lines, all_lines, complaints, readers = 0, 0, [], set()
     for path in sorted(SOURCE.rglob("*.py")):
         text = path.read_text()
         lines += analyze(text).sloc
+        all_lines += text.count("\n")
         if any(map(reads_frames, ast.walk(ast.parse(text)))):
             readers.add(str(path.relative_to(SOURCE)))
         visitor = ComplexityVisitor.from_code(text)
@@ -72,7 +74,12 @@ def main() -> None:
             if function.complexity > MOST_COMPLEXITY and name not in EXCEPTIONS:
                 complaints.append(f"{name} has a complexity of {function.complexity}; split it")
     complaints += complaints_of_frames(readers)
-    print(f"The source has {lines:,} lines of code. {len(readers)} files read frames or bytecode.")
+    if all_lines >= MOST_LINES:
+        complaints.append(
+            f"the source must stay under {MOST_LINES:,} lines; delete or simplify some"
+        )
+    print(f"The source has {all_lines:,} lines, of which {lines:,} are code.")
+    print(f"{len(readers)} files read frames or bytecode.")
     sys.exit("\n".join(complaints) or None)
 
 
