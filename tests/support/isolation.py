@@ -29,6 +29,7 @@ JOBS_PER_SHARED_CORE = 0.85  # Every test starts processes of its own.
 MEMORY_PER_JOB = 4 * 2**30
 SHARED_FROM_THE_START = 0.25  # of the cores, if there are 16 or more
 MAKE_COUNTS_AS = 2  # jobs
+CASES_PER_JOB = 5
 WORTH_SPLITTING = 40  # seconds that a file is expected to need still
 
 _TIME_TO_JUDGE = 20  # seconds
@@ -161,11 +162,12 @@ class Isolation:
         """The jobs in the order that they start: by their cores, and then the slowest first."""
         groups = defaultdict(list)
         for item in items:
-            groups[str(item.path), cores.declared_by(item)].append(item)
-        order = sorted(groups, key=lambda x: (-x[1], -sum(map(expected_seconds, groups[x]))))
+            groups[item.path, cores.declared_by(item)].append(item)
+        parts = [(count, x) for (_, count), own in groups.items() for x in _parts_of(own)]
+        parts.sort(key=lambda x: (-x[0], -sum(map(expected_seconds, x[1]))))
         jobs = [
-            Job(path, count, [x.nodeid for x in groups[path, count]])
-            for path, count in order
+            Job(str(part[0].path), count, [x.nodeid for x in part])
+            for count, part in parts
             for _ in range(self._config.getoption("--repeat"))
         ]
         targets = self._config.getoption("--also").split()
@@ -287,6 +289,12 @@ class Isolation:
     def _record(self, file: str, *fields: object) -> None:
         with (self._records / file).open("a", errors="backslashreplace") as opened:
             print(*fields, sep="\t", file=opened)
+
+
+def _parts_of(items: list[pytest.Item]) -> list[list[pytest.Item]]:
+    """Cases share nothing, so a file's are divided from the start."""
+    size = CASES_PER_JOB if hasattr(items[0], "case") else len(items)
+    return [items[k : k + size] for k in range(0, len(items), size)]
 
 
 def _receive(link: Connection) -> tuple | None:
