@@ -108,7 +108,7 @@ def test_an_idle_core_takes_over_part_of_a_slow_file(run):
         @pytest.mark.parametrize("k", range(8))
         def test_it(k):
             pathlib.Path(str(k)).touch(exist_ok=False)
-            while not pathlib.Path("7").exists(): time.sleep(0.01)
+            while k == 0 and not pathlib.Path("7").exists(): time.sleep(0.01)
     """
     status, _, outcomes = run("--timeout=100", splits_after=0, test_a=text)
     assert (status, outcomes) == (0, [(f"test_it[{k}]", "passed") for k in range(8)])

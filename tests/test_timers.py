@@ -46,12 +46,13 @@ def test_an_idle_mesh_starts_its_work_only_as_time_passes(monkeypatch):
 
 def test_small_results_are_checkpointed_once_their_time_has_come(monkeypatch):
     clock, turns = FakeClock(monkeypatch, "checkpoints"), []
-    monkeypatch.setattr(policy, "_HARVEST_EVERY", 1e-3)
+    monkeypatch.setattr(policy, "_HARVEST_EVERY", 3600)
     monkeypatch.setattr(policy.CheckpointPolicy, "_harvest", lambda _: turns.append(clock.now()))
     with sk.Mesh(2, on_failure="recover"):
-        assert float(sk.sum(sk.ones(9))) == 9 and not turns
-        clock.advance(1)
-        assert float(sk.sum(sk.ones(8))) == 8 and set(turns) == {1}
+        for seconds in 3599, 1:
+            clock.advance(seconds)
+            assert [float(sk.sum(sk.ones(n))) for n in (8, 9)] == [8, 9]
+    assert set(turns) == {3600}
 
 
 @pytest.mark.filterwarnings("ignore:this store is one folder")

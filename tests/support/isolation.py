@@ -34,7 +34,6 @@ WORTH_SPLITTING = 40  # seconds that a file is expected to need still
 
 _TIME_TO_JUDGE = 20  # seconds
 _ROOT = Path(__file__).parents[2]
-_ENVIRON = psutil.Process().environ()  # as it was before any import could change it
 # As under xdist, the main module has no file, and the current folder is not on the path.
 _START = (
     f"import sys; sys.path[0] = {str(_ROOT)!r}; from tests.support.job import main;"
@@ -78,9 +77,8 @@ class Job:
             words = ["taskset", "-c", ",".join(map(str, on))]
             words += [] if self.is_make else [sys.executable, "-c", _START, str(*given)]
             streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
-            self.process = subprocess.Popen(
-                [*words, *command], pass_fds=given, env=_ENVIRON, **streams
-            )
+            env = psutil.Process().environ()  # as it was before any import could change it
+            self.process = subprocess.Popen([*words, *command], pass_fds=given, env=env, **streams)
 
     def seconds_left(self) -> float:
         """For the tests that another process could take, going by those that it has run."""
