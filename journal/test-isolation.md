@@ -65,3 +65,10 @@ The intervals that are counted in seconds of work still follow the session's own
 A stopped clock makes every attempt take no time, and so would have made every rest end at once. That
 is the easiest case, and would have weakened the second test. So a rest ends only once the clock has
 passed its end.
+
+## What was tried
+
+Random samples of 56 reserved tests and 127 shared ones passed. So did the 105 cases that now have
+folders in memory, with five expected failures, and 311 of the 383 measured tests. Many of those runs
+had two jobs on the same two cores, and yet no sampled test used over half of its time limit. The two
+steered tests and the four new tests of timers each passed 20 times on one core beside a busy loop.
