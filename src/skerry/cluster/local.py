@@ -15,9 +15,10 @@ from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
 from skerry.errors import MeshError, misuse
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
+from skerry.system import control_groups
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
-from skerry.units import MiB
+from skerry.units import KiB, MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
 # the allocator return each shard to the system when it is freed, and keep tiles for reuse.
@@ -26,6 +27,7 @@ _ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
     "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
 }
+_LEAST_SHARE = 8
 GRACE = 3.0  # seconds for an agent to end its workers
 # The stand-ins that share a lost one's ranks. On one computer more than one gains nothing, so only
 # tests raise it, to do as real spares do: see journal/successors.md.
@@ -138,7 +140,9 @@ class LocalLauncher(Launcher):
         self._processes: list[AgentProcess] = []
         self._arithmetic = _Arithmetic()
         self.instruction_set, self._cores = instruction_set, cores_for(ranks)
-        self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
+        # The limit lasts, and a shortage may not, so a mesh always has a part of the whole.
+        memory = min(whole := usable_memory(), max(free_memory(), whole // _LEAST_SHARE))
+        self.memory_per_worker = int(0.9 * memory / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         settings = [
@@ -174,33 +178,49 @@ def _job_memory() -> float:
     return (int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or each or math.inf) * MiB
 
 
+def usable_memory() -> int:
+    """The most that a local mesh could have, if nothing else ran here."""
+    return int(min(machine_memory(), _job_memory()))
+
+
 def cores_for(workers: int) -> int:
     """How many each worker of a local mesh has to itself. A login node's are not ours to take."""
-    return 0 if shutil.which("sbatch") and not is_in_job() else usable_cores() // workers
+    can_submit = shutil.which("sbatch") or shutil.which("qsub")
+    return 0 if can_submit and not is_in_job() else usable_cores() // workers
 
 
 def is_in_job() -> bool:
-    return "SLURM_CPUS_ON_NODE" in os.environ
+    """Whether this process is in a job of Slurm, PBS or Grid Engine, which also has a `qsub`."""
+    return any(name in os.environ for name in ("SLURM_CPUS_ON_NODE", "PBS_JOBID", "NSLOTS"))
 
 
-def usable_cores() -> int:
-    """Not every site binds a Slurm job to its cores."""
-    cores = len(os.sched_getaffinity(0))
-    return min(cores, int(os.environ.get("SLURM_CPUS_ON_NODE") or cores))
+def usable_cores(root: Path = Path("/")) -> int:
+    """Count the cores that this process may keep busy. Not every site binds a job to its own."""
+    job = int(os.environ.get("SLURM_CPUS_ON_NODE") or 0) or _pbs_cores() or math.inf
+    return math.ceil(min(len(os.sched_getaffinity(0)), job, control_groups.cores(root)))
+
+
+def _pbs_cores() -> int:
+    """PBS lists a host once for each of the job's processes, and gives the threads of each."""
+    with contextlib.suppress(KeyError, OSError, ValueError, IndexError):
+        hosts = Path(os.environ["PBS_NODEFILE"]).read_text().split()
+        return hosts.count(hosts[0]) * int(os.environ.get("NCPUS", 1))
+    return int(os.environ.get("NCPUS") or 0) if "PBS_JOBID" in os.environ else 0
+
+
+def physical_memory() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 def machine_memory(root: Path = Path("/")) -> int:
-    """This machine's memory, or the lowest limit of its control groups, of version 1 or 2."""
-    limits, memberships = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")], []
-    with contextlib.suppress(OSError):
-        memberships = (root / "proc/self/cgroup").read_text().splitlines()
-    for _, controllers, group in (line.split(":", 2) for line in memberships):
-        if controllers and "memory" not in controllers.split(","):
-            continue
-        name = "memory.limit_in_bytes" if controllers else "memory.max"
-        # In a container, the top folder is the container's own group, whatever its name.
-        for folder in (leaf := Path(group.lstrip("/")), *leaf.parents):
-            with contextlib.suppress(OSError, ValueError):  # no such group, or "max"
-                path = root / "sys/fs/cgroup" / controllers / folder / name
-                limits.append(int(path.read_text()))
-    return min(limits)
+    """This machine's memory, or the lowest limit of its control groups."""
+    return min([physical_memory(), *(limit for limit, _ in control_groups.memory(root))])
+
+
+def free_memory(root: Path = Path("/")) -> int:
+    """What other processes have left of `machine_memory`. The cache of files counts as free."""
+    free = [limit - used for limit, used in control_groups.memory(root)]
+    with contextlib.suppress(OSError, ValueError):
+        fields = (root / "proc/meminfo").read_text().split()
+        free.append(int(fields[fields.index("MemAvailable:") + 1]) * KiB)
+    return max(0, min([physical_memory(), *free]))
