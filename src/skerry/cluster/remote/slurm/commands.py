@@ -13,7 +13,7 @@ from skerry.units import parse_bytes
 _ANSWER = 3.0  # seconds for the controller to answer
 # These say where the cluster is. Slurm's other variables would be taken for options.
 _KEPT = ("SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_CLUSTERS", "SLURM_JWT")
-_PREFIXES = ("SLURM_", "SLURMD_", "SRUN_", "SQUEUE_", "SINFO_", "SCANCEL_")
+_PREFIXES = ("SLURM_", "SLURMD_", "SRUN_", "SQUEUE_", "SINFO_", "SCANCEL_", "SALLOC_CLUSTERS")
 
 
 class Node(NamedTuple):
@@ -36,6 +36,17 @@ def environment() -> dict[str, str]:
     return {k: v for k, v in os.environ.items() if k in _KEPT or not k.startswith(_PREFIXES)}
 
 
+def use_clusters(names: str | None) -> None:
+    """Send this process's later commands to these clusters, of a site that has several."""
+    if names:
+        os.environ["SLURM_CLUSTERS"] = os.environ["SBATCH_CLUSTERS"] = names
+
+
+def has_one_cluster() -> bool:
+    """Whether it is known where a job will go. Of several clusters, only `sbatch` says which."""
+    return not re.search(",|^all$", os.environ.get("SLURM_CLUSTERS", ""))
+
+
 def ask(*command: str, patience: float | None = _ANSWER) -> str:
     """What one of Slurm's commands prints, or nothing if it fails or the controller is away."""
     return _run(command, patience)[0]
@@ -51,7 +62,7 @@ def _run(command: Sequence[str], patience: float | None) -> tuple[str, str]:
             timeout=patience,
             env=environment(),
         )
-        return done.stdout.strip(), done.stderr
+        return re.sub(r"(?m)^CLUSTER: .*\n", "", done.stdout).strip(), done.stderr
     return "", ""
 
 

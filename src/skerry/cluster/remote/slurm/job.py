@@ -92,6 +92,8 @@ class SlurmJob:
         self._request, self._options = request, dict(request.job)
         self._is_ours = not _fits_this_job(request)
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
+        if self._is_ours:  # Only `sbatch` reads this variable.
+            commands.use_clusters(os.environ.get("SBATCH_CLUSTERS"))
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
         self._completing: Waiting | None = None  # the job has ended, and Slurm has not said how
         self._restarts = 0  # how often it had been requeued when it was seen to start
@@ -196,7 +198,7 @@ class SlurmJob:
         So a mesh with spares first asks for an allocation with no script, if the site allows that.
         """
         mark = f"skerry-{secrets.token_hex(8)}"  # A comment among the arguments overrules it.
-        if self._request.spares and self._allocate(script, mark):
+        if self._request.spares and commands.has_one_cluster() and self._allocate(script, mark):
             return None
         options = "--parsable", "--no-requeue", "--output=/dev/null", f"--comment={mark}"
         command = "sbatch", *options, *script.arguments
@@ -207,8 +209,9 @@ class SlurmJob:
             self._state = Waiting("Slurm's queue is full, so the job will be submitted again")
             if self._released.wait(_pause_since(began)):
                 return Ended("the mesh was closed")
-        if not sent.returncode and (number := re.search(r"^\d+", sent.stdout, re.MULTILINE)):
-            self._id = number[0]
+        if not sent.returncode and (job := re.search(r"(?m)^(\d+)(?:;(\S+))?", sent.stdout)):
+            self._id = job[1]
+            commands.use_clusters(job[2])
             return None
         said = _quoted(sent.stderr.splitlines())
         if is_unanswered := any(words in said for words in _NO_ANSWER):
