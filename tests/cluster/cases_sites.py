@@ -112,6 +112,20 @@ def one_machine_with_little_memory_keeps_a_mesh_off_an_idle_cluster():
     assert said.startswith("on "), said.partition(" s: ")[2] or said
 
 
+@case("hang", seconds=120, long=True)
+@isolated
+def machine_with_another_version_of_a_package_is_named():
+    """A mesh that needs such a machine is refused, where it would otherwise wait for ever."""
+    need("cftime")
+    (info := Path("site-packages/cftime-1.5.0.dist-info")).mkdir(parents=True)
+    (info / "METADATA").write_text("Metadata-Version: 2.1\nName: cftime\nVersion: 1.5.0\n")
+    start_node(0, "--cores=1")
+    start_node(1, "--cores=1", PYTHONPATH=str(info.parent.absolute()))
+    await_nodes(2)
+    said = last_line(python("job.py", "sk.Mesh(2, cluster=HEAD, machines=2)"))
+    assert "MeshError" in said and "has cftime 1.5.0, and the script has" in said, said
+
+
 @case("hang", seconds=120)
 @isolated
 def mesh_with_a_spare_queues_for_ever_on_idle_machines_of_unequal_size():

@@ -97,6 +97,22 @@ def test_machines_that_are_silent_blamed_or_unlike_are_left_out():
     assert shape(1, nodes, avoid=("n2",)).instruction_sets == ("v3",)  # wherever it lands
 
 
+def test_a_machine_that_is_left_out_for_its_software_is_named():
+    nodes = cluster(1, 1, software=tuple(software_labels(VERSIONS).items()))
+    other = tuple(software_labels({"NumPy": "2.3"}).items())
+    nodes[1] = nodes[1]._replace(name="old", software=other)
+    named = "machine old has NumPy 2.3, and the script has 2.4"
+    assert named in shape(2, nodes).shortage
+    with pytest.raises(ValueError, match=named):
+        shape(2, nodes, waited=16)
+    assert not shape(1, nodes, waited=16).shortage
+    # A mesh waits on if it has arrays, is too large anyway, or lacks a machine that is silent.
+    assert named in shape(2, nodes, waited=16, may_crowd=False).shortage
+    assert named in shape(3, nodes, waited=16).shortage
+    assert named in shape(2, [*nodes, nodes[0]._replace(id="x", answers=False)], 16).shortage
+    assert "cannot run v4" in shape(3, nodes, instruction_set="v4").shortage
+
+
 def test_the_last_meshs_machines_are_preferred_unless_they_are_busy():
     nodes = [x._replace(name=x.id) for x in cluster(2, 2, 2, 2, 2)]
     wish = shape(4, nodes, machines=2, spares=1)

@@ -1,4 +1,4 @@
-"""The placement group that a request calls for. Pure: it is given the machines and the time."""
+"""The cores that a request needs of Ray or Dask. Pure: it is given the machines and the time."""
 
 import math
 import operator
@@ -13,6 +13,7 @@ from skerry.cluster.remote.protocol import Request
 # that may be rejoining a new head, and before it will take a machine that has failed it.
 _BUSY, _REJOINING, _FORGIVE = 6.0, 15.0, 30.0
 _MOST = 2**15
+_HAS = "skerry-has-"
 _SMALL, _CROWD_AFTER = 4, 1.0  # workers, and seconds of waiting after which two may share a core
 
 
@@ -37,11 +38,29 @@ class Shape(NamedTuple):
 
 
 def software_labels(versions: dict[str, str]) -> dict[str, str]:
-    return {f"skerry-has-{name}": re.sub(r"[^\w.]", "-", x)[:63] for name, x in versions.items()}
+    return {_HAS + name: re.sub(r"[^\w.]", "-", x)[:63] for name, x in versions.items()}
 
 
 def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shape:
+    """Raises `ValueError` if a new mesh has long lacked only machines that have other software."""
     _check(request)
+    shape = _best_shape(request, nodes, waited)
+    unlike = {node: why for node in nodes if (why := _difference(request, node))}
+    if not (shape.shortage and unlike):
+        return shape
+    left_out = "; ".join(f"machine {x.name} {why}" for x, why in list(unlike.items())[:4])
+    if request.may_crowd and waited > _REJOINING:
+        awake = [node._replace(answers=True) for node in nodes]
+        alike = [node._replace(software=()) for node in awake]
+        if _best_shape(request, awake, 0).shortage and not _best_shape(request, alike, 0).shortage:
+            raise ValueError(
+                f"too few machines have the script's software: {left_out}. Install the same on "
+                f"all, and start those machines' nodes again"
+            )
+    return shape._replace(shortage=f"{shape.shortage}. It leaves out others: {left_out}")
+
+
+def _best_shape(request: Request, nodes: Sequence[RayNode], waited: float) -> Shape:
     suited = _suited(request, nodes)
     avoid = request.avoid if waited < _FORGIVE else ()
     usable = [node for node in suited if node.id not in avoid] or suited
@@ -128,15 +147,17 @@ def _settled_for(request: Request, room: list[int], waited: float) -> tuple[int,
 def _suited(request: Request, nodes: Sequence[RayNode]) -> list[RayNode]:
     """If none suits, all are offered, so that a pilot can say why not."""
     alive = [node for node in nodes if node.answers and node.cores]
-    return [node for node in alive if _suits(request, node)] or alive
+    return [node for node in alive if not _difference(request, node)] or alive
 
 
-def _suits(request: Request, node: RayNode) -> bool:
+def _difference(request: Request, node: RayNode) -> str:
+    """Say how a machine's software or processor differs from what the mesh needs, if it does."""
     wanted = software_labels(request.versions)
-    return not node.software or (
-        all(wanted.get(name, version) == version for name, version in node.software)
-        and request.instruction_set in (None, *node.instruction_sets)
-    )
+    for label, version in node.software:
+        if wanted.get(label, version) != version:
+            return f"has {label.removeprefix(_HAS)} {version}, and the script has {wanted[label]}"
+    can_run = not node.software or request.instruction_set in (None, *node.instruction_sets)
+    return "" if can_run else f"cannot run {request.instruction_set}"
 
 
 def _cores_per_slot(request: Request, nodes: Sequence[RayNode]) -> int:
