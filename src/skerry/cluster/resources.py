@@ -3,9 +3,10 @@
 import math
 import os
 import socket
+import sys
 from collections.abc import Mapping
 from functools import partial
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from skerry.cluster import numerics
 from skerry.cluster.launcher import Launcher
@@ -20,11 +21,20 @@ SLURM = "slurm"
 _RAY_LEASE = 900.0
 
 
+class DaskClient(Protocol):
+    """A `distributed.Client`. Dask need not be installed, so its own class cannot be named."""
+
+    def scheduler_info(self) -> object: ...
+
+
+Cluster = str | DaskClient | None
+
+
 class Resources(NamedTuple):
     """What a mesh asks for. The fields are the options of `Mesh`."""
 
     ranks: int
-    cluster: str | None
+    cluster: Cluster
     machines: int
     workers_per_core: int
     instruction_set: str | None
@@ -33,9 +43,23 @@ class Resources(NamedTuple):
     spares: int
 
 
-def default_lease(cluster: str | None) -> float:
-    """A Slurm job may queue for hours to get its nodes again, so it keeps them unless told to."""
-    return math.inf if cluster == SLURM else _RAY_LEASE
+def store_cluster(cluster: Cluster) -> str | None:
+    """Return the cluster as a store knows it. Dask's machines, like Slurm's, have no store."""
+    if cluster is None or isinstance(cluster, str):
+        return cluster
+    if not isinstance(cluster, getattr(sys.modules.get("distributed"), "Client", ())):
+        raise TypeError(
+            f'cluster must be "slurm", a Ray cluster\'s address or a Dask Client; got a '
+            f"{type(cluster).__name__}. For one of Dask's clusters, pass cluster.get_client()"
+        )
+    if getattr(cluster, "asynchronous", False):
+        raise TypeError("a mesh cannot use an asynchronous Dask Client. Open an ordinary one")
+    return SLURM
+
+
+def default_lease(cluster: Cluster) -> float:
+    """A batch job may queue for hours to get its nodes again, so it keeps them unless told to."""
+    return math.inf if store_cluster(cluster) == SLURM else _RAY_LEASE
 
 
 def choose_launcher(
@@ -58,6 +82,10 @@ def choose_launcher(
             raise ValueError(f"instruction_set must be one of {known}; got {instruction_set!r}")
     if cluster is None:
         return LocalLauncher(asked.ranks, asked.machines, instruction_set)
+    if not isinstance(cluster, str):
+        from skerry.cluster.remote.dask.launcher import DaskLauncher
+
+        return DaskLauncher(cluster, _request(asked), queue_timeout)
     from skerry.cluster.remote import finding, holder, launcher
 
     if cluster == SLURM:

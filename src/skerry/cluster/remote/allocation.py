@@ -32,7 +32,7 @@ ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answe
 
 
 class Engine(NamedTuple):
-    """How Slurm and Ray differ, as far as the driver is concerned."""
+    """How Slurm, Ray and Dask differ, as far as the driver is concerned."""
 
     name: str  # as in "a mesh of 4 workers ..."
     holder: str  # what has been lost, if the holder falls silent

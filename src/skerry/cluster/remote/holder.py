@@ -27,7 +27,7 @@ from skerry.system.watchdog import Watchdog
 PATIENCE = 20.0  # seconds for a message to be read or written
 # Under `uv run`, Ray would otherwise upload the current folder, which for a holder is the root.
 WITHOUT_UV = {"RAY_ENABLE_UV_RUN_RUNTIME_ENV": "0"}
-_CUT_OFF = 120.0  # seconds for which a driver's machine may be out of reach
+CUT_OFF = 120.0  # seconds for which a driver's machine may be out of reach
 _ASK_QUEUE = 2.0  # seconds between looks at the queue, once a lease has run out
 _RESETS = errno.ECONNRESET, errno.ECONNABORTED  # A driver that hangs up causes neither.
 _SOON = 0.03  # seconds between looks at an allocation that has not started
@@ -74,7 +74,7 @@ def hold(driver: Channel, request: Request, allocate: Callable[[Request], Alloca
                 ended = Ended(f"the process that holds its machines failed: {error!r}")
             driver.put(ended, PATIENCE)
         # The driver may be suspended. If we hung up first, it could lose these last words.
-        reach = Watchdog(_CUT_OFF)
+        reach = Watchdog(CUT_OFF)
         while not reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
             if is_readable(driver.sock, reach.remaining()):
                 driver.receive(Renew)
@@ -83,7 +83,7 @@ def hold(driver: Channel, request: Request, allocate: Callable[[Request], Alloca
 def _follow(driver: Channel, allocation: Allocation, patience: float) -> Ended:
     """A holder speaks only of changes and in reply, so a suspended driver's buffers never fill."""
     told: Waiting | Granted | None = None
-    lease, reach = Watchdog(math.inf), Watchdog(_CUT_OFF)
+    lease, reach = Watchdog(math.inf), Watchdog(CUT_OFF)
     watchdog.keep_alive(driver.sock, on=True)
     while True:
         renewals = driver.receive(Renew)

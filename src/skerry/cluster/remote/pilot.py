@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from skerry.cluster import helpers, numerics
 from skerry.cluster.local import GRACE, AgentProcess
 from skerry.cluster.messages import AgentSettings, Failed
-from skerry.cluster.remote.protocol import Offer, Starting
+from skerry.cluster.remote.protocol import Held, Offer, Starting
 from skerry.cluster.remote.seating import measure_speed
 from skerry.errors import MeshError
 from skerry.net import connections
@@ -57,6 +57,7 @@ class Pilot:
     def __init__(self, driver_key: bytes, host: Host, ports: range | None) -> None:
         self._agents: dict[AgentProcess, AgentSettings] = {}
         self._lock = threading.RLock()
+        self.holder: Channel | None = None  # on Dask, the link that keeps this pilot
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
         place, key = listener.getsockname(), private.public_key().public_bytes_raw()
@@ -83,7 +84,9 @@ class Pilot:
             self._agents = {x: own for x, own in self._agents.items() if x not in ending}
 
     def _serve(self, link: Channel) -> None:
-        settings = link.take(AgentSettings, _PATIENCE)
+        if isinstance(settings := link.take(AgentSettings | Held, _PATIENCE), Held):
+            self.holder = link
+            threading.Event().wait()  # The link closes with this process, which tells the holder.
         with self._lock:
             # On a busy machine, a start that was given up may get here after the next one.
             if is_readable(link.sock, 0):
@@ -104,6 +107,19 @@ class Pilot:
             link.put(Failed(str(error)), _PATIENCE)
         finally:
             self.stop(agent)
+
+
+def offer_to(starter: Channel) -> Pilot | None:
+    """Become the pilot that this process's starter asks for, and tell it the outcome."""
+    settings = starter.take(PilotSettings, helpers.COLD_START)
+    try:
+        pilot = Pilot(*settings)
+    except (OSError, ValueError) as error:  # It has no port, or the driver's key is no key.
+        starter.put(Failed(str(error)), helpers.PATIENCE)
+        return None
+    with contextlib.suppress(OSError):  # The caller learns that when it next reads the link.
+        starter.put(pilot.offer, helpers.PATIENCE)
+    return pilot
 
 
 def addresses_facing(hosts: Iterable[str]) -> Iterable[str]:

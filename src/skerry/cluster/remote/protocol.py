@@ -154,6 +154,10 @@ class Orphaned(NamedTuple):
     """A node tells a pilot that its holder is lost, so that it should end with its agent."""
 
 
+class Held(NamedTuple):
+    """A Dask holder tells a pilot to last for as long as this link does."""
+
+
 class NodeStatus(NamedTuple):
     heads: tuple[Place, ...]
     term: str  # new each time that it becomes the head; empty if it is not
