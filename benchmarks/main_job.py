@@ -42,7 +42,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--mesh", default="4x8", help="RxC")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--machines", type=int, help="stand-in machines, each with its own disk")
-    parser.add_argument("--cluster", help="a cluster's address")
+    parser.add_argument("--cluster", help="a cluster's address; a Dask scheduler's has tcp://")
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
     parser.add_argument("--memory-limit", help='for each worker, such as "64 MiB"')
     parser.add_argument("--shards", type=float, help="the memory limit, with no spill")
@@ -63,6 +63,10 @@ def shape_of(text: str) -> tuple[int, ...]:
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:
     given = {key: getattr(options, key) for key in ("machines", "cluster", "store", "memory_limit")}
+    if "://" in (options.cluster or ""):
+        from distributed import Client
+
+        given["cluster"] = Client(options.cluster, set_as_default=False)
     if options.shards and not options.prepare:
         shard = 8 * math.prod(shape_of(options.size)) / math.prod(shape_of(options.mesh))
         given |= {"memory_limit": int(options.shards * shard), "spill": False}
