@@ -1,12 +1,11 @@
 """`skerry node`"""
 
-import os
 from pathlib import Path
 from typing import Any
 
 import click
 
-from skerry.cluster.local import machine_memory
+from skerry.cluster.local import machine_memory, usable_cores
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.protocol import parse_places
 from skerry.node.config import Config, claim_all, lasting_name, own_address, parse_ports
@@ -22,7 +21,7 @@ from skerry.tools.cli._options import count, option, size
 @option("--interface", help="Its name or address. By default, the one that faces the head.")
 @option("--ports", type=parse_ports, default="7400-8399", metavar="A-B", help="All that it uses.")
 @option("--name", help="Unique and lasting. By default, the last used with --data, or the host's.")
-@count("--cores", default=len(os.sched_getaffinity(0)), show_default="all", help="Cores to offer.")
+@count("--cores", default=usable_cores(), show_default="all", help="Cores to offer.")
 @size(
     "--memory", default=str(machine_memory() * 85 // 100), show_default="85%", help="For workers."
 )

@@ -12,7 +12,7 @@ import sys
 import click
 
 from skerry.booting import python_command
-from skerry.cluster.local import machine_memory
+from skerry.cluster.local import machine_memory, usable_cores
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
@@ -50,7 +50,7 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
         mounts.check_mounted(data, f"run `mkdir -p {shlex.quote(data)}`")
     firsts, nodes = range(port, port + machines * _PORTS_EACH, _PORTS_EACH), []
     address = ",".join(f"127.0.0.1:{first}" for first in firsts[:_HEADS])
-    cores = cores or max(4, len(os.sched_getaffinity(0)) // machines)
+    cores = cores or max(4, usable_cores() // machines)
     # Another cluster's machines would pass for ours. Those of one that was killed soon end.
     if not comes_true(lambda: all(map(_is_free, firsts)), _ENDING):
         raise ValueError(
