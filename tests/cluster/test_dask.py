@@ -304,6 +304,11 @@ def test_adapt_is_asked_for_whole_jobs(missing, threads, per_job, cores):
     assert math.ceil(choosing.waiting_tasks(missing, threads, per_job) / 10) == cores
 
 
+def test_a_mesh_waits_for_memory_that_another_has():
+    parts = (choosing.free_part("a", listed(4), taken, needed=GiB) for taken in (2, 3))
+    assert [part.cores for part in parts] == [2, 0]
+
+
 def test_only_other_meshes_tasks_book_cores():
     ours, theirs = (choosing.task_key("stay", 3, mark) for mark in ("a", "b"))
     assert choosing.booked([ours, theirs, ("sum", 0), "skerry_job-x", "inc-1-b"], but="a") == 3

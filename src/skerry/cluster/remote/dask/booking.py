@@ -41,6 +41,8 @@ from skerry.system.watchdog import TICK, Watchdog, comes_true
 
 FREEING = 1.5  # seconds for pilots to end their workers, before the cores go to the next mesh
 _REACH = 10.0  # seconds for a pilot that is running to answer the script
+# Seconds for a nanny to restart a lost worker, before a recovery makes do with fewer cores.
+_RESTART = 5.0
 _AT_ONCE = 1024
 _URGENT = 10**6  # a priority, so that our short tasks pass those that Dask has queued
 
@@ -65,7 +67,7 @@ class Booking:
         self._links: dict[str, Channel] = {}  # A pilot ends when its link closes.
         self._late: set[str] = set()  # workers that were slow to start a pilot
         self._demand: list[Any] = []
-        self._released = threading.Event()
+        self._released, self._lock = threading.Event(), threading.Lock()
         self._thread = in_background(self._live)
 
     def poll(self) -> Waiting | Granted | Ended:
@@ -112,15 +114,19 @@ class Booking:
         """List what other meshes have left of each worker."""
         self._pause(0)
         self._workers = self._client.scheduler_info(n_workers=-1)["workers"]
-        tasks = self._client.processing()
+        tasks, needed = self._client.processing(), self._request.memory
         return [
-            free_part(address, worker, booked(tasks.get(address, ()), but=self._mark))
+            free_part(address, worker, booked(tasks.get(address, ()), but=self._mark), needed)
             for address, worker in self._workers.items()
         ]
 
     def _shape(self, nodes: list[RayNode], without: set[str]) -> Shape:
         nodes = [node._replace(answers=False) if node.id in without else node for node in nodes]
-        return shape_for(self._request, nodes, time.monotonic() - self._began)
+        request, waited = self._request, time.monotonic() - self._began
+        has_nanny = any(worker["nanny"] for worker in self._workers.values())
+        if request.fewest is not None and has_nanny and waited < _RESTART:
+            request = request._replace(fewest=None, spares=0)
+        return shape_for(request, nodes, waited)
 
     def _queue(self) -> dict[RayNode, int]:
         """Wait until enough cores are free, and return those to take."""
@@ -217,9 +223,11 @@ class Booking:
                 f"script inside the cluster's network, or give Dask an `interface` that it reaches",
                 lasting=True,
             )
-        self._links[offer.id] = link
-        if start not in self._tasks.get(offer.id, ()):  # It was given back meanwhile.
-            hang_up(link)
+        with self._lock:
+            if start in self._tasks.get(offer.id, ()):
+                self._links[offer.id] = link
+            else:  # It was given back meanwhile.
+                hang_up(link)
         return offer
 
     def _watch(self, grant: Granted) -> None:
@@ -241,16 +249,19 @@ class Booking:
         of its workers, so every other worker on our hosts gets such a task too."""
         by_host = {self._workers[address]["host"]: offer for address, offer in offers.items()}
         for address, worker in self._workers.items():
-            is_idle = address not in self._tasks or self._tasks[address][-1].done()
+            is_idle = all(
+                x.status in ("finished", "cancelled") for x in self._tasks.get(address, ())
+            )
             if is_idle and (offer := offers.get(address) or by_host.get(worker["host"])):
-                cores = offer.cores if address in offers else 0
+                self._tasks[address], cores = [], offer.cores if address in offers else 0
                 self._submit(address, "stay", cores, bytes(wire.frame(offer)))
 
     def _give_back(self, addresses: Iterable[str]) -> None:
         """End these workers' pilots, and then the tasks that book their cores."""
         addresses = list(addresses)
-        tasks = [task for x in addresses for task in self._tasks.pop(x, ())]
-        links = [self._links.pop(x) for x in addresses if x in self._links]
+        with self._lock:
+            tasks = [task for x in addresses for task in self._tasks.pop(x, ())]
+            links = [self._links.pop(x) for x in addresses if x in self._links]
         _dismiss(links)
         comes_true(lambda: all(is_readable(link.sock, 0) for link in links), FREEING)
         for link in links:

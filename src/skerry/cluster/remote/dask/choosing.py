@@ -25,12 +25,17 @@ def booked(keys: Iterable[object], but: str) -> int:
     return sum(int(x[1]) for x in names if len(x) > 2 and x[1].isdigit() and x[2] != but)
 
 
-def free_part(address: str, worker: Mapping[str, Any], taken: int) -> RayNode:
-    """Return the cores of a Dask worker that no mesh has, with their share of its memory."""
+def free_part(address: str, worker: Mapping[str, Any], taken: int, needed: int = 0) -> RayNode:
+    """Return the cores of a Dask worker that no mesh has, with their share of its memory.
+
+    If other meshes have left less than the bytes that one slot has `needed`, it has none.
+    """
     threads, limit = worker["nthreads"], worker["memory_limit"] or _UNLIMITED
     held = worker["metrics"].get("managed_bytes", 0)
     memory = USABLE * max(limit - held - _PYTHONS, limit // 8)
     cores = max(0, threads - taken)
+    if taken and memory * cores / threads < needed:
+        cores = 0
     return RayNode(address, cores, int(memory * cores / threads), worker["status"] == "running")
 
 

@@ -5,7 +5,7 @@ import os
 import socket
 import sys
 
-from skerry.cluster.local import machine_memory
+from skerry.cluster.local import machine_memory, physical_memory
 from skerry.cluster.remote.pilot import Host, Pilot, addresses_facing
 from skerry.cluster.remote.slurm.commands import ask
 from skerry.cluster.remote.slurm.script import USABLE, WATCHWORD_VARIABLE, port_range
@@ -76,8 +76,7 @@ def _own_address() -> str:
 
 def _memory_by_cores(cores: int) -> int:
     """What a job may take of this node, if Slurm does not count memory."""
-    whole = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return int(USABLE * min(whole * cores / (os.cpu_count() or 1), machine_memory()))
+    return int(USABLE * min(physical_memory() * cores / (os.cpu_count() or 1), machine_memory()))
 
 
 if __name__ == "__main__":
