@@ -11,7 +11,8 @@ SECTIONS = {
     "Analysing": "xarray scipy packages data numpy-functions indexing-and-sorting your-own-rule "
     "local-map ../examples/README",
     "Seeing what it does": "pictures placements explain watching memory",
-    "Running it": "deployment clusters own-disks racks transports security recovery resuming",
+    "Running it": "deployment clusters on-dask own-disks racks transports security recovery "
+    "resuming",
     "The promises": "promises reliability accuracy failures scaling benchmarks suites",
     "Reference": "api api-numpy commands array-api rules store-format ../CHANGELOG",
     "Contributing": (
