@@ -78,7 +78,7 @@ def meshes_share_a_client():
     first = sk.Mesh(3, cluster=client, shard_above=0)
     assert sorted(map(machines_of(first).count, client.nthreads())) == [1, 2]
     assert GiB // 4 < first.memory_limit < GiB // 2
-    assert client.submit(abs, -1).result() == 1 and total(first) == 499500
+    assert total(first) == 499500
     with pytest.raises(sk.MeshError, match=r"needs 2 cores, .* only 1 .* Other meshes have 3 more"):
         sk.Mesh(2, cluster=client, queue_timeout=5)
     with sk.Mesh(1, cluster=client) as second:
@@ -125,6 +125,7 @@ def adapt_grows_for_a_mesh_and_leaves_it_alone():
     with sk.Mesh(2, cluster=client, shard_above=0) as mesh:
         assert set(machines_of(mesh)) == set(client.nthreads())
         x = sk.arange(1000)
+        assert client.submit(abs, -1).result(timeout=60) == 1  # Dask still has its threads.
         for _ in range(5):
             client.sync(adaptive.adapt)
         assert set(machines_of(mesh)) == set(client.nthreads()) and int(x.sum()) == 499500
