@@ -43,6 +43,7 @@ FREEING = 1.5  # seconds for pilots to end their workers, before the cores go to
 _REACH = 10.0  # seconds for a pilot that is running to answer the script
 # Seconds for a nanny to restart a lost worker, before a recovery makes do with fewer cores.
 _RESTART = 5.0
+_UNANSWERED = Waiting("Dask's scheduler has not answered")
 _AT_ONCE = 1024
 _URGENT = 10**6  # a priority, so that our short tasks pass those that Dask has queued
 
@@ -60,7 +61,8 @@ class Booking:
 
     def __init__(self, client: Any, key: X25519PrivateKey, request: Request) -> None:
         self._client, self._key, self._request = client, key, request
-        self._state: Waiting | Granted | Ended = Waiting("Dask's scheduler has not answered yet")
+        self._state: Waiting | Granted | Ended = _UNANSWERED
+        self._silence = Watchdog(request.patience)  # the scheduler's
         self._began, self._mark = time.monotonic(), secrets.token_hex(8)
         self._workers: dict[str, Any] = {}  # as last listed. These and the rest are by address.
         self._tasks: dict[str, list[Any]] = {}  # Dask's futures
@@ -71,7 +73,8 @@ class Booking:
         self._thread = in_background(self._live)
 
     def poll(self) -> Waiting | Granted | Ended:
-        return self._state
+        state = self._state
+        return _UNANSWERED if isinstance(state, Waiting) and self._silence.expired() else state
 
     def confirm(self, renewal: Renew) -> None:
         """Dask does not say why a worker was lost, so there is nothing to look into."""
@@ -115,6 +118,7 @@ class Booking:
         self._pause(0)
         self._workers = self._client.scheduler_info(n_workers=-1)["workers"]
         tasks, needed = self._client.processing(), self._request.memory
+        self._silence.feed()
         return [
             free_part(address, worker, booked(tasks.get(address, ()), but=self._mark), needed)
             for address, worker in self._workers.items()
