@@ -41,6 +41,7 @@ from skerry.cluster.messages import (
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay
+from skerry.cluster.runtime import REAL, Runtime
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
@@ -78,7 +79,7 @@ _UPGRADED = "Skerry's files have changed since the script imported it. Start the
 
 
 class Agent:
-    def __init__(self, settings: AgentSettings) -> None:
+    def __init__(self, settings: AgentSettings, runtime: Runtime = REAL) -> None:
         self._settings, self._launcher = settings, os.getppid()
         self._monitors: dict[Child, WorkerMonitor] = {}
         self._parent: Channel | None = None
@@ -93,17 +94,22 @@ class Agent:
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
+        self.info = self._open()
+        on_tick = partial(self._beat, Heartbeat(True))
+        self._relay = Relay(settings.deadline, settings.machine, settings.secret, on_tick, runtime)
+        for child in self._monitors:
+            self._relay.adopt(child)
+        for fd in self._asides:
+            self._relay.poller.register(fd, select.EPOLLIN)
+
+    def _open(self) -> AgentInfo:
+        """Fork the workers, and listen for the call from above."""
+        settings = self._settings
         adopt_orphans()  # so that what users' functions start can be ended with the mesh
         can_copy = can_read_memory()
         self._compilers = compiler.start(len(settings.ranks))
         endpoints = self._fork_all(can_copy)
         self._memory = MemoryMonitor(settings.memory or sys.maxsize, self._monitors.values())
-        on_tick = partial(self._beat, Heartbeat(True))
-        self._relay = Relay(settings.deadline, settings.machine, settings.secret, on_tick)
-        for child in self._monitors:
-            self._relay.adopt(child)
-        for fd in self._asides:
-            self._relay.poller.register(fd, select.EPOLLIN)
         if settings.is_alone:
             listener = listen_locally()
             address = listener.getsockname().decode()
@@ -113,7 +119,7 @@ class Agent:
             address = listener.getsockname()
             credentials = tls.issue(settings.secret, link_name(settings.machine))
             self._acceptor = acceptor([listener], credentials)
-        self.info = AgentInfo(
+        return AgentInfo(
             *(settings.machine, os.getpid(), address, endpoints, settings.name, numerics.sample()),
             settings.generation,
         )
@@ -308,15 +314,19 @@ class Agent:
         except OSError as error:
             self._relay.forget(child)
             if monitor := self._monitors.get(child):
-                self._tell(_obituary(monitor, self._transport))
+                self._tell(self._obituary(monitor))
             else:
                 self._tell(child.lost(f"was lost: {error}"))
 
-    def _tick(self) -> Stop | None:
+    def _look_at_workers(self) -> list[Heartbeat | Failed]:
         processes = ProcessTree()
-        reports = [self._relay.tick(), *(x.look(processes) for x in self._monitors.values())]
-        reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
+        reports = [x.look(processes) for x in self._monitors.values()]
         self._reap_orphans()
+        return reports
+
+    def _tick(self) -> Stop | None:
+        reports = [self._relay.tick(), *self._look_at_workers()]
+        reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
@@ -356,6 +366,9 @@ class Agent:
     def stop(self, stop: Stop) -> None:
         """If this one may have a successor, the agents below end only on the driver's order."""
         self._relay.broadcast(stop, self._monitors if self._keeps_logs else None)
+        self._end_workers(stop)
+
+    def _end_workers(self, stop: Stop) -> None:
         left = self._compilers | {monitor.pid for monitor in self._monitors.values()}
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)
@@ -365,6 +378,17 @@ class Agent:
         for pid in left:
             os.waitpid(pid, 0)
         comes_true(_end_orphans, within=_GRACE)
+
+    def _obituary(self, monitor: WorkerMonitor) -> Failed:
+        """Why a worker's socket closed."""
+        site = monitor.board[Slot.SITE]
+        for _ in attempts(0.1, pause=0.002):
+            if end := _end_of(monitor.pid):
+                code = end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
+                # MPI ends a process that has lost a peer.
+                secondhand = code == 0 or (code > 0 and self._transport == "mpi")
+                return Failed(f"{monitor.name} {helpers.fate(code)}", site, secondhand)
+        return Failed(f"{monitor.name} was lost", site)
 
     def _reap_orphans(self) -> None:
         ours = self._compilers | {monitor.pid for monitor in self._monitors.values()}
@@ -390,18 +414,6 @@ def _end_orphans() -> bool:
 def _end_of(pid: int) -> os.waitid_result | None:
     """A child that has ended is left unreaped, so that its pid stays ours."""
     return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)
-
-
-def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
-    """Why a worker's socket closed."""
-    site = monitor.board[Slot.SITE]
-    for _ in attempts(0.1, pause=0.002):
-        if end := _end_of(monitor.pid):
-            code = end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
-            # MPI ends a process that has lost a peer.
-            secondhand = code == 0 or (code > 0 and transport == "mpi")
-            return Failed(f"{monitor.name} {helpers.fate(code)}", site, secondhand)
-    return Failed(f"{monitor.name} was lost", site)
 
 
 def main() -> None:

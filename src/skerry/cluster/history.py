@@ -1,7 +1,6 @@
 """The batches that a successor would have to repeat, as the driver keeps them."""
 
 import contextlib
-import time
 from array import array
 from collections import deque
 from collections.abc import Sequence
@@ -9,6 +8,7 @@ from typing import Any
 
 from skerry.cluster.messages import Done, Work
 from skerry.net import wire
+from skerry.system import watchdog
 from skerry.system.log_file import LogFile
 from skerry.units import MiB
 from skerry.worker.spill import default_folder
@@ -44,12 +44,12 @@ class History:
 
     def keep(self, work: Work) -> None:
         self._works.append(self._append(work))
-        self._begun.append(time.monotonic())
+        self._begun.append(watchdog.now())
         self.sent = work.number
         self.is_whole &= len(self._works) < _MOST_BATCHES and self._works[-1] < _MOST_BYTES
 
     def note(self, done: Done) -> None:
-        now, notes = time.monotonic(), done.notes.values()
+        now, notes = watchdog.now(), done.notes.values()
         self._answers.append(self._append(done._replace(replies={})) if notes else -1)
         self._seconds.append(self._seconds[-1] + now - self._begun.popleft())
         if self._begun:
@@ -75,7 +75,7 @@ class History:
 
     def seconds_after(self, number: int) -> float:
         """That the workers have spent since that batch ended."""
-        running = time.monotonic() - self._begun[0] if self._begun else 0.0
+        running = watchdog.now() - self._begun[0] if self._begun else 0.0
         return self._seconds[-1] - self._seconds[max(0, number - self.before)] + running
 
     def close(self) -> None:

@@ -5,12 +5,14 @@ import threading
 from collections.abc import Sequence
 
 from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
+from skerry.cluster.runtime import REAL
 from skerry.errors import MeshError
-from skerry.system.threads import in_parallel
 
 
 class Hosts:
     """Any thread may use it."""
+
+    runtime = REAL
 
     def __init__(self, settings: Sequence[AgentSettings]) -> None:
         self._settings = {own.key: own for own in settings}  # of every agent that there has been
@@ -28,7 +30,7 @@ class Hosts:
             settings = self._place(self._settings[old], generation, in_place)
             self._settings |= {own.key: own for own in settings}
         try:
-            outcomes = in_parallel(self._launch, settings)
+            outcomes = self.runtime.in_parallel(self._launch, settings)
             for error in (x for x in outcomes if isinstance(x, OSError)):
                 raise MeshError(str(error))
         except MeshError:

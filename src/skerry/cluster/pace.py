@@ -1,10 +1,10 @@
 """Where a mesh's time has gone, and which machines the others have waited for."""
 
-import time
 from collections.abc import Callable, Sequence
 from statistics import median_low
 
 from skerry.cluster.messages import AgentInfo, AgentKey, Reading
+from skerry.system import watchdog
 
 # Healthy machines differ by their clocks, and by what runs on a core's other hardware thread.
 _SLOW = 1.5
@@ -86,12 +86,12 @@ class Trial:
     def __init__(self, first: int, seconds_after: Callable[[int], float]) -> None:
         self._first, self._seconds_after = first, seconds_after
         self._finished, self._is_busy, self._seconds = -1, False, 0.0
-        self._noted = time.monotonic()
+        self._noted = watchdog.now()
         self._give_up = self._noted + 30 + _FETCHING * seconds_after(0)
 
     def note(self, finished: int, sent: int) -> None:
         """The last batches that the successor has finished, and been sent."""
-        now = time.monotonic()
+        now = watchdog.now()
         self._seconds += (now - self._noted) * self._is_busy
         self._noted, self._finished, self._is_busy = now, finished, self._first <= finished < sent
 
@@ -107,7 +107,7 @@ class Trial:
 
     @property
     def has_failed(self) -> bool:
-        return time.monotonic() > self._give_up
+        return watchdog.now() > self._give_up
 
 
 def summary(readings: Sequence[Reading]) -> str:

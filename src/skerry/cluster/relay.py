@@ -20,13 +20,10 @@ from skerry.cluster.messages import (
     Start,
     Stop,
     Work,
-    link_name,
 )
-from skerry.net import tls
+from skerry.cluster.runtime import REAL, Runtime
 from skerry.net.channel import Channel
-from skerry.net.connections import connect, dial, with_process
 from skerry.net.wire import Bytes, Garbled, frame
-from skerry.system.threads import in_parallel
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
 
 _QUIET = 2.5 * TICK  # seconds of silence, after which an agent is suspected
@@ -74,12 +71,17 @@ class Relay:
     """`place` is the driver's or an agent's. `on_tick` is called while it waits to connect."""
 
     def __init__(
-        self, deadline: float, place: int, secret: bytes, on_tick: Callable[[], object] = bool
+        self,
+        deadline: float,
+        place: int,
+        secret: bytes,
+        on_tick: Callable[[], object] = bool,
+        runtime: Runtime = REAL,
     ) -> None:
         self._deadline, self._place, self._secret, self._on_tick = deadline, place, secret, on_tick
         self.children: dict[int, Child] = {}
         self.agents: dict[Child, Watchdog] = {}  # those of the children that send heartbeats
-        self.poller = select.epoll()
+        self.runtime, self.poller = runtime, runtime.poller()
         self._done: dict[int, dict[Child, Done]] = {}
         self._counted = 0  # children
         self.finished = -1  # the last batch that all of those have answered
@@ -123,7 +125,8 @@ class Relay:
     def connect(self, start: Start) -> Failed | None:
         """Adopt the agents directly below, or name one that cannot be reached."""
         below = agents_below(self._place, start)
-        for agent, outcome in zip(below, in_parallel(self.dial, below, waiting=self._on_tick)):
+        outcomes = self.runtime.in_parallel(self.dial, below, waiting=self._on_tick)
+        for agent, outcome in zip(below, outcomes):
             if isinstance(outcome, OSError):
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
@@ -131,11 +134,7 @@ class Relay:
         return None
 
     def dial(self, agent: AgentInfo) -> Channel:
-        name = link_name(agent.machine)
-        if isinstance(agent.address, str):
-            return dial(agent.address, with_process(agent.pid, name), self._deadline)
-        credentials = tls.issue(self._secret, link_name(self._place))
-        return connect(agent.address, credentials, name, self._deadline)
+        return self.runtime.dial(agent, self._place, self._secret, self._deadline)
 
     def broadcast(self, message: object, only: Iterable[Child] | None = None) -> None:
         is_work, among = isinstance(message, Work), self.children.values() if only is None else only

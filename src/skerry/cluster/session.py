@@ -30,6 +30,7 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.relay import Child, Relay
+from skerry.cluster.runtime import REAL, Runtime
 from skerry.cluster.successions import Successions
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
@@ -72,17 +73,18 @@ class Session:
         deadline: float,
         describe_site: Callable[[int | None], str],
         onlooker: Callable[[], AbstractContextManager[Onlooker]],
+        runtime: Runtime = REAL,
     ) -> None:
         """`start` lacks only its agents."""
         secret = secrets.token_bytes(32)
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
-        self._relay, self._onlooker = Relay(deadline, DRIVER, secret), onlooker
+        self._relay, self._onlooker = Relay(deadline, DRIVER, secret, runtime=runtime), onlooker
         # A little longer than the deadline, so that a more exact cause gets there first.
         self._patience = deadline + 6 * TICK
         self._progress = Watchdog(self._patience)
         self._deadlocks = Deadlocks(self._patience) if start.transport == "mpi" else None
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
-        self._lock, self._bell = threading.RLock(), threading.Lock()
+        self._lock, self._bell = threading.RLock(), runtime.lock()
         self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
         self._reports: list[Failed] = []
         self._firsthand: Watchdog | None = None  # runs from the first report
@@ -101,14 +103,15 @@ class Session:
         self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
         self.is_auditing: Callable[[], bool] = bool  # New workers would have that done again too.
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
-        self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
+        self._thread = runtime.thread(target=self._listen, name="skerry-session", daemon=True)
         launcher.end_last_session()
         launcher.end_last_session = self._end_if_unused
         try:
             self.agents = tuple(launcher.start(secret, deadline))
             self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
             self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(self.agents) > 1
-            start = start._replace(agents=self.agents, fan_out=FAN_OUT, keeps_logs=self.keeps_logs)
+            fan_out = start.fan_out or FAN_OUT
+            start = start._replace(agents=self.agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
             self.successions = Successions(
                 start, self._relay, launcher, lambda: self.worked - self.secured
             )

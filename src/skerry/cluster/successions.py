@@ -11,13 +11,15 @@ goes wrong from there on fails the session, and everyone restarts.
 The agents that were below the old one in the control tree become the driver's own children.
 """
 
+import contextlib
 import itertools
 import logging
 import math
-import time
+import queue
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from skerry.cluster.history import History
 from skerry.cluster.launcher import Launcher
@@ -40,7 +42,7 @@ from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.transport import UNPROMOTED
 from skerry.net.wire import frame
-from skerry.system.threads import in_background, in_parallel
+from skerry.system import watchdog
 from skerry.system.watchdog import TICK
 
 _WINDOW = 16  # batches that a successor is sent ahead of those that it has finished
@@ -61,10 +63,10 @@ class _Case:
     fed: int  # the last batch that they have been sent
     trial: Trial | None = None  # if it is only slow
     cause: Failed | None = None  # once it has been given up
-    started: list[tuple[AgentInfo, Channel]] | Exception | None = None  # set by another thread
+    started: list[tuple[AgentInfo, Channel]] | Exception | None = None
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
     orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
-    calls: list[Channel | OSError] | None = None  # to those, set by another thread
+    calls: list[Channel | OSError] | None = None  # to those
     is_only_slow: bool = False  # that cause is no failure
     is_cleared: bool = False  # to run users' code again
     is_told: bool = False  # the user has been warned of the cause
@@ -72,7 +74,7 @@ class _Case:
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
     handover: Handover | None = None  # while it is being gathered from those
-    times: dict[str, float] = field(default_factory=lambda: {"suspected": time.monotonic()})
+    times: dict[str, float] = field(default_factory=lambda: {"suspected": watchdog.now()})
 
     @property
     def finished(self) -> int:
@@ -84,6 +86,22 @@ class _Case:
         return Promote(self.old.key, {k: x for agent in agents for k, x in agent.workers.items()})
 
 
+class _Launched(NamedTuple):
+    """From the thread that has started a case's successors, and called them."""
+
+    case: _Case
+    agents: list[AgentInfo]
+    channels: list[Channel]
+    error: Exception | None = None
+
+
+class _Dialled(NamedTuple):
+    """From the thread that has called a case's orphans."""
+
+    case: _Case
+    calls: list[Channel | OSError]
+
+
 class Successions:
     """It is used under its session's lock. `at_risk` gives the seconds that a restart repeats."""
 
@@ -92,6 +110,7 @@ class Successions:
     ) -> None:
         self._start, self._relay, self._at_risk = start, relay, at_risk
         self._launcher, self.agents = launcher, start.agents
+        self._hosts = launcher.hosts if start.keeps_logs else Launcher.hosts  # of this start
         self._epochs, self._generations = itertools.count(1), itertools.count(1)
         self._size = math.prod(start.mesh)
         self.history = History(next(self._epochs), self._size) if start.keeps_logs else None
@@ -103,6 +122,8 @@ class Successions:
         self._laggards = Laggards()
         self._replaced_at: dict[int, float] = {}  # by rank
         self._failure: Failed | None = None
+        # Other threads only put their outcomes here.
+        self._events, self._is_closed = queue.SimpleQueue[_Launched | _Dialled](), False
         self.recoveries = 0  # Successions that overlap count as one.
         self.promotions = 0
         self.cause: str | None = None  # of the last
@@ -170,9 +191,11 @@ class Successions:
     def close(self) -> None:
         for case in [case for case in self._cases.values() if not case.successors]:
             self._call_off(case, None)
+        self._is_closed = True
+        self._take_events()
         for case in self._cases.values():
             for channel in case.calls if case.calls and case.repeats is None else ():
-                if isinstance(channel, Channel):
+                if not isinstance(channel, OSError):
                     channel.close()
         if self.history:
             self.history.close()
@@ -221,11 +244,40 @@ class Successions:
 
     def advance(self) -> None:
         """Called whenever anything has been heard, and often while an agent `is_starting`."""
+        self._take_events()
         for case in list(self._cases.values()):
             try:
                 self._advance(case)
             except (MeshError, OSError) as error:
                 self._give_up(case, str(error))
+
+    def _post(self, event: _Launched | _Dialled) -> None:
+        """Called by another thread. Once the session has ended, that must clear up by itself."""
+        self._events.put(event)
+        if self._is_closed:
+            self._take_events()
+
+    def _take_events(self) -> None:
+        with contextlib.suppress(queue.Empty):
+            while event := self._events.get_nowait():
+                if isinstance(event, _Launched):
+                    self._note_launch(*event)
+                elif not self._is_closed:
+                    event.case.calls = event.calls
+                else:
+                    for channel in (x for x in event.calls if not isinstance(x, OSError)):
+                        channel.close()
+
+    def _note_launch(
+        self, case: _Case, agents: list[AgentInfo], channels: list[Channel], error: Exception | None
+    ) -> None:
+        if is_wanted := self._cases.get(case.old.key) is case:
+            case.started = error or list(zip(agents, channels, strict=True))
+        if error or not is_wanted:
+            for channel in channels:
+                channel.close()
+            for agent in agents:
+                self._hosts.dismiss(agent.key)
 
     def _advance(self, case: _Case) -> None:
         assert self.history
@@ -233,8 +285,8 @@ class Successions:
             raise MeshError(str(case.started))
         if case.cause and case.orphans is None:  # They would not wait for a slow start.
             self._call_orphans(case)
-            case.times["given up"] = time.monotonic()
-        if case.cause and time.monotonic() > case.times["given up"] + _UNTOLD:
+            case.times["given up"] = watchdog.now()
+        if case.cause and watchdog.now() > case.times["given up"] + _UNTOLD:
             _tell(case, case.cause)
         if not case.started:
             return
@@ -303,24 +355,18 @@ class Successions:
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
-            agents, started = list[AgentInfo](), list[tuple[AgentInfo, Channel]]()
+            launched = _Launched(case, [], [])
             try:
-                agents = hosts.start(old.key, case.generation, in_place)
-                started.extend((agent, self._relay.dial(agent)) for agent in agents)
-                case.started = started
+                launched.agents.extend(self._hosts.start(old.key, case.generation, in_place))
+                launched.channels.extend(map(self._relay.dial, launched.agents))
             except Exception as error:
-                case.started = error
-            if self._cases.get(old.key) is not case or isinstance(case.started, Exception):
-                for _, channel in started:
-                    channel.close()
-                for agent in agents:
-                    hosts.dismiss(agent.key)
+                launched = launched._replace(error=error)
+            self._post(launched)
 
-        history, hosts = self.history, self._launcher.hosts
-        assert history
-        case = _Case(old, next(self._generations), max(0, history.before - 1))
+        assert self.history
+        case = _Case(old, next(self._generations), max(0, self.history.before - 1))
         self._cases[old.key] = case
-        in_background(start)
+        self._relay.runtime.in_background(start)
         return case
 
     def _adopt(self, case: _Case, started: Sequence[tuple[AgentInfo, Channel]]) -> None:
@@ -334,16 +380,16 @@ class Successions:
         for child, agent in case.successors.items():
             disk = self._launcher.disk_of(agent.name or agent.machine) or ""
             self._relay.send(child.channel, frame(start._replace(disk=disk)))
-        case.times["started"] = time.monotonic()
+        case.times["started"] = watchdog.now()
 
     def _call_orphans(self, case: _Case) -> None:
         def call() -> None:
-            case.calls = in_parallel(self._relay.dial, orphans)
+            self._post(_Dialled(case, self._relay.runtime.in_parallel(self._relay.dial, orphans)))
 
         below = () if case.old.generation else agents_below(case.old.machine, self._start)
         case.orphans = orphans = [x for x in below if x.key not in self._retired]
         if orphans:
-            in_background(call)
+            self._relay.runtime.in_background(call)
         else:
             case.calls = []
 
@@ -351,7 +397,7 @@ class Successions:
         """Each is sent all that it may have missed, and gives its latest answers again."""
         for agent, channel in zip(case.orphans or (), case.calls or (), strict=True):
             if agent.key in self._retired:
-                if isinstance(channel, Channel):
+                if not isinstance(channel, OSError):
                     channel.close()
                 continue
             if isinstance(channel, OSError):
@@ -372,12 +418,12 @@ class Successions:
             raise MeshError("a function was being audited, or a log has been lost")
         self._adopt_orphans(case, history)
         _tell(case, cause)
-        case.repeats, case.times["promoted"] = history.sent, time.monotonic()
+        case.repeats, case.times["promoted"] = history.sent, watchdog.now()
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
         self.promotions += 1
-        self._launcher.hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
+        self._hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
         self._relay.promote(case.order, list(case.successors))
         everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
         case.awaited = {worker for agent in everyone for worker in _workers_of(agent)}
@@ -409,7 +455,7 @@ class Successions:
         if self._is_behind(case):
             return
         del self._cases[case.old.key]
-        now, times = time.monotonic(), case.times
+        now, times = watchdog.now(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
         if not self.pending:  # Not before, or a restart would count the same fault again.
@@ -432,7 +478,7 @@ class Successions:
             self._failure = cause if case.repeats is None else cause._replace(suspect=suspect)
 
     def _call_off(self, case: _Case, kind: str | None = "false alarms") -> None:
-        del self._cases[case.old.key]  # The thread that starts them looks here when it has ended.
+        del self._cases[case.old.key]
         if kind and not isinstance(case.started, Exception):
             self.counts[kind] += 1
         for child in case.successors:
@@ -440,7 +486,7 @@ class Successions:
         for agent, channel in case.started if isinstance(case.started, list) else ():
             channel.close()
             self._retire(agent)
-            self._launcher.hosts.dismiss(agent.key)
+            self._hosts.dismiss(agent.key)
 
     def _retire(self, agent: AgentInfo) -> None:
         self._retired.add(agent.key)
@@ -455,7 +501,7 @@ class Successions:
         ranks = {
             rank for x in self._cases.values() if x.cause or not x.trial for rank in x.old.workers
         }
-        lately = time.monotonic() - _STALE
+        lately = watchdog.now() - _STALE
 
         def is_explained(rank: int) -> bool:
             return rank in ranks or self._replaced_at.get(rank, -math.inf) > lately
