@@ -1,0 +1,136 @@
+"""The real agent with simulated workers, and the real `Spares` with simulated pilots."""
+
+import math
+import random
+
+from skerry.cluster import agent
+from skerry.cluster.launcher import Launcher
+from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
+from skerry.cluster.relay import Child
+from skerry.cluster.remote.protocol import Offer
+from skerry.cluster.remote.spares import Spares
+from skerry.net.transport import Endpoint
+from tests.cluster.simulator.network import Acceptor, Host
+from tests.cluster.simulator.scheduler import Process, Thread
+from tests.cluster.simulator.workers import Worker
+
+LIMIT = 100  # a worker's memory
+_ANSWER, _START = 4.0, 20.0  # seconds for a pilot to answer, and to start an agent
+
+
+class Agent(agent.Agent):
+    """Only the methods that fork, watch or end processes are replaced."""
+
+    def __init__(self, world, settings, host, starter):
+        self._world, self.starter = world, starter
+        self.process = starter.process
+        self.process.name = f"agent {settings.machine}.{settings.generation}"
+        self.acceptor = Acceptor(world.network)
+        # An agent with cores of its own would spin in real time.
+        super().__init__(settings._replace(cores=0), world.runtime(self.process))
+        world.agents[settings.key] = self
+        host.processes += [self.process, *self.process.children]
+        phase = random.Random(f"{world.seed} {self.process.name}").random()
+        Thread(world.scheduler, self.process, self._live, [phase]).start()
+
+    def _live(self, phase):
+        self._world.scheduler.sleep(phase * (not self._settings.generation))  # to stagger ticks
+        self.stop(self.serve(self.starter))
+
+    def _open(self):
+        own, endpoints = self._settings, {}
+        for rank in own.ranks:
+            worker = Worker(self._world, self.process, own, rank)
+            self._world.workers[rank, own.generation] = worker
+            self.process.children.append(worker)
+            self._monitors[Child(worker.name, worker.link, frozenset([rank]))] = worker
+            self._asides[worker.aside.fileno()] = worker.aside
+            endpoints[rank] = Endpoint(own.machine, 0, ("", 0), "", False, own.name, own.generation)
+        self._acceptor, self._memory = self.acceptor, _AmpleMemory()
+        return AgentInfo(own.machine, 0, (own.name, 0), endpoints, own.name, {}, own.generation)
+
+    def _look_at_workers(self):
+        return [worker.look() for worker in self.process.children]
+
+    def _obituary(self, worker):
+        return Failed(f"{worker.name} has ended", secondhand=not worker.was_shot)
+
+    def _end_workers(self, stop):
+        self._world.kill(self.process)
+
+
+class _AmpleMemory:
+    def remaining(self):
+        return math.inf
+
+    def look(self):
+        return None
+
+
+class Cluster(Launcher):
+    """Machines that have been granted. A pilot ends its agent when the driver hangs up on it."""
+
+    def __init__(self, world, scenario):
+        self._world, self._scenario, self._pilots = world, scenario, []
+        self.machines = [Host(f"n{k}") for k in range(scenario.machines + scenario.spares)]
+        self._by_name = {host.name: host for host in self.machines}
+        self._memory = LIMIT * (scenario.ranks_each + scenario.room)
+
+    def start(self, secret, deadline):
+        each, placed = self._scenario.ranks_each, []
+        offers = [Offer(x, x, (x, 0), b"", each, self._memory, {}, ()) for x in self._by_name]
+        for k, offer in enumerate(offers[: self._scenario.machines]):
+            ranks = tuple(range(k * each, (k + 1) * each))
+            settings = AgentSettings(k, ranks, "", secret, deadline, (), offer.name)
+            placed.append((settings, offer, self._link_to(offer)))
+        working = {settings.machine: offer for settings, offer, _ in placed}
+        pilots = self._call, self._launch
+        self.hosts = Spares(placed, lambda: offers, working, set(), *pilots, {}, lambda: LIMIT)
+        self.hosts.runtime = self._world.runtime(self._world.driver)
+        return [self._run(link, settings) for settings, _, link in placed]
+
+    def stop(self):
+        self.hosts.close()
+
+    def _link_to(self, offer):
+        pilot = Process(f"pilot {offer.name}", self._by_name[offer.name])
+        return self._world.network.link(self._world.driver, pilot)[0]
+
+    def _is_reachable(self, host):
+        return self._world.network.joins(self._world.driver.host, host)
+
+    def _call(self, offer):
+        if not self._world.comes_true(
+            lambda: self._is_reachable(self._by_name[offer.name]), _ANSWER
+        ):
+            self._world.trace.reach("a pilot does not answer")
+            raise TimeoutError(f"no answer for {_ANSWER:g} s")
+        return self._link_to(offer)
+
+    def _launch(self, link, settings):
+        world, host = self._world, link.far.process.host
+        world.trace.command(world.driver, "launch", f"{host.name}, {settings.ranks}")
+        seconds = random.Random(f"{world.seed} launch {settings.key}").uniform(0.3, 3)
+        world.comes_true(lambda: link.is_closed, seconds)
+        if not world.comes_true(lambda: link.is_closed or self._is_reachable(host), _START):
+            return Failed("its pilot is out of reach")
+        if link.is_closed or host.fails_to_launch:
+            world.trace.reach("a launch fails")
+            return Failed("its agent failed")
+        info = self._run(link, settings)
+        beside = [x for x in self.wanted() if x.process.host is host]
+        ranks = sum(len(x.info.workers) for x in beside)
+        world.scheduler.require(LIMIT * ranks <= self._memory, f"{host.name} is overfilled")
+        old = world.workers[settings.ranks[0], 0].host
+        where = "in place" if host is old else "beside others" if beside[1:] else "on a spare"
+        world.trace.reach(f"a successor starts {where}")
+        if len(settings.ranks) < self._scenario.ranks_each:
+            world.trace.reach("successors share a machine's ranks")
+        return info
+
+    def wanted(self):
+        """The agents whose pilots the driver has not hung up on."""
+        return [x for x in self._world.agents.values() if not x.starter.far.is_closed]
+
+    def _run(self, link, settings):
+        return Agent(self._world, settings, link.far.process.host, link.far).info

@@ -1,0 +1,51 @@
+"""The paths that the seeds must reach between them, so that no check passes for want of a case."""
+
+from tests.cluster.simulator.faults import DEATHS, OTHERS, SILENCES
+
+# These are noted by the simulator's own parts, as they happen.
+_SEEN = (
+    *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS)),
+    *(f"a replacement is {x}" for x in ("launching", "launching after a loss", "shadowing")),
+    *(f"a replacement is {x}" for x in ("on trial", "fencing", "catching up", "held")),
+    *(f"a successor starts {x}" for x in ("in place", "on a spare", "beside others")),
+    "successors share a machine's ranks",
+    "a pilot does not answer",
+    "a launch fails",
+    "a call is refused",
+    "a call is not answered",
+    "a worker abandons a batch",
+    "a cancellation is settled",
+    "a false start",
+)
+# These are keys of `Mesh.recovery_counts`.
+_COUNTED = (
+    "successors",
+    "false alarms",
+    "failed successors",
+    "slow machines",
+    "baselines",
+    "logs lost",
+)
+# These are words of the library's log, or of its error.
+_SAID = (
+    "no machine has room for its ranks",
+    "work has been cancelled, or a log was not kept",
+    "a function was being audited, or a log has been lost",
+    "whose result is no longer needed",
+    "a restart would be sooner",
+    "workers that are still starting",
+    "below a lost one, could not be reached",
+    "has been silent for",
+    "has been stopped for",
+    "was lost",
+    "the link is back",
+    "and has not come back",
+    "did not leave cancelled work in time",
+)
+ALL = frozenset((*_SEEN, *_COUNTED, *_SAID))
+
+
+def reached(world, outcome):
+    said = "\n".join([*world.trace.log, outcome or ""])
+    counted = (kind for kind in _COUNTED if world.cluster.counts[kind])
+    return frozenset((*world.trace.paths, *counted, *(x for x in _SAID if x in said)))

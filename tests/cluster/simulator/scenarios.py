@@ -1,0 +1,150 @@
+"""What a seed stands for: a cluster, a job, the faults, and what must come of them."""
+
+import random
+from collections.abc import Callable
+from typing import NamedTuple
+
+from tests.cluster.simulator import faults
+from tests.cluster.simulator.faults import DEATHS, FOR_EVER, OTHERS, SILENCES
+from tests.cluster.simulator.workers import AUDIT, EXCHANGE, FUNCTION, LOCAL
+
+DEADLINE = 15.0
+# What a script may do, beside sending a batch.
+WAIT, REST, CHECKPOINT, EPOCH, DROP_LOGS = "wait", "rest", "checkpoint", "epoch", "drop logs"
+# Whom a fault strikes, if not a machine's first agent by its number.
+ANY, NEWEST, ABOVE, BELOW = "any", "the newest", "above the last", "below the last"
+# What must come of a run, beside the checks that every run has.
+UNTOUCHED, NO_RESTART = "no worker is replaced", "no restart"
+# Races are found by striking just as the driver does one of these.
+CUES = "launch", "dial", "Promote", "Handover", "Cancel", "Work", "Start"
+
+
+class Fault(NamedTuple):
+    harm: Callable
+    victim: int | str
+    at: float  # seconds after the start, or after the cue
+    seconds: float = FOR_EVER
+    cue: str | None = None  # It counts only once the fault before this one has struck.
+
+
+class Scenario(NamedTuple):
+    machines: int
+    faults: tuple[Fault, ...] = ()
+    job: tuple = (EXCHANGE, EXCHANGE, LOCAL, WAIT) * 4
+    spares: int = 0
+    fan_out: int = 32
+    ranks_each: int = 1
+    room: int = 0  # for more ranks, on each machine
+    recovers: bool = True
+    functions_are_needed: bool = True
+    promise: str | None = None
+
+
+def _shape(rng, machines):
+    """A small mesh gets a small fan-out, so that its tree is at least as deep as a large one's."""
+    machines = machines or rng.choice([2, 3, 4, 5, 6, 8, 12])
+    fan_out = 32 if machines > 64 else rng.choice([2, 2, 3, 4])
+    return Scenario(machines, fan_out=fan_out, ranks_each=rng.choice([1, 1, 2]))
+
+
+def _job(rng, extras=()):
+    steps = [EXCHANGE] * 5 + [LOCAL, LOCAL, WAIT, WAIT, WAIT, *extras]
+    return (*rng.choices(steps, k=rng.randint(8, 20)), EXCHANGE, WAIT)
+
+
+def harmless(rng, shape):
+    """Silences that are shorter than the deadline cost only time."""
+    harms = rng.choices([*SILENCES, faults.cut_from_neighbour], k=rng.randint(0, 3))
+    struck = [Fault(x, ANY, rng.uniform(2, 4), rng.uniform(0.1, 10)) for x in harms]
+    struck = struck or [Fault(faults.pause_driver, ANY, rng.uniform(2, 4), rng.uniform(1, 60))]
+    options = {"spares": rng.randint(0, 2), "recovers": rng.random() < 0.7, "promise": UNTOUCHED}
+    return shape._replace(faults=tuple(struck), job=_job(rng, [FUNCTION]), **options)
+
+
+def losses(rng, shape):
+    """Any machines are lost, together or in turn, and there are spares for all."""
+    count = rng.randint(1, min(4, shape.machines)) if shape.machines < 64 else shape.machines // 32
+    first, spread = rng.uniform(4, 8), rng.choice([0, 0, 1, 20])
+    harms = [*DEATHS, *DEATHS, *SILENCES]
+    harms.remove(faults.cut_from_parent)  # Ranks may use that link too, and no machine is lost.
+    victims = rng.sample(range(shape.machines), count)
+    struck = [Fault(rng.choice(harms), k, first + rng.uniform(0, spread)) for k in victims]
+    options = {"spares": shape.machines * shape.ranks_each, "promise": NO_RESTART}
+    return shape._replace(faults=tuple(struck), job=_job(rng), **options)
+
+
+def answered(rng, shape):
+    """A machine is lost after it has answered a batch, for which a straggler is still awaited."""
+    straggler, victim = rng.sample(range(shape.machines), 2)
+    struck = (
+        Fault(faults.pause_worker, straggler, 4, rng.uniform(2, 10)),
+        Fault(rng.choice(DEATHS), victim, rng.uniform(4, 6)),
+    )
+    return shape._replace(faults=struck, job=(WAIT,) * 20, spares=4, promise=NO_RESTART)
+
+
+def functions(rng, shape):
+    """A machine is lost in a job that runs users' functions, and whose script is often away."""
+    return shape._replace(
+        faults=(Fault(rng.choice(DEATHS), ANY, rng.uniform(3, 12)),),
+        job=(*rng.choices([FUNCTION, AUDIT, EXCHANGE], k=3), REST, FUNCTION, WAIT),
+        spares=2,
+        functions_are_needed=rng.random() < 0.7,
+    )
+
+
+def raising(rng, shape):
+    """With on_failure="raise", the first fault is fatal, and others may follow."""
+    at = rng.uniform(2, 4)
+    struck = [Fault(rng.choice([*DEATHS, *SILENCES]), rng.randrange(shape.machines), at)]
+    struck += [
+        Fault(rng.choice([*DEATHS, *SILENCES]), ANY, at + rng.uniform(0, 3))
+        for _ in range(rng.choice([0, 0, 1, 3]))
+    ]
+    return shape._replace(faults=tuple(struck), job=_job(rng, [REST]), recovers=False)
+
+
+def slowness(rng, shape):
+    """A machine turns slow, and something else may happen during its successor's trial."""
+    struck = [Fault(faults.slow_down, ANY, rng.uniform(0, 3))]
+    if rng.random() < 0.6:
+        harm = rng.choice([*DEATHS, faults.pause_machine, faults.cancel, faults.cancel])
+        struck.append(_on_cue(rng, harm, ("launch", "Promote", "Handover")))
+    job = (EXCHANGE, WAIT, EXCHANGE) * 6
+    return shape._replace(faults=tuple(struck), job=job, spares=rng.randint(1, 3))
+
+
+def mixed(rng, shape):
+    """Anything at all. A restart is allowed."""
+    struck = []
+    for _ in range(rng.randint(1, 5)):
+        harm = rng.choice([*DEATHS, *DEATHS, *SILENCES, *OTHERS, *OTHERS])
+        if struck and rng.random() < 0.6:
+            struck.append(_on_cue(rng, harm, CUES))
+        else:
+            struck.append(Fault(harm, ANY, rng.uniform(0, 12), _seconds(rng)))
+    extras = rng.sample([FUNCTION, FUNCTION, AUDIT, REST, CHECKPOINT, EPOCH, EPOCH, DROP_LOGS], 3)
+    return shape._replace(
+        faults=tuple(struck),
+        job=_job(rng, extras),
+        spares=rng.choice([0, 1, 2, 8, 8]),
+        room=rng.choice([0, 0, 2]),
+        functions_are_needed=rng.random() < 0.7,
+    )
+
+
+def _on_cue(rng, harm, cues):
+    victim, delay = rng.choice([ANY, ANY, NEWEST, ABOVE, BELOW]), rng.choice([0, 0.003, 1, 5])
+    return Fault(harm, victim, rng.uniform(0, delay), _seconds(rng), rng.choice(cues))
+
+
+def _seconds(rng):
+    return rng.choice([rng.uniform(0.1, 14), rng.uniform(14, 20), rng.uniform(20, 50), FOR_EVER])
+
+
+FAMILIES = (harmless, raising, slowness, *[losses] * 3, answered, functions, *[mixed] * 4)
+
+
+def scenario_of(seed, machines=None):
+    rng = random.Random(seed)
+    return FAMILIES[seed % len(FAMILIES)](rng, _shape(rng, machines))
