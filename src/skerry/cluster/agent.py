@@ -40,7 +40,7 @@ from skerry.cluster.messages import (
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
-from skerry.cluster.relay import Child, Relay
+from skerry.cluster.relay import Child, Relay, depth_of
 from skerry.cluster.runtime import REAL, Runtime
 from skerry.net import tls
 from skerry.net.channel import Channel
@@ -90,6 +90,8 @@ class Agent:
         self._orphaned: Watchdog | None = None
         self._former: Channel | None = None  # It stays open, or that agent would report us lost.
         self._passed_on, self._answers = -1, deque[Done](maxlen=IN_FLIGHT)
+        self._failures: list[Failed] = []  # Like those answers, they may not have got through.
+        self._wait_for_driver = _ORPHANED
         # A second link to each worker, for what cannot wait until its batch has ended.
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
@@ -209,6 +211,8 @@ class Agent:
             self._relay.poller.register(channel.sock, select.EPOLLIN)
             while self._answers:
                 self._tell(self._answers.popleft())
+            while self._failures:
+                self._tell(self._failures.pop(0))
 
     @property
     def _may_be_adopted(self) -> bool:
@@ -217,7 +221,7 @@ class Agent:
     def _leave_parent(self) -> None:
         if self._parent and not self._orphaned:
             self._relay.poller.unregister(self._parent.sock)
-            self._orphaned = Watchdog(_ORPHANED)
+            self._orphaned = Watchdog(self._wait_for_driver)
 
     def _lose_parent(self, reason: str) -> Stop | None:
         if not self._may_be_adopted or (self._orphaned and self._orphaned.expired()):
@@ -243,6 +247,10 @@ class Agent:
                 if self._transport:
                     return self.leave("it was told to start twice, which is a bug in Skerry")
                 self._transport, self._keeps_logs = message.transport, message.keeps_logs
+                # Each agent above our parent may be lost too, and hide the next loss. The driver
+                # then takes a deadline to give that one up, and another to call the next in vain.
+                hiding = max(0, depth_of(self._settings.machine, message.fan_out) - 1)
+                self._wait_for_driver += hiding * 2 * (self._settings.deadline + TICK)
                 self._relay.begin_at(message.number)
                 if failure := self._relay.connect(message):
                     self._tell(failure)
@@ -325,7 +333,9 @@ class Agent:
         return reports
 
     def _tick(self) -> Stop | None:
-        reports = [self._relay.tick(), *self._look_at_workers()]
+        while isinstance(below := self._relay.tick(), Failed):
+            self._tell(below)
+        reports = [below, *self._look_at_workers()]
         reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
@@ -351,6 +361,8 @@ class Agent:
             # If another machine is to have a successor, these workers must still be here.
             if message.about == self._settings.key or not self._keeps_logs:
                 self._grace = self._grace or Watchdog(_GRACE)
+            if self._may_be_adopted:
+                self._failures.append(message)
         if isinstance(message, Done) and self._may_be_adopted:
             if self._answers:  # Only the last batch's replies are ever read.
                 self._answers[-1].replies.clear()

@@ -26,7 +26,7 @@ from skerry.net.channel import Channel
 from skerry.net.wire import Bytes, Garbled, frame
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
 
-_QUIET = 2.5 * TICK  # seconds of silence, after which an agent is suspected
+QUIET = 2.5 * TICK  # seconds of silence, after which an agent is suspected
 
 
 @dataclass(eq=False)
@@ -58,6 +58,14 @@ class Child:
 def agents_below(parent: int, start: Start) -> Sequence[AgentInfo]:
     """Agents are numbered as in a heap whose root is the driver."""
     return start.agents[(parent - DRIVER) * start.fan_out :][: start.fan_out]
+
+
+def depth_of(machine: int, fan_out: int) -> int:
+    """How many agents there are between this one and the driver."""
+    depth = 0
+    while fan_out and (machine := machine // fan_out + DRIVER) > DRIVER:
+        depth += 1
+    return depth
 
 
 def describe(agent: AgentInfo) -> str:
@@ -194,7 +202,8 @@ class Relay:
         self.poller.unregister(child.channel.sock)
 
     def tick(self) -> Heartbeat | Failed:
-        """Sum up the agents below, or name one that has been silent too long."""
+        """Sum up the agents below, or name one that has been silent too long. Each is named once,
+        so call this until it gives the sum."""
         # We may have been held up since we last read, so a heartbeat that is waiting counts.
         unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child, watchdog in self.agents.items():
@@ -205,7 +214,7 @@ class Relay:
                 )
         # A long reply on a slow link is progress, though every worker is idle.
         are_streaming = [child.channel.is_streaming() for child in self.agents]
-        quiet = tuple(x.key for x, dog in self.agents.items() if x.key and dog.silence > _QUIET)
+        quiet = tuple(x.key for x, dog in self.agents.items() if x.key and dog.silence > QUIET)
         return Heartbeat.of([self.latest(), Heartbeat(any(are_streaming), (), quiet)])
 
     def latest(self) -> Heartbeat:

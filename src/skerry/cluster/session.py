@@ -29,7 +29,7 @@ from skerry.cluster.messages import (
     Stop,
     Work,
 )
-from skerry.cluster.relay import Child, Relay
+from skerry.cluster.relay import Child, Relay, depth_of
 from skerry.cluster.runtime import REAL, Runtime
 from skerry.cluster.successions import Successions
 from skerry.errors import Cancelled, MeshError, misuse
@@ -111,6 +111,8 @@ class Session:
             self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
             self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(self.agents) > 1
             fan_out = start.fan_out or FAN_OUT
+            # Seconds for the silence of an agent that is above others to become known here.
+            self._climb = 2 * TICK * depth_of(len(self.agents) - 1, fan_out)
             start = start._replace(agents=self.agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
             self.successions = Successions(
                 start, self._relay, launcher, lambda: self.worked - self.secured
@@ -165,7 +167,8 @@ class Session:
     @property
     def readings(self) -> Sequence[Reading]:
         """Each worker as it was a second or so ago."""
-        return self._relay.latest().readings
+        # Until a lost agent is replaced, its last heartbeat still tells of those below it.
+        return list({x.rank: x for x in self._relay.latest().readings}.values())
 
     def note_secured(self) -> None:
         """New workers would start from what has just been saved."""
@@ -400,8 +403,7 @@ class Session:
         successions = self.successions
         self._reports = successions.unexplained(self._reports)
         if all(report.secondhand for report in self._reports):
-            successions.advance()
-            self._reports = successions.unexplained(self._reports)
+            self._reports = successions.unexplained(self._reports + successions.advance())
         if not self._reports:
             self._firsthand = None
         if successions.agents is not self.agents:
@@ -437,16 +439,18 @@ class Session:
         self.worked += elapsed * (self.busy or self.is_auditing())
         if reason := self._launcher.trouble():
             self._reports.append(Failed(reason))
-        news = self._relay.tick()
-        if isinstance(news, Failed):
+        while isinstance(news := self._relay.tick(), Failed):
             self._reports.append(news)
-            return
         if self.busy and (news.quiet or any(x.stopped for x in news.readings)):
             self._relay.broadcast(Paused(int(1000 * elapsed)))
         readings = self.successions.tick(news) if self.keeps_logs else news.readings
         if cut := self.cuts.watch(readings, elapsed):
             self._reports.append(cut)
         is_held = self.cuts.held > 0 or (self.successions.pending and self.successions.is_starting)
+        if self.successions.has_suspect:  # It may have fallen silent late in the stall.
+            self._progress.slack = self._patience
+        elif not self._progress.silence:
+            self._progress.slack = 0.0
         if self._progress.expired(news.progress or bool(is_held) or not self.busy):
             waiting = [x for x in news.readings if x.state == State.WAITING][:4]
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
@@ -467,9 +471,10 @@ class Session:
             cause = self.cuts.excuse(cause, self.readings) or cause
         may_gain = self.successions.history and cause.ends
         self._firsthand = self._firsthand or Watchdog(
-            _SUCCESSORS_WAIT if may_gain else _FIRSTHAND_WAIT
+            _SUCCESSORS_WAIT + self._climb if may_gain else _FIRSTHAND_WAIT
         )
-        if not cause.secondhand or self._firsthand.expired():
+        is_awaited = self.successions.may_explain(self._reports)
+        if not cause.secondhand or self._firsthand.expired(alive=is_awaited):
             site = cause.site or self.last_site
             long = self._deadline / 2 + TICK
             quiet = [agent for agent, watch in self._relay.agents.items() if watch.silence > long]

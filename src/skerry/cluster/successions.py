@@ -8,7 +8,8 @@ It is *promoted* once the old machine is given up. Every worker then stops takin
 that, and says what it has had. Only then is the successor given the unfinished batches. Whatever
 goes wrong from there on fails the session, and everyone restarts.
 
-The agents that were below the old one in the control tree become the driver's own children.
+The agents that were below the old one in the control tree become the driver's own children. One
+that cannot be reached is another lost machine.
 """
 
 import contextlib
@@ -22,6 +23,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from skerry.cluster.history import History
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import (
     AgentInfo,
@@ -37,7 +39,7 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.pace import Laggards, Trial
-from skerry.cluster.relay import Child, Relay, agents_below, describe, ranks_from
+from skerry.cluster.relay import QUIET, Child, Relay, agents_below, describe, ranks_from
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.transport import UNPROMOTED
@@ -65,8 +67,6 @@ class _Case:
     cause: Failed | None = None  # once it has been given up
     started: list[tuple[AgentInfo, Channel]] | Exception | None = None
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
-    orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
-    calls: list[Channel | OSError] | None = None  # to those
     is_only_slow: bool = False  # that cause is no failure
     is_cleared: bool = False  # to run users' code again
     is_told: bool = False  # the user has been warned of the cause
@@ -90,16 +90,17 @@ class _Launched(NamedTuple):
     """From the thread that has started a case's successors, and called them."""
 
     case: _Case
+    hosts: Hosts  # The launcher may have others by the time that this is read.
     agents: list[AgentInfo]
     channels: list[Channel]
     error: Exception | None = None
 
 
 class _Dialled(NamedTuple):
-    """From the thread that has called a case's orphans."""
+    """From the thread that has called an *orphan*: an agent that was below a lost one."""
 
-    case: _Case
-    calls: list[Channel | OSError]
+    agent: AgentInfo
+    channel: Channel | Exception
 
 
 class Successions:
@@ -110,7 +111,6 @@ class Successions:
     ) -> None:
         self._start, self._relay, self._at_risk = start, relay, at_risk
         self._launcher, self.agents = launcher, start.agents
-        self._hosts = launcher.hosts if start.keeps_logs else Launcher.hosts  # of this start
         self._epochs, self._generations = itertools.count(1), itertools.count(1)
         self._size = math.prod(start.mesh)
         self.history = History(next(self._epochs), self._size) if start.keeps_logs else None
@@ -118,6 +118,7 @@ class Successions:
         self._retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
         self._spurned: set[AgentKey] = set()  # suspects for which no successor could be had
         self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
+        self._called: dict[AgentKey, float] = {}  # orphans that have yet to answer, and since when
         self._stopped = Counter[int]()  # for how many ticks each rank has been
         self._laggards = Laggards()
         self._replaced_at: dict[int, float] = {}  # by rank
@@ -137,7 +138,7 @@ class Successions:
 
     @property
     def is_starting(self) -> bool:
-        return any(
+        return bool(self._called) or any(
             not x.successors or (x.cause and (x.repeats is None or x.is_held))
             for x in self._cases.values()
         )
@@ -151,6 +152,11 @@ class Successions:
     def has_loss(self) -> bool:
         """Whether any machine that is being replaced is more than slow."""
         return any(case.cause and not case.is_only_slow for case in self._cases.values())
+
+    @property
+    def has_suspect(self) -> bool:
+        """Whether a silent machine has a successor, and has yet to reach its deadline."""
+        return any(not (case.cause or case.trial) for case in self._cases.values())
 
     @property
     def needs_an_epoch(self) -> bool:
@@ -193,10 +199,6 @@ class Successions:
             self._call_off(case, None)
         self._is_closed = True
         self._take_events()
-        for case in self._cases.values():
-            for channel in case.calls if case.calls and case.repeats is None else ():
-                if not isinstance(channel, OSError):
-                    channel.close()
         if self.history:
             self.history.close()
 
@@ -207,6 +209,11 @@ class Successions:
         if self.pending:  # It may be why a `local_map` timed out. A real mistake will come again.
             left = [report._replace(lasting=False) for report in left]
         return [self._failure] if self._failure else left
+
+    def may_explain(self, reports: Sequence[Failed]) -> bool:
+        """Whether a link has broken to a machine whose loss could not have been heard of yet."""
+        ranks, keys = self._ranks_in_doubt(), {report.about for report in reports}
+        return any(x.key in keys and not ranks.isdisjoint(x.workers) for x in self.agents)
 
     def hear(self, fenced: Fenced) -> None:
         worker = fenced.rank, fenced.generation
@@ -222,6 +229,7 @@ class Successions:
         self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
         ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
         suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
+        suspects |= {key for key, since in self._called.items() if watchdog.now() > since + QUIET}
         suspects &= {agent.key for agent in self.agents}
         self._spurned &= suspects
         is_needed = not suspects <= self._cases.keys()
@@ -242,14 +250,16 @@ class Successions:
             self._begin(old).trial = Trial(self.history.finished, self.history.seconds_after)
         return self._without_explained_cuts(news.readings)
 
-    def advance(self) -> None:
-        """Called whenever anything has been heard, and often while an agent `is_starting`."""
-        self._take_events()
+    def advance(self) -> list[Failed]:
+        """Called whenever anything has been heard, and often while an agent `is_starting`. Gives
+        the losses that it has come upon."""
+        losses = self._take_events()
         for case in list(self._cases.values()):
             try:
                 self._advance(case)
             except (MeshError, OSError) as error:
                 self._give_up(case, str(error))
+        return losses
 
     def _post(self, event: _Launched | _Dialled) -> None:
         """Called by another thread. Once the session has ended, that must clear up by itself."""
@@ -257,35 +267,32 @@ class Successions:
         if self._is_closed:
             self._take_events()
 
-    def _take_events(self) -> None:
+    def _take_events(self) -> list[Failed]:
+        losses = []
         with contextlib.suppress(queue.Empty):
             while event := self._events.get_nowait():
                 if isinstance(event, _Launched):
-                    self._note_launch(*event)
-                elif not self._is_closed:
-                    event.case.calls = event.calls
-                else:
-                    for channel in (x for x in event.calls if not isinstance(x, OSError)):
-                        channel.close()
+                    self._note_launch(event)
+                elif loss := self._note_call(*event):
+                    losses.append(loss)
+        return losses
 
-    def _note_launch(
-        self, case: _Case, agents: list[AgentInfo], channels: list[Channel], error: Exception | None
-    ) -> None:
+    def _note_launch(self, launched: _Launched) -> None:
+        case, hosts, agents, channels, error = launched
         if is_wanted := self._cases.get(case.old.key) is case:
             case.started = error or list(zip(agents, channels, strict=True))
         if error or not is_wanted:
             for channel in channels:
                 channel.close()
             for agent in agents:
-                self._hosts.dismiss(agent.key)
+                hosts.dismiss(agent.key)
 
     def _advance(self, case: _Case) -> None:
         assert self.history
         if isinstance(case.started, Exception):
             raise MeshError(str(case.started))
-        if case.cause and case.orphans is None:  # They would not wait for a slow start.
+        if case.cause and "given up" not in case.times:  # They would not wait for a slow start.
             self._call_orphans(case)
-            case.times["given up"] = watchdog.now()
         if case.cause and watchdog.now() > case.times["given up"] + _UNTOLD:
             _tell(case, case.cause)
         if not case.started:
@@ -299,7 +306,8 @@ class Successions:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
                 case.is_only_slow = True
                 self.counts["slow machines"] += 1
-        if case.cause and case.repeats is None and case.calls is not None:
+                self._call_orphans(case)
+        if case.cause and case.repeats is None:
             self._promote(case, case.cause)
         if case.handover and not case.awaited:
             case.handover, handover = None, frame(case.handover)
@@ -355,16 +363,17 @@ class Successions:
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
-            launched = _Launched(case, [], [])
+            launched = _Launched(case, hosts, [], [])
             try:
-                launched.agents.extend(self._hosts.start(old.key, case.generation, in_place))
+                launched.agents.extend(hosts.start(old.key, case.generation, in_place))
                 launched.channels.extend(map(self._relay.dial, launched.agents))
             except Exception as error:
                 launched = launched._replace(error=error)
             self._post(launched)
 
-        assert self.history
-        case = _Case(old, next(self._generations), max(0, self.history.before - 1))
+        history, hosts = self.history, self._launcher.hosts
+        assert history
+        case = _Case(old, next(self._generations), max(0, history.before - 1))
         self._cases[old.key] = case
         self._relay.runtime.in_background(start)
         return case
@@ -383,47 +392,57 @@ class Successions:
         case.times["started"] = watchdog.now()
 
     def _call_orphans(self, case: _Case) -> None:
-        def call() -> None:
-            self._post(_Dialled(case, self._relay.runtime.in_parallel(self._relay.dial, orphans)))
+        """Promotion does not wait for them, but the handover does. So no batch ends until each has
+        been adopted or replaced."""
 
+        def call(agent: AgentInfo) -> None:
+            try:
+                self._post(_Dialled(agent, self._relay.dial(agent)))
+            except Exception as error:
+                self._post(_Dialled(agent, error))
+
+        case.times["given up"] = now = watchdog.now()
         below = () if case.old.generation else agents_below(case.old.machine, self._start)
-        case.orphans = orphans = [x for x in below if x.key not in self._retired]
-        if orphans:
-            self._relay.runtime.in_background(call)
-        else:
-            case.calls = []
+        for agent in (x for x in below if x.key not in self._retired):
+            self._called[agent.key] = now
+            self._relay.runtime.in_background(call, agent)
 
-    def _adopt_orphans(self, case: _Case, history: History) -> None:
-        """Each is sent all that it may have missed, and gives its latest answers again."""
-        for agent, channel in zip(case.orphans or (), case.calls or (), strict=True):
-            if agent.key in self._retired:
-                if not isinstance(channel, OSError):
-                    channel.close()
-                continue
-            if isinstance(channel, OSError):
-                raise MeshError(f"{describe(agent)}, below it, could not be reached: {channel}")
-            ranks = ranks_from(agent, self._start, self._retired)
-            child = Child(describe(agent), channel, ranks, *agent.key)
-            child.finished = child.repeats = history.finished
-            self._relay.adopt(child)
-            for other in (x for x in self._cases.values() if x.handover):
-                self._relay.broadcast(other.order, [child])
+    def _note_call(self, agent: AgentInfo, channel: Channel | Exception) -> Failed | None:
+        """Adopt an orphan, or report it lost. It is sent all that it may have missed, and gives
+        its latest answers again."""
+        if self._is_closed or agent.key in self._retired:
+            return None if isinstance(channel, Exception) else channel.close()
+        del self._called[agent.key]
+        if isinstance(channel, Exception):
+            reason = f"{describe(agent)}, below a lost one, could not be reached: {channel}"
+            return Failed(reason, suspect=agent.machine, about=agent.key)
+        history = self.history
+        assert history
+        ranks = ranks_from(agent, self._start, self._retired)
+        child = Child(describe(agent), channel, ranks, *agent.key)
+        child.finished = child.repeats = history.finished
+        self._relay.adopt(child)
+        for case in (x for x in self._cases.values() if x.handover):
+            self._relay.broadcast(case.order, [child])
+        try:
             for number in range(history.finished + 1, history.sent + 1):
                 self._relay.broadcast(history.work(number), [child])
+        except OSError as error:
+            return Failed(f"{child.name} could not be sent the batches that it lacks: {error}")
+        return None
 
     def _promote(self, case: _Case, cause: Failed) -> None:
         history = self.history
         assert history
         if history.awaits_verdict or not history.is_whole:
             raise MeshError("a function was being audited, or a log has been lost")
-        self._adopt_orphans(case, history)
         _tell(case, cause)
         case.repeats, case.times["promoted"] = history.sent, watchdog.now()
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
         self.promotions += 1
-        self._hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
+        self._launcher.hosts.promote(case.old.key, [x.key for x in new], cause.suspect is not None)
         self._relay.promote(case.order, list(case.successors))
         everyone = [*self.agents, *(x for y in self._cases.values() for x in y.successors.values())]
         case.awaited = {worker for agent in everyone for worker in _workers_of(agent)}
@@ -486,10 +505,11 @@ class Successions:
         for agent, channel in case.started if isinstance(case.started, list) else ():
             channel.close()
             self._retire(agent)
-            self._hosts.dismiss(agent.key)
+            self._launcher.hosts.dismiss(agent.key)
 
     def _retire(self, agent: AgentInfo) -> None:
         self._retired.add(agent.key)
+        self._called.pop(agent.key, None)
         for case in self._cases.values():
             case.awaited.difference_update(_workers_of(agent))
 
@@ -497,10 +517,16 @@ class Successions:
         others = (agent for agent in self.agents if agent.key != case.old.key)
         return tuple(sorted([*others, *case.successors.values()], key=lambda x: x.machine))
 
+    def _ranks_in_doubt(self) -> set[int]:
+        """Those of silent or lost machines, and those below them, of which nothing is heard."""
+        cases = [x for x in self._cases.values() if x.cause or not x.trial]
+        silent = [x.old for x in cases if x.repeats is None]
+        silent += [x for x in self.agents if x.key in self._called]
+        below = (ranks_from(x, self._start) for x in silent if not x.generation)
+        return {rank for x in cases for rank in x.old.workers}.union(*below)
+
     def _without_explained_cuts(self, readings: Sequence[Reading]) -> Sequence[Reading]:
-        ranks = {
-            rank for x in self._cases.values() if x.cause or not x.trial for rank in x.old.workers
-        }
+        ranks = self._ranks_in_doubt()
         lately = watchdog.now() - _STALE
 
         def is_explained(rank: int) -> bool:

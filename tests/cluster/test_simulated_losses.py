@@ -1,0 +1,69 @@
+"""Losses of several machines at once, in the simulator. Its seconds are not the computer's."""
+
+import random
+
+import pytest
+
+from tests.cluster.simulator.faults import (
+    destroy,
+    kill_agent,
+    kill_worker,
+    pause_machine,
+    pause_worker,
+)
+from tests.cluster.simulator.running import run
+from tests.cluster.simulator.scenarios import DEADLINE, NO_RESTART, WAIT, Fault, Scenario
+from tests.cluster.simulator.workers import EXCHANGE, LOCAL
+
+_AT = 3.0
+
+
+def lose(machines, faults, seed=0, **options):
+    options = {"job": (EXCHANGE, EXCHANGE, WAIT) * 3, "spares": len(faults)} | options
+    result = run(Scenario(machines, tuple(faults), promise=NO_RESTART, **options), seed)
+    assert not result.violation
+    assert len(result.promoted_at) == len(faults)
+    return result
+
+
+@pytest.mark.parametrize("rack", [range(1, 32), range(32, 63)], ids=["top", "below one machine"])
+def test_a_silent_rack_is_given_up_as_soon_as_one_machine_would_be(rack):
+    result = lose(64, [Fault(destroy, k, _AT) for k in rack])
+    assert max(result.promoted_at) < _AT + DEADLINE + 3
+    assert "false alarms" not in result.paths and result.recoveries == 1
+
+
+@pytest.mark.parametrize("below", [destroy, kill_agent, kill_worker, pause_machine])
+@pytest.mark.parametrize("above", [destroy, kill_agent, pause_machine])
+def test_a_machine_is_lost_with_its_child(above, below):
+    """Machine 2 is below machine 0, and above machines 6 and 7, which must outlast both waits."""
+    result = lose(8, [Fault(above, 0, _AT), Fault(below, 2, _AT)], fan_out=2)
+    assert result.recoveries == 1 and "the link is back" not in result.paths
+
+
+@pytest.mark.parametrize("job", [(EXCHANGE,) * 6, (LOCAL,) * 15], ids=["linked", "independent"])
+def test_a_whole_branch_is_lost(job):
+    lose(6, [Fault(destroy, k, _AT) for k in range(4)], fan_out=1, job=(*job, WAIT))
+
+
+def test_a_loss_that_was_reported_to_a_dead_machine_is_reported_again():
+    lose(4, [Fault(destroy, 0, _AT), Fault(kill_agent, 3, _AT + 1)], fan_out=1)
+
+
+def test_a_thousand_machines_lose_thirty_one_at_random():
+    victims = random.Random(0).sample(range(32, 1000), 29)
+    victims += [victims[0] // 32 - 1, victims[1] // 32 - 1]  # two of their parents
+    assert lose(1000, [Fault(destroy, k, _AT) for k in victims]).recoveries == 1
+
+
+@pytest.mark.parametrize("at", [3.0, 3.3, 3.6, 3.9])
+@pytest.mark.parametrize(("parent", "child"), [(1, 5), (4, 10)])
+def test_a_death_that_only_its_neighbours_can_report_costs_no_restart(parent, child, at):
+    """Their links to it break at once, but its parent is silent, and that takes a deadline."""
+    faults = Fault(destroy, parent, at), Fault(kill_agent, child, at)
+    lose(12, faults, fan_out=2, job=(*[EXCHANGE] * 8, WAIT))
+
+
+def test_a_mesh_that_has_stalled_waits_for_a_second_silent_machines_deadline():
+    """The first fault is reported to a machine that has meanwhile gone."""
+    lose(4, [Fault(pause_worker, 2, _AT), Fault(destroy, 0, _AT + 10)], fan_out=2)

@@ -1,0 +1,143 @@
+"""Failover keeps its rules on a few hundred seeds, and the simulator can tell when it does not."""
+
+import inspect
+import os
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from skerry.cluster.agent import Agent
+from skerry.cluster.cuts import Cuts
+from skerry.cluster.relay import Relay
+from skerry.cluster.remote.spares import Spares
+from skerry.cluster.session import Session
+from skerry.cluster.successions import Successions
+from tests.cluster.simulator import paths
+from tests.cluster.simulator.running import run_seed
+
+SEEDS = range(500)
+
+
+def test_every_seed_keeps_the_rules_and_every_path_is_reached():
+    results = [run_seed(seed) for seed in SEEDS]
+    assert not {seed: x.violation for seed, x in zip(SEEDS, results) if x.violation}
+    assert not paths.ALL.difference(*(result.paths for result in results))
+
+
+@pytest.mark.parametrize("hash_seed", ["1", "2"])
+def test_a_seed_repeats_exactly_in_another_process(hash_seed):
+    lines = []
+    digest = run_seed(3, show=lines.append).digest
+    printed = subprocess.run(
+        [sys.executable, "-m", "tests.cluster.simulator", "--trace", "3"],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        capture_output=True,
+        text=True,
+        check=True,
+    ).stdout
+    assert "\n".join(lines) in printed and "Promote(" in printed and digest in printed
+
+
+def test_the_digest_shows_one_message_more(monkeypatch):
+    before = run_seed(3).digest
+    plant(monkeypatch, Relay.promote, "self.broadcast(order)", "self.broadcast(order); " * 2)
+    assert run_seed(3).digest != before
+
+
+def plant(monkeypatch, method, right, wrong):
+    """Change some words of one of the library's methods."""
+    source, made = textwrap.dedent(inspect.getsource(method)), {}
+    assert source.count(right) == 1
+    exec(source.replace(right, wrong), method.__globals__, made)
+    owner, name = method.__qualname__.split(".")
+    monkeypatch.setattr(method.__globals__[owner], name, made[name])
+
+
+# Each has its method, the words that are changed, and a part of the complaint that must follow.
+BUGS = {
+    "the old agent keeps its ranks": (
+        *(Successions._agents_with, " if agent.key != case.old.key", ""),
+        "or has two",
+    ),
+    "a successor is never counted": (
+        *(Relay.promote, "for child in successors:", "for child in ():"),
+        "are not counted",
+    ),
+    "the old agent is still counted": (
+        *(Relay.promote, "self.drop(child)", "pass"),
+        "a replaced agent is counted",
+    ),
+    "a replaced worker's reply is used": (
+        Relay.completed,
+        "x for x in done.replies.items() if x[0] in child.ranks",
+        "done.replies | merged.replies",
+        "stale or missing",
+    ),
+    "a replaced worker's answer still counts": (
+        *(Relay.drop, "answers.pop(child, None)", "pass"),
+        "counts as finished without the owners",
+    ),
+    "a batch ends without the orphans": (
+        *(Successions._note_call, "*agent.key)", "*agent.key, is_counted=False)"),
+        "counts as finished without the owners",
+    ),
+    "nobody is fenced": (
+        *(Successions._advance, "case.handover and not case.awaited", "case.handover"),
+        "has no tally",
+    ),
+    "a shadow is sent unfinished batches": (
+        *(Successions._feed, "last = history.finished if", "last = history.sent if"),
+        "has had no handover",
+    ),
+    "a shadow runs the user's function": (
+        *(Successions._feed, "not case.is_cleared and", "False and"),
+        "runs a function too soon",
+    ),
+    "a replaced worker's fence is awaited": (
+        *(Successions._retire, "case.awaited.difference_update(_workers_of(agent))", "pass"),
+        "'no restart' was broken",
+    ),
+    "a false alarm keeps its spare": (
+        *(Successions._call_off, "self._launcher.hosts.dismiss(agent.key)", "pass"),
+        "never dismissed",
+    ),
+    "an orphan runs a batch twice": (
+        *(Agent._from_above, "message.number <= self._passed_on", "False"),
+        "had finished batch",
+    ),
+    "an orphan keeps its answers to itself": (
+        *(Agent._admit, "while self._answers:", "while False:"),
+        "'no restart' was broken",
+    ),
+    "a cut link is waited for without end": (
+        *(Cuts.watch, "self.held < _HOLD * self._deadline", "True"),
+        "a wait has no deadline",
+    ),
+    "a short pause is blamed": (
+        *(Relay.adopt, "self._deadline,", "self._deadline / 2,"),
+        "'no worker is replaced' was broken",
+    ),
+    "a machine that is cut off goes on for ever": (
+        *(Agent._tick, "self._parent_watchdog.expired(alive)", "False"),
+        "neither raised nor ended",
+    ),
+    "a failure is raised late": (
+        *(Session._judge, "not cause.secondhand or", "self._progress.silence > 31 or False and"),
+        "neither raised nor ended",
+    ),
+    "a machine is overfilled": (
+        *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),
+        "is overfilled",
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(monkeypatch, bug):
+    *change, complaint = BUGS[bug]
+    plant(monkeypatch, *change)
+    assert any(complaint in (run_seed(seed).violation or "") for seed in SEEDS)

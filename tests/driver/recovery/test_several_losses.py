@@ -1,0 +1,80 @@
+"""Machines that are lost together are replaced together, wherever they are in the control tree."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from skerry.cluster import relay, session
+from tests.driver.recovery.test_blows import bits, recovering, restarted, start, stir
+from tests.driver.recovery.test_successors import (
+    calm,
+    cases,
+    machine_of,
+    nothing_by_the_clock,
+    paths,
+    until,
+)
+from tests.support.faults import paused, signal_all
+
+__all__ = ["nothing_by_the_clock"]
+_USUAL_WAIT = session._SUCCESSORS_WAIT
+
+
+def test_silent_machines_are_not_given_up_one_in_each_tick(monkeypatch):
+    def tick(*given, real=session.Session._tick):
+        ticks.append(None)
+        real(*given)
+
+    def lost(child, how, real=relay.Child.lost):
+        given_up_in.setdefault(child.machine, len(ticks))
+        return real(child, how)
+
+    ticks, given_up_in = [], {}
+    monkeypatch.setattr(session.Session, "_tick", tick)
+    monkeypatch.setattr(relay.Child, "lost", lost)
+    with recovering(6, 6) as mesh:
+        x = stir(start(), 2)
+        with paused([process for k in range(1, 6) for process in machine_of(mesh, k)]):
+            assert bits(stir(x)) == calm(3, 6)
+        assert paths(mesh) == (5, 0) and sorted(given_up_in) == [1, 2, 3, 4, 5]
+    assert len(set(given_up_in.values())) < 5
+
+
+@pytest.mark.parametrize("is_silent", [False, True], ids=["killed", "silent"])
+def test_a_machine_and_its_child_are_replaced_and_the_grandchild_stays(monkeypatch, is_silent):
+    monkeypatch.setattr(session, "FAN_OUT", 1)
+    with recovering(deadline=10) as mesh:
+        x, before = stir(start(), 2), mesh.workers
+        with paused(victims := machine_of(mesh, 0) + machine_of(mesh, 1)):
+            if not is_silent:
+                signal_all(victims, signal.SIGKILL)
+            assert bits(stir(x)) == calm(3)
+        assert paths(mesh) == (2, 0) and restarted(before, mesh) == [0, 1]
+        assert mesh.recoveries == 1
+
+
+def test_a_machine_that_dies_below_a_silent_one_is_replaced_though_its_links_break(monkeypatch):
+    """Its neighbours say so long before the driver can know why."""
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", _USUAL_WAIT)
+    with recovering(6, 6) as mesh:
+        x, before, victims = stir(start(), 2), mesh.workers, machine_of(mesh, 3)
+        with paused(machine_of(mesh, 0)[:1]):
+            until(lambda: cases(mesh))
+            signal_all(victims, signal.SIGKILL)
+            assert bits(stir(x)) == calm(3, 6)
+        assert paths(mesh) == (2, 0) and restarted(before, mesh) == [0, 3]
+
+
+def test_a_stall_is_not_judged_while_a_second_machine_is_silent(monkeypatch):
+    """A worker stops, and the machine above it falls silent before it could pass that on."""
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering(deadline=20) as mesh:
+        x, own = stir(start(), 2), mesh._supervisor.current
+        with ThreadPoolExecutor(1) as pool, paused(machine_of(mesh, 2)[1:]):
+            stirred = pool.submit(lambda: bits(stir(x)))
+            until(lambda: own._progress.silence > 8)
+            with paused(machine_of(mesh, 0)):
+                assert stirred.result() == calm(3)
+        assert paths(mesh) == (2, 0)
