@@ -139,6 +139,12 @@ tools:
 recovery: setup
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/driver/recovery tests/cluster/test_finishing.py
 
+# Failover in the simulator, on many more seeds and on large meshes. See docs/simulator.md.
+.PHONY: failover
+failover: setup
+	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 10000
+	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 24 --machines 1000
+
 # The rule checker's long form.
 rules: setup
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/ops/rules
