@@ -15,7 +15,7 @@ SECTIONS = {
     "The promises": "promises reliability accuracy failures scaling benchmarks suites",
     "Reference": "api api-numpy commands array-api rules store-format ../CHANGELOG",
     "Contributing": (
-        "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"
+        "../CONTRIBUTING architecture glossary adding-an-operation simulator writing-docs journal"
     ),
 }
 

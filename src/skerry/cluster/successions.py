@@ -225,12 +225,7 @@ class Successions:
 
     def tick(self, news: Heartbeat) -> Sequence[Reading]:
         """Act on suspicions. Gives the readings, without the cuts that those account for."""
-        stopped = self._stopped
-        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
-        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
-        suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
-        suspects |= {key for key, since in self._called.items() if watchdog.now() > since + QUIET}
-        suspects &= {agent.key for agent in self.agents}
+        suspects = self._suspects(news)
         self._spurned &= suspects
         is_needed = not suspects <= self._cases.keys()
         for key, case in list(self._cases.items()):
@@ -249,6 +244,15 @@ class Successions:
             _log.info("skerry: %s is slow, so a successor is trying its work", describe(old))
             self._begin(old).trial = Trial(self.history.finished, self.history.seconds_after)
         return self._without_explained_cuts(news.readings)
+
+    def _suspects(self, news: Heartbeat) -> set[AgentKey]:
+        """Agents that are quiet, have a stopped worker, or are slow to answer a call."""
+        stopped = self._stopped
+        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
+        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
+        suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
+        suspects |= {key for key, since in self._called.items() if watchdog.now() > since + QUIET}
+        return suspects & {agent.key for agent in self.agents}
 
     def advance(self) -> list[Failed]:
         """Called whenever anything has been heard, and often while an agent `is_starting`. Gives
@@ -411,7 +415,9 @@ class Successions:
         """Adopt an orphan, or report it lost. It is sent all that it may have missed, and gives
         its latest answers again."""
         if self._is_closed or agent.key in self._retired:
-            return None if isinstance(channel, Exception) else channel.close()
+            if not isinstance(channel, Exception):
+                channel.close()
+            return None
         del self._called[agent.key]
         if isinstance(channel, Exception):
             reason = f"{describe(agent)}, below a lost one, could not be reached: {channel}"
