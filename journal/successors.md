@@ -39,7 +39,7 @@ A dry run of the real job sends 1.95 GB a rank on 16x32, and 1.71 on 4x4. After 
 These were found by reading. On 80 stand-ins an agent with 32 below it was then stopped halfway, and on 72 a leaf in the save. Each successor had caught up within a second of the deadline, with the same bits.
 
 - **An agent with others below it had no successor,** which is 15 of 512. The driver now calls its children, who wait 8 s for that. Each is sent the unfinished batches again, and gives its latest answers again,
-  and both ends pass over what they have had. If one of those children is lost too, everyone restarts.
+  and both ends pass over what they have had. If one of those children is lost too, it [now gets a successor as well](failover-simulator.md).
 - **One slow disk ended everyone's logs.** Now one rank in 64 may lose its log, and only its own peers go without successors. Such a successor learns that late, after its load.
 - **A successor called its peers one by one,** and a first packet can take seconds. It now calls all those of a transfer together. The gain was not measured.
 - **A suspect that found no spare was not tried again** until the deadline, though a false alarm had freed one.
