@@ -5,7 +5,8 @@ import re
 from tests.support.collecting import ROOT, cases_in
 
 ENTRIES = {path.name: path.read_text() for path in (ROOT / "journal/bugs").glob("*.md")}
-UNFIXED = {name for name, text in ENTRIES.items() if "State: fixed." not in text}
+CLOSED = re.compile(r"State: (fixed|a limit, and not a bug of ours)\.")
+UNFIXED = {name for name, text in ENTRIES.items() if not CLOSED.search(text)}
 FAILING = {
     case.name
     for path in (ROOT / "tests").rglob("cases_*.py")

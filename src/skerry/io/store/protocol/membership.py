@@ -104,6 +104,9 @@ class View(NamedTuple):
         is_odd = len(first) == MOST_MEMBERS - 1 and turns[first[-1]] < turns[last]
         return first if is_odd and _SPARED < turns[last] <= _SPARED + 2 else [*first, last]
 
+    def without(self, disks: Container[str]) -> "View":
+        return View(self.roster, {x: seat for x, seat in self.seats.items() if x not in disks})
+
     def can_vote(self, disk: str) -> bool:
         seat = self.seats[disk]
         return Roster.of(seat["roster"]) == self.roster and seat["caught_up"] and not seat["next"]
@@ -215,10 +218,9 @@ def change(
     """
     old, present = view.roster, sorted(view.seats)
     succession.check_seats(old, view.seats, dead)  # An emptied disk must not get old records.
-    if behind := (yield from _catch_up(view)):
-        rest = {disk: seat for disk, seat in view.seats.items() if disk not in behind}
-        if not salvage_at and View(old, rest).is_ready(members):
-            return  # Another epoch would make each save that waits for a refill begin one more.
+    behind = yield from _catch_up(view)
+    if behind and not salvage_at and view.without(behind).is_ready(members):
+        return  # Another epoch would make each save that waits for a refill begin one more.
     voters = [member for member in old.members if member not in dead] if old.epoch else present
     quorum = old._replace(members=voters)
     to_write, to_read = (quorum.to_write, quorum.to_read) if old.epoch else (len(voters), 0)
