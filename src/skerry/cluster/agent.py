@@ -298,7 +298,7 @@ class Agent:
         ]
         for monitor in self._cancelled:
             if 0 < monitor.board[Slot.ALONE] <= monitor.board[Slot.CANCELLED]:
-                os.kill(monitor.pid, interrupts.SIGNAL)
+                interrupts.send(monitor.pid)
         return _NUDGE if self._cancelled else TICK
 
     def _from_below(self, child: Child) -> None:

@@ -43,6 +43,7 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
+from skerry.shipping.checks.files import watcher
 from skerry.shipping.snapshots import Snapshot
 from skerry.system.linux import (
     Semaphore,
@@ -157,10 +158,11 @@ def _serve(
                     standby = Standby(worker, worker.transport, settings.generation, aside, report)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
+                shows_files = int(watcher.prepare())
                 if message.setup:
                     _run_setup(message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
-                room = free // len(settings.ranks), mappable, cap_on_data()
+                room = free // len(settings.ranks), mappable, cap_on_data(), shows_files
                 channel.send(frame(Done(message.number, {rank: values.encode(room)})))
             elif isinstance(message, Promote | Handover) and standby:
                 standby.hear(message)

@@ -120,11 +120,12 @@ class Session:
                 self._thread.start()
             try:
                 rooms = self.wait().values()
-                if not all(isinstance(x, tuple) and [*map(type, x)] == [int] * 3 for x in rooms):
+                if not all(isinstance(x, tuple) and [*map(type, x)] == [int] * 4 for x in rooms):
                     raise MeshError("a worker's first reply made no sense")
                 self.disk_per_worker: int = min((x[0] for x in rooms), default=0)  # to spill to
                 self.mappable_per_worker: int = min((x[1] for x in rooms), default=0)
                 self.cap_per_worker: int = min((x[2] for x in rooms), default=sys.maxsize)
+                self.shows_files = all(x[3] for x in rooms)  # that a user's function opens
             except MeshError as error:
                 raise misuse(*error.args) if self.lasting else FalseStart(*error.args) from None
         except BaseException:
