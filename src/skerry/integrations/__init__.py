@@ -10,7 +10,6 @@ from skerry.api.array import is_called_by
 from skerry.driver import dry_run, mesh
 from skerry.integrations.patching import Switch
 from skerry.io.formats.reading import sliced
-from skerry.shipping.checks import opened_files
 from skerry.shipping.pickling import pickler
 
 # These patches make xarray's indexing and writing right for our arrays, which is no gain that was

@@ -10,15 +10,12 @@ import contextlib
 import errno
 import os
 from collections.abc import Iterator
-from contextvars import ContextVar
 from stat import S_ISREG
 from typing import BinaryIO
 
 from skerry.system.linux import is_local
 
 _MOST_LINKS = 40  # The kernel follows no more in one path.
-# What is opened meanwhile is only being asked about, and is no input of a user's function.
-is_looking = ContextVar("is_looking", default=False)
 
 
 def revalidate(path: str | os.PathLike[str], done: set[str] | None = None) -> None:
@@ -27,11 +24,7 @@ def revalidate(path: str | os.PathLike[str], done: set[str] | None = None) -> No
     The folders in `done` are passed over, and the others are added to it. That is for a caller
     who needs many paths to be only as new as they were when it made the set.
     """
-    token = is_looking.set(True)
-    try:
-        _revalidate(os.fspath(path), set() if done is None else done, set())
-    finally:
-        is_looking.reset(token)
+    _revalidate(os.fspath(path), set() if done is None else done, set())
 
 
 def _revalidate(path: str, done: set[str], links: set[str]) -> None:

@@ -20,6 +20,7 @@ from skerry.system.watchdog import Ticker
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
+on_start: list[Callable[[int], None]] = []  # Each is told the kernel's number for a new thread.
 
 
 def current_frames() -> dict[int, FrameType]:
@@ -39,10 +40,18 @@ def in_background(function: Callable[..., object], *arguments: Any) -> threading
         raise RuntimeError("no thread can be started while Python is ending")
     name = f"skerry {getattr(function, '__qualname__', 'call')}"
     run = contextvars.Context().run  # It is no part of any dry run in which it is started.
-    thread = threading.Thread(target=run, args=(function, *arguments), name=name, daemon=True)
+    thread = threading.Thread(
+        target=run, args=(_announced, function, *arguments), name=name, daemon=True
+    )
     with held_back():  # It waits on an `Event`, whose lock a signal could leave held.
         thread.start()
     return thread
+
+
+def _announced(function: Callable[..., object], *arguments: Any) -> None:
+    for tell in on_start:
+        tell(threading.get_native_id())
+    function(*arguments)
 
 
 def attended(call: Callable[[], _T], look: Callable[[], object]) -> _T:
