@@ -275,6 +275,29 @@ def test_a_bad_declaration_raises_as_the_mesh_opens(sea, given, error, words):
         sk.Mesh(1, **given)
 
 
+def test_a_running_mesh_can_declare_and_new_workers_keep_to_that(sea):
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.map_blocks(lambda a: a + 1, sk.zeros(6), dtype=float).persist()
+        with pytest.raises(sk.PlanError, match=r'add_imports\("sea"\)'):
+            sk.map_blocks(sea.scale, x)
+        with pytest.raises(sk.PlanError, match=r"ZeroDivisionError.*nothing has been declared"):
+            mesh.add_imports("sea", setup=lambda: 1 / 0)
+        with pytest.raises(sk.PlanError, match="has not been declared"):
+            sk.map_blocks(sea.scale, x)
+        mesh.add_imports("sea", setup=configure)
+        assert (y := sk.map_blocks(sea.scale, x)).sum() == 12
+        assert sk.map_blocks(sea.scale, y).sum() == 24  # `configure` has run only once.
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert y.sum() == 12 and mesh.recoveries == 1
+        assert sk.local_map(lambda _, a: sea.scale(a), y, placements=y.placements).sum() == 24
+
+
+@pytest.mark.parametrize("name", [["sea"], "__main__", "a b"])
+def test_a_running_mesh_refuses_a_bad_name(name):
+    with sk.Mesh(1, dry_run=True) as mesh, pytest.raises((TypeError, ValueError), match="imports"):
+        mesh.add_imports(name)
+
+
 def test_the_command_line_can_declare(sea, tmp_path):
     lines = "import sea, skerry as sk\nprint(float(sk.map_blocks(sea.scale, sk.ones(3)).sum()))"
     (script := tmp_path / "job.py").write_text(lines)

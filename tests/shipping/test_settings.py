@@ -105,6 +105,8 @@ UNITS = [
     ),
     ("xclim", "held = p.core.units.units", "held.Quantity(1, 'm s-1').to('km/h').m"),
     ("climpred", "p.set_options(seasonality='season')", "p.options.OPTIONS['seasonality']"),
+    ("xsdba", "p.set_options(extra_output=True)", "p.options.OPTIONS['extra_output']"),
+    ("cartopy", "p.config['data_dir'] = '/maps'", "str(p.config['data_dir'])"),
 ]
 SCRIPT = """
 import importlib, json, sys, zlib, skerry as sk

@@ -11,22 +11,24 @@ from skerry.shipping.pickling.owners import attributes_of, package_of
 # change a result.
 TESTED = frozenset(
     """
-    cf_xarray cftime climpred dask datashader distributed flox fsspec gcm_filters gsw h5netcdf h5py
-    icechunk joblib matplotlib metpy netCDF4 numba numbagg numcodecs numpy obstore pandas pint
-    pint_xarray pyproj scipy skerry skimage sklearn sparse statsmodels xarray xarray_regrid xclim
-    xeofs xgcm xrft xskillscore zarr
+    cartopy cf_xarray cftime climpred dask datashader distributed flox fsspec gcm_filters gsw
+    h5netcdf h5py icechunk joblib matplotlib metpy netCDF4 numba numbagg numcodecs numpy obstore
+    pandas pint pint_xarray pyproj scipy shapely skerry skimage sklearn sparse statsmodels utide
+    uxarray xarray xarray_regrid xclim xeofs xgcm xrft xsdba xskillscore zarr
     """.split()  # noqa: SIM905
 )
 # The tested packages require these. A test compares the list with their metadata.
 _REQUIRED = """
-    PIL _cffi_backend _yaml boltons certifi cffi charset_normalizer click cloudpickle colorcet
-    contourpy cryptography cycler dateutil docstring_parser donfig filelock flexcache flexparser
-    fontTools formulaic google_crc32c idna imageio importlib_metadata interface_meta jinja2
-    kiwisolver lazy_importer lazy_loader llvmlite locket markupsafe mpl_toolkits msgpack msgspec
-    multipledispatch narwhals networkx numpy_groupies packaging param partd patsy platformdirs pooch
-    properscoring psutil pyarrow pycparser pyct pylab pyparsing pytz requests six sortedcontainers
-    tblib threadpoolctl tifffile tlz toolz tornado tqdm traitlets typing_extensions tzdata urllib3
-    wrapt xhistogram yamale yaml zict zipp
+    PIL _cffi_backend _polars_runtime_32 _yaml annotated_doc annotated_types antimeridian boltons
+    certifi cffi charset_normalizer click cloudpickle colorcet contourpy cryptography cycler
+    dateutil docstring_parser donfig filelock flexcache flexparser fontTools formulaic google_crc32c
+    idna imageio importlib_metadata interface_meta jinja2 jsonpickle kiwisolver lazy_importer
+    lazy_loader llvmlite locket markdown_it markupsafe mdurl mpl_toolkits msgpack msgspec
+    multipledispatch narwhals networkx numpy_groupies packaging param partd patsy platformdirs
+    polars pooch properscoring psutil pyarrow pycparser pyct pydantic pydantic_core pygments pylab
+    pyparsing pytz requests rich shapefile shellingham six sortedcontainers tblib threadpoolctl
+    tifffile tlz toolz tornado tqdm traitlets typer typing_extensions typing_inspection tzdata
+    urllib3 wrapt xhistogram yamale yaml zict zipp
     """.split()  # noqa: SIM905
 # These run the user's code, and may put their own names in it, as pytest does in an `assert`.
 _RUNNERS = "IPython", "_pytest", "mpi4py", "pytest", "ray"
@@ -44,6 +46,7 @@ class Declared(NamedTuple):
     """The modules in a mesh's `imports=`. Each declares the whole of its package."""
 
     modules: tuple[str, ...] = ()
+    setups: tuple[bytes, ...] = ()  # the snapshots of those that `add_imports` has been given
 
     @classmethod
     def of(cls, imports: Iterable[str]) -> Self:
@@ -69,8 +72,9 @@ class Declared(NamedTuple):
     def advice(self, packages: Iterable[str]) -> str:
         names = ", ".join(f'"{x}"' for x in dict.fromkeys([*self.modules, *packages]))
         return (
-            f"Open the mesh as sk.Mesh(..., imports=[{names}]), and each worker will import that "
-            f"afresh. If the script changes its state, also pass a function that does so as setup="
+            f"Open the mesh as sk.Mesh(..., imports=[{names}]), or call mesh.add_imports({names}), "
+            f"and each worker will import that afresh. If the script changes its state, also pass "
+            f"a function that does so as setup="
         )
 
     def refusal(self, module: str) -> str:

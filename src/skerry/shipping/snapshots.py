@@ -13,7 +13,7 @@ import sys
 import threading
 import warnings
 from collections import ChainMap
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -92,6 +92,8 @@ class Snapshot:
         file = io.BytesIO(blob)
         imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
+        if skerry.booting.is_worker:
+            run_setups(imports.declared.setups)
         self._surroundings = opening.surroundings
         self._by_value, self._declared = imports.by_value, imports.declared
         self._options: dict[str, Options] = {}
@@ -202,6 +204,18 @@ class Snapshot:
         names = [name for name in self._by_value if name in sys.modules]
         self._modules |= {name: sys.modules.pop(name) for name in names}
         sys.modules.update(hidden)
+
+
+_setups_run: set[tuple[int, bytes]] = set()
+
+
+def run_setups(setups: Sequence[bytes]) -> None:
+    """Run those that this worker has not. They go with every function, so new workers get them."""
+    for key in enumerate(setups):
+        if key not in _setups_run:
+            with (snapshot := Snapshot(key[1])).entered():
+                snapshot.function()
+            _setups_run.add(key)
 
 
 class _Copy(Snapshot):

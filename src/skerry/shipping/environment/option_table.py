@@ -32,6 +32,7 @@ HOLDERS = (
     *("pint:application_registry", "cf_xarray.units:units", "xclim.core.units:units"),
     *("climpred.options:OPTIONS", "pandas:options", "statsmodels.formula:options"),
     *("netCDF4:default_fillvals", "os:environ", "os:environb", "posix:environ"),
+    *("xsdba.options:OPTIONS", "cartopy:config"),
 )
 UNSET = object()
 _libc = ctypes.CDLL(None)
@@ -49,6 +50,7 @@ _OF_THE_CLUSTER = {
     ("dataframe", "shuffle", "method"),
 }
 _WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
+_CARTOPYS = "data_dir", "pre_existing_data_dir", "downloaders"  # The rest describe a machine.
 _CYCLE = "axes.prop_cycle"
 Options = dict[Any, Any]
 
@@ -393,6 +395,8 @@ TABLE = {
         ),
         methods=_registry(lambda x: x.core.options.MISSING_METHODS),
     ),
+    "xsdba.options": _entries(lambda x: x.OPTIONS),
+    "cartopy": _entries(lambda x: x.config, is_sent=lambda _, key, x: key in _CARTOPYS),
     "joblib.parallel": _together(
         config=_Access(_joblibs, _set_joblibs, lambda x: x.default_parallel_config),
         default=_attributes(lambda x: x, "DEFAULT_BACKEND"),

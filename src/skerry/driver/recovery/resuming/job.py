@@ -95,6 +95,10 @@ class Job:
                 eager.append(node)
         return eager
 
+    def note_preparation(self) -> None:
+        """From now on the workers' packages may have been changed in any way."""
+        self._is_prepared = True
+
     def note_upload(self, node: Node, data: np.ndarray) -> None:
         hashed = hashlib.sha256()
         for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
