@@ -26,7 +26,9 @@ _until_cut_short = contextlib.ExitStack()
 
 
 def gated(x, folder, stubborn=False):
-    """`x + 1`, whose first block is not done while `folder` has no file named "open"."""
+    """`x + 1`, whose first block is not done while `folder` has nothing named "open".
+
+    That is a pipe, since a new file would be an input that has changed since the call."""
 
     def function(block):
         if block[0, 0] == 0:
@@ -92,7 +94,7 @@ def test_an_endless_function_is_left_and_its_array_is_computed_when_needed(tmp_p
         assert (good.to_numpy() == DATA).all() and mesh.workers == workers
         assert mesh.stats().held_bytes == DATA.nbytes // 4
         assert not (tmp_path / "reached").exists()
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert (bad.to_numpy() == (DATA.T * 2 + DATA * 2 + 2) * 3).all()
         assert len(list(tmp_path.glob("run-*"))) == 1
 
@@ -114,7 +116,7 @@ def test_an_array_that_was_written_over_comes_back_from_where_it_began(tmp_path,
         with cut_short(tmp_path):
             mesh.wait()
         mesh.wait()  # or the function might see the gate open before it has been interrupted
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert float(x[-1, -1]) == DATA[-1, -1] * 2 + 6
         assert (x.to_numpy() == DATA * 2 + 6).all()
 
@@ -134,7 +136,7 @@ def test_it_is_right_with_no_copy_and_raises_if_its_copy_is_damaged(tmp_path, mo
         with cut_short(tmp_path):
             float(lost.sum())
         mesh.wait()
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         later = lost + 1
         assert (kept.to_numpy() == DATA + 2).all()
         for k, x in enumerate((lost, later), 1):
@@ -155,7 +157,7 @@ def test_an_operand_is_kept_if_its_last_use_never_began(tmp_path, monkeypatch):
         with cut_short(tmp_path):
             mesh.wait()
         mesh.wait()  # or the function might see the gate open before it has been interrupted
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert (x.to_numpy() == DATA * (DATA.max() + 1)).all()
 
 
@@ -168,7 +170,7 @@ def test_workers_that_will_not_stop_are_replaced(tmp_path, monkeypatch):
             float(bad.sum())
         assert (good.to_numpy() == DATA * 2).all()
         assert not any(os.path.exists(f"/proc/{own.pid}") for own in workers)
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert (bad.to_numpy() == DATA * 2 + 1).all()
 
 
@@ -182,7 +184,7 @@ def test_workers_are_not_replaced_at_the_cost_of_a_finished_array(tmp_path, monk
             float(bad.sum())
         with pytest.raises(sk.MeshError, match=r"not yet left(.|\n)*only_copy = sk\.asarray"):
             only_copy.to_numpy()
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         for _ in range(600):
             with contextlib.suppress(sk.MeshError):
                 assert (only_copy.to_numpy() == DATA).all()
@@ -203,7 +205,7 @@ def test_a_cancelled_save_commits_nothing_and_a_file_gets_no_blanks(tmp_path):
         with cut_short(tmp_path, mesh):
             sk.to_zarr(new, tmp_path / "z")
         assert not any(path.is_file() for path in tmp_path.glob("z/**/*"))
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         sk.save({"a": x + 7, "b": new}, "both")
         assert (sk.load("both")["b"].to_numpy() == DATA + DATA.T + 2).all()
 

@@ -148,7 +148,7 @@ def test_a_cancellation_waits_for_the_end_of_a_bare_try_and_no_longer(tmp_path, 
         y = sk.apply_gufunc(lambda x: fit(x, tmp_path, caught), "(i)->(i)", x, **how)
         with cut_short(tmp_path, mesh):
             float(y.sum())
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert float(y.sum()) == 2000
         assert mesh.workers == workers and os.path.getmtime(caught) > 0
 
@@ -170,7 +170,7 @@ def test_a_worker_whose_function_swallowed_a_cancellation_all_the_same_runs_no_m
         y = sk.apply_gufunc(scale, "(i)->(i)", x, output_dtypes=float)
         with cut_short(tmp_path, mesh):
             float(y.sum())
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         with pytest.raises(RuntimeError, match="scale caught the cancellation"):
             float(y.sum())
         assert float(x.sum()) == 4

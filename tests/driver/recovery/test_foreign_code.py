@@ -169,7 +169,7 @@ def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(
         y = sk.apply_gufunc(model, "(i)->(i)", sk.ones((2, 2)), output_dtypes=float)
         with cut_short(tmp_path, mesh):
             float(y.sum())
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         with pytest.raises(RuntimeError, match="caught the cancellation"):
             float(y.sum())
 

@@ -136,14 +136,16 @@ def test_an_array_that_carries_an_oserror_does_not_keep_a_mesh_from_giving_way()
 
 def test_an_array_whose_error_does_not_come_again_costs_no_other_its_values(tmp_path):
     def regrid(rows):
+        os.stat(tmp_path / "ready")  # It is a pipe, as a new file would have the function refused.
         return rows * np.load(tmp_path / "weights.npy")
 
+    np.save(tmp_path / "weights.npy", 2.0)
     with sk.Mesh((2,)) as mesh:
         good = sk.arange(10.0)
         bad = sk.apply_gufunc(regrid, "()->()", good, output_dtypes=float)
         with pytest.raises(FileNotFoundError):
             bad.to_numpy()
-        np.save(tmp_path / "weights.npy", 2.0)
+        os.mkfifo(tmp_path / "ready")
         assert mesh.release()
         assert float(good.sum()) == 45 and float(bad.sum()) == 90
         np.save(tmp_path / "weights.npy", 3.0)  # Now that it has been read, it may not change.

@@ -1,5 +1,7 @@
 """An array that has no other copy stays on the workers for as long as it is needed, and no more."""
 
+import os
+
 import numpy as np
 import psutil
 import pytest
@@ -58,7 +60,7 @@ def test_ctrl_c_does_not_lose_it(storeless, tmp_path, name):
         for _ in range(2):
             with cut_short(tmp_path):
                 float(x.sum())
-        (tmp_path / "open").touch()
+        os.mkfifo(tmp_path / "open")
         assert np.array_equal(x.to_numpy(), DATA + 1)
 
 
