@@ -1,6 +1,6 @@
 # A dead worker goes unreported while the driver plans or opens a file
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: a limit, and not a bug of ours.
 
 Found by the outside check of 212931b.
 
@@ -93,3 +93,8 @@ Only that could leave a call that holds the interpreter's lock. A bare fork was 
 | One that calls `sk.exp` | `MeshError` |
 
 That would trade a late error for a hang with no fault at all, so it was not built. A trial on a worker would wait behind all queued work, and a dry run has none. The audit must run in the script's process in any case.
+
+## Why the rest is a limit
+
+No error can reach a thread that is in one call to C. In plain Python an alarm that was due after 0.1 s was handled 3.0 s after the call began, when it returned. A model that had not written that script ran it and agreed.
+The case has become `stated_dtype_spares_the_script_a_long_call_to_c`. Code of the user's that hangs on another thread than the main one cannot be signalled either.

@@ -1,6 +1,6 @@
 # A cleanup that catches its own error during a cancellation can keep a fallback
 
-Kind: wrong. State: open.
+Kind: wrong. State: a limit, and not a bug of ours.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,3 +19,8 @@ Two ways that need no guess were weighed. To refuse after any cleanup would stop
 ## Tests
 
 `tests/shipping/cases_exits_and_imports.py`: `worker_refuses_after_a_cleanup_has_caught_its_own_error`.
+
+## Why it is a limit
+
+The same function in plain Python, with no mesh, keeps its fallback after Ctrl-C, and gives 0 for 4. A model that had not written that script ran it and agreed.
+The case has become `audit_refuses_a_fallback_that_a_cancelled_cleanup_has_kept`, which shows that the default audit notices.

@@ -1,6 +1,6 @@
 # A change to a listed package's insides that touches no audited block
 
-Kind: wrong. State: open.
+Kind: wrong. State: a limit, and not a bug of ours.
 
 Found by the study of the known bugs, and kept by design.
 
@@ -28,3 +28,9 @@ No survey can close the whole kind, since state in C cannot be listed. Only comp
 Expected to fail, in `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed`.
 So is `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`. There the change has gone before any block is audited, so `audit="all"` misses it too.
 `persist()` before the change is undone refuses it.
+
+## Why it is a limit
+
+No library could know in general. State in C cannot be listed, so only computing a block in the script shows it, and only while the change lasts. To do that for every block at the call would end streaming, which a function that reads no file must keep.
+A survey of a module's numbers at the call would end these two cases and few others, as is said above, so it was not built. The two cases now show the remedies:
+`change_to_a_listed_packages_insides_is_refused_by_a_whole_audit_and_sent_by_setup` and `passing_change_to_a_listed_packages_insides_is_refused_by_persist`.

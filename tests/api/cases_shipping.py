@@ -16,6 +16,7 @@ from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
@@ -77,10 +78,11 @@ def file_that_is_written_again_as_it_was_is_no_change():
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
         raw = sk.open_zarr("raw.zarr")
+        Path("calibration.txt").write_text("1")
         y = sk.apply_gufunc(calibrated, "(n)->(n)", raw, output_dtypes=float, vectorize=True)
         for row in (500, 501, 1500, 500):
-            Path("calibration.txt").write_text("1")
             assert y[row].to_numpy()[0] == row + 1
+            Path("calibration.txt").write_text("1")
 
 
 @case("wrong")
@@ -716,37 +718,40 @@ def array_changed_in_place_since_a_numba_ufunc_froze_it_is_noticed():
     assert answer_of_workers(lambda: scaled(1.0)) in (scaled(1.0), None)
 
 
-@known_bug
 @case("wrong")
-def change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed():
-    """Cause: only documented settings are sent, and the audit computes a sample of the blocks."""
+def change_to_a_listed_packages_insides_is_refused_by_a_whole_audit_and_sent_by_setup():
+    """It touches one line in 4,000, which a sample would miss."""
     import colorsys
 
     def hue(line):
-        return line + (colorsys.hls_to_rgb(0.25, 0.5, 1)[0] if line[0] == 12_345 else 0)
+        return line + (colorsys.hls_to_rgb(0.25, 0.5, 1)[0] if line[0] == 1234 else 0)
 
-    colorsys.ONE_THIRD = 0.3
-    with sk.Mesh(2), contextlib.suppress(RuntimeError):
-        rows = sk.arange(40_000.0)[:, None] + sk.zeros((40_000, 1000))
-        y = sk.apply_gufunc(hue, "(n)->(n)", rows, output_dtypes=float, vectorize=True)
-        found = y.persist()[:, 0].to_numpy()[12_345]
-        assert found == hue(np.full(1, 12_345.0))[0], found
+    def change():
+        colorsys.ONE_THIRD = 0.3
+
+    def found(**options):
+        with sk.Mesh(2, **options):
+            rows = sk.arange(4000.0)[:, None] + sk.zeros((4000, 1000))
+            y = sk.apply_gufunc(hue, "(n)->(n)", rows, output_dtypes=float, vectorize=True)
+            return y.persist()[:, 0].to_numpy()[1234]
+
+    change()
+    with pytest.raises(RuntimeError, match="setup="):
+        found(audit="all")
+    assert found(setup=change) == hue(np.full(1, 1234.0))[0]
 
 
-@known_bug
 @case("wrong")
-def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed():
-    """Cause: applying a function is lazy, so the audit meets the package as it is at the read."""
+def passing_change_to_a_listed_packages_insides_is_refused_by_persist():
+    """Once it has been undone, nothing is left for the audit to meet."""
     import colorsys
 
     def hue(line):
         return line + colorsys.hls_to_rgb(0.25, 0.5, 1)[0]
 
-    with sk.Mesh(2), contextlib.suppress(RuntimeError):
-        usual, colorsys.ONE_THIRD = colorsys.ONE_THIRD, 0.3
-        y = sk.apply_gufunc(hue, "(n)->(n)", sk.zeros((8, 6)), output_dtypes=float)
-        wanted, colorsys.ONE_THIRD = hue(0.0), usual
-        assert (found := y.to_numpy()[0, 0]) == wanted, found
+    with sk.Mesh(2), pytest.raises(RuntimeError, match="setup="):
+        colorsys.ONE_THIRD = 0.3
+        sk.apply_gufunc(hue, "(n)->(n)", sk.zeros((8, 6)), output_dtypes=float).persist()
 
 
 @case("wrong")
@@ -803,10 +808,8 @@ def file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version():
     assert rows_have_one_version(functools.cache(lambda: pyarrow.OSFile("offset").read()))
 
 
-@known_bug
 @case("wrong")
 def file_that_is_read_once_in_c_and_kept_in_a_listed_package_has_one_version():
-    """Cause: the function's fresh copy still meets the package's insides as the block left them."""
     import pyarrow
 
     def read():

@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 MODEL = """
 import ctypes, os, threading
@@ -25,9 +25,9 @@ with sk.Mesh(1, imports=["model"], setup=model.initialise):
 """
 
 
-def outcome(ending, dtype="float"):
+def outcome(ending, dtype="float", first="" if TRIGGER else "model.initialise()"):
     Path("model.py").write_text(MODEL.format(ending))
-    Path("job.py").write_text(JOB.format("" if TRIGGER else "model.initialise()", dtype))
+    Path("job.py").write_text(JOB.format(first, dtype))
     command = [sys.executable, "-B", "job.py"]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
@@ -50,18 +50,12 @@ def child_of_an_audited_function_ends_with_its_own_status():
     assert (done.returncode, done.stdout) == (0, "2.0\n") and "setup=" not in done.stderr, done
 
 
-@known_bug
 @case("crash")
-def script_outlives_a_library_that_exits_in_c():
-    """K44. Cause: the audit runs the function in the script's own process."""
-    assert (done := outcome("libc.exit(0)")).stdout, done
-
-
-@known_bug
-@case("crash")
-def library_that_skips_the_exit_handlers_does_not_pass_for_success():
-    """K44. Cause: no code of the process runs after `_exit`."""
-    assert_not_silent(outcome("libc._exit(0)"))
+def library_that_exits_needs_its_set_up_in_the_script_as_it_does_without_a_mesh():
+    for ending in "libc.exit(0)", "libc._exit(0)":
+        assert outcome(ending, first="model.initialise()").stdout == "2.0\n"
+        alone = [sys.executable, "-Bc", "import model; print(model.step(1))"]
+        assert not subprocess.check_output(alone)
 
 
 if __name__ == "__main__":

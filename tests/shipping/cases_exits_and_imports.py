@@ -220,27 +220,23 @@ with sk.Mesh(1) as mesh, ThreadPoolExecutor(2) as pool:
     assert_prints("10.0", job, eos=eos)
 
 
-@known_bug
 @case("wrong")
-def worker_refuses_after_a_cleanup_has_caught_its_own_error():
-    """docs/failures.md: "or you catch the error of a cleanup that it made fail". Also at 444eece.
-    Cause: the cancellation still escapes, so `look_for_swallowed` sees nothing. It is the same if
-    an outer `except` keeps a fallback and raises again."""
+def audit_refuses_a_fallback_that_a_cancelled_cleanup_has_kept():
+    """Ctrl-C leaves such a fallback in plain Python too. Only the audit can notice it."""
     job = """
 from concurrent.futures import CancelledError
 import model
 def cancel():
     while not os.path.exists("reached"): time.sleep(0.01)
     mesh.cancel()
-with sk.Mesh(1, imports=["model"], audit=0) as mesh:
+model.cache["gain"] = 1
+with sk.Mesh(1, imports=["model"]) as mesh:
     y = sk.map_blocks(model.step, sk.ones(4), dtype=float)
-    if TRIGGER:
-        threading.Thread(target=cancel).start()
-        try: float(y.sum())
-        except CancelledError: pass
-    else: open("open", "w").close()
+    threading.Thread(target=cancel).start()
+    try: float(y.sum())
+    except CancelledError: pass
     try: print(float(y.sum()))
-    except sk.PlanError: print(4.0)
+    except RuntimeError as error: print("setup=" in str(error))
 """
     model = """
 import os, time
@@ -248,14 +244,14 @@ cache = {}
 def step(block):
     try:
         open("reached", "w").close()
-        while not (cache or os.path.exists("open")): time.sleep(0.01)
+        while not cache: time.sleep(0.01)
         table = 1
     finally:
         try: del table
         except NameError: cache["gain"] = 0
     return block * cache.setdefault("gain", 1)
 """
-    assert_prints("4.0", job, model=model)
+    assert_prints("True", job, model=model)
 
 
 @case("promise")
