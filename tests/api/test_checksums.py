@@ -46,8 +46,10 @@ def test_a_function_may_add_to_a_cache_that_workers_share(tmp_path, monkeypatch,
         y = applied(noted)
         for row in (500, 501, 1500, 500):
             assert y[row].to_numpy()[0] == row + 1
-            with open("seen", "a") as file:
-                file.write("<another worker>")
+        with open("seen", "a") as file:
+            file.write("<another program>")
+        with pytest.raises(RuntimeError, match="seen, which has changed"):
+            y[500].to_numpy()
 
 
 def test_numba_may_add_to_its_cache(tmp_path, monkeypatch):
@@ -202,13 +204,12 @@ def plus_file(path, where=None):
     return lambda a: a + float(path.read_text()) * (where is None or a == where)
 
 
-def test_a_function_reads_its_file_when_it_runs_and_persist_fixes_the_result(tmp_path, monkeypatch):
+def test_a_function_is_held_to_its_file_and_persist_fixes_the_result(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(2):
         function = plus_file(path := tmp_path / "offset")
         y = applied(function)
-        path.write_text("2")
-        assert y[5, 0] == 7
+        assert y[5, 0] == 6
         path.write_text("3")
         with pytest.raises(RuntimeError, match=CHANGED):
             y[1500].to_numpy()  # It shares no element and no worker with the first read.
@@ -280,12 +281,7 @@ def test_a_function_may_read_what_its_own_program_has_written(tmp_path, monkeypa
     monkeypatch.chdir(tmp_path)
     with sk.Mesh(1):
         y = applied(modelled)
-        assert y[5, 0] == y[5, 1] == 10
-        with pytest.raises(RuntimeError, match="through another program"):
-            y[1500, 0].item()
-        os.rename("raw.zarr", "old")
-        y = applied(modelled)[::5].persist()
-        assert [y[k // 5, 0].item() for k in (5, 1500, 10)] == [10, 3000, 20]
+        assert [y[k, 0].item() for k in (5, 1500, 10, 5)] == [10, 3000, 20, 10]
 
 
 def test_a_change_is_noticed_though_the_first_read_met_only_land(tmp_path, monkeypatch):

@@ -1,14 +1,12 @@
 """The ways in which a function may read a file that changes between two reads of its result."""
 
 import contextlib
-import ctypes
 import os
 import socket
 import socketserver
 import sqlite3
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,7 +15,6 @@ import pyarrow
 import pytest
 
 import skerry as sk
-from skerry.shipping.checks.opened_files import Opener, in_two_versions
 
 
 def ways():
@@ -99,8 +96,6 @@ def applied(function, rows):
 def test_a_change_is_noticed(rows, tmp_path, way):
     (write, read), path = ways()[way], tmp_path / "offset"
     write(path, 1)
-    warm = applied(lambda: pyarrow.OSFile and ThreadPoolExecutor and 0, rows)
-    assert warm[777, 0] == 777  # An import reads files, which would have any block traced.
     y = applied(lambda: read(path), rows)
     assert y[777, 0] == y[777, 1]
     write(path, 2)
@@ -108,9 +103,7 @@ def test_a_change_is_noticed(rows, tmp_path, way):
         y[1777].to_numpy()
 
 
-def test_a_database_that_the_function_writes_to_may_be_shared_by_reads_of_the_same_rows(
-    rows, tmp_path
-):
+def test_a_function_may_write_to_a_database(rows, tmp_path):
     def log():
         with contextlib.closing(sqlite3.connect(tmp_path / "log")) as database, database:
             database.execute("create table if not exists t(pid)")
@@ -118,24 +111,17 @@ def test_a_database_that_the_function_writes_to_may_be_shared_by_reads_of_the_sa
         return 1
 
     y = applied(log, rows)
-    for _ in range(2):
-        assert y[777, 0] == 777 + log()
-    with pytest.raises(RuntimeError, match="while it changes files"):
-        y[1777].to_numpy()
+    for row in 777, 1777, 777:
+        assert y[row, 0] == row + 1
+    del y  # or it would share the next pass over the file, and each call change the other's input
     y = applied(log, rows).persist()
     for row in 777, 1777, 777:
         assert y[row, 0] == row + log()
 
 
-@pytest.fixture(params=["program", "server", "worker's own"])
-def unversioned(request, tmp_path):
+@pytest.fixture
+def unversioned():
     """A function that gives 1, from where the script can find no version."""
-    (path := tmp_path / "one").write_text("1")
-
-    def own():
-        os.dup2(descriptor := os.open(path, os.O_RDONLY), 999)
-        os.close(descriptor)
-        return int(Path("/dev/fd/999").read_text())
 
     def ask():
         with socket.create_connection(address) as link:
@@ -144,8 +130,7 @@ def unversioned(request, tmp_path):
     with socketserver.TCPServer(("127.0.0.1", 0), lambda link, *_: link.send(b"1")) as server:
         address = server.server_address
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        ways = {"server": ask, "worker's own": own}
-        yield ways.get(request.param, lambda: int(subprocess.check_output(["cat", path])))
+        yield ask
         server.shutdown()
 
 
@@ -180,12 +165,15 @@ def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
     assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
 
 
-def test_other_entries_may_come_into_a_folder_that_a_function_searches(rows, tmp_path):
+def test_no_entry_may_come_into_a_folder_that_a_function_searches(rows, tmp_path):
+    """Nothing tells which of the names it has used."""
     (tmp_path / "one.txt").write_text("1")
-    y = applied(lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows)
-    for row in 777, 1777:
-        assert y[row, 0] == row + 1
-        (tmp_path / f"{row}.out").touch()
+    kept = applied(search := lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows).persist()
+    y = applied(search, rows)
+    (tmp_path / "out").touch()
+    assert kept[1777, 0] == 1778
+    with pytest.raises(RuntimeError, match="which has changed"):
+        y[1777].to_numpy()
 
 
 def test_a_stored_result_may_read_what_another_program_writes_for_each_block(rows, tmp_path):
@@ -196,66 +184,3 @@ def test_a_stored_result_may_read_what_another_program_writes_for_each_block(row
 
     y = sk.map_blocks(through_a_file, sk.rechunk(sk.arange(6.0), 1), dtype=float)
     assert y.to_numpy().tolist() == [0, 1, 2, 3, 4, 5]
-
-
-@pytest.mark.parametrize("workers", [(0, 0), (0, 1)])
-@pytest.mark.parametrize(("new", "is_mixed"), [("1.txt", True), ("2.txt", True), ("out", False)])
-def test_two_blocks_of_one_computation_must_open_one_version(tmp_path, workers, new, is_mixed):
-    def read():
-        return [np.array(int(max(tmp_path.glob("*.txt")).read_text()))]
-
-    openers = Opener(), Opener()
-    (tmp_path / "1.txt").write_text("1")
-    openers[workers[0]].call(read, [], may_trace=False)
-    (tmp_path / new).write_text("2")
-    assert in_two_versions([x.inputs() for x in openers]) is None
-    openers[workers[1]].call(read, [], may_trace=False)
-    found = in_two_versions([x.inputs() for x in openers])
-    assert found == (str(tmp_path / new) if is_mixed else None)
-
-
-def block_during_which(opener, path, is_replaced, read=Path.read_text):
-    """Another thread of ours stands for whoever replaces the file, as its calls are not noted."""
-
-    def replace():
-        path.with_name("new").write_text(str(time.time_ns()))
-        path.with_name("new").replace(path)
-
-    def function():
-        with open(os.devnull, "w") as log:
-            log.write("one more block")
-        if is_replaced:
-            (thread := threading.Thread(target=replace, name="skerry-other")).start()
-            thread.join()
-        return [np.array(len(read(path)))]
-
-    time.sleep(0.03)  # The files' clock is coarse.
-    opener.call(function, [], may_trace=False)
-
-
-@pytest.mark.parametrize("read", [Path.read_text, np.memmap])
-@pytest.mark.parametrize(
-    "blocks", [[(0, False), (0, True)], [(0, False), (1, True)], [(0, True), (1, True)]]
-)
-def test_a_log_does_not_make_an_input_the_functions_own(tmp_path, blocks, read):
-    (path := tmp_path / "table").write_text("1")
-    openers = Opener(), Opener()
-    for worker, is_replaced in blocks:
-        block_during_which(openers[worker], path, is_replaced, read)
-    assert in_two_versions([x.inputs() for x in openers]) == str(path)
-
-
-def test_a_worker_may_use_its_scratch_file_for_several_blocks(tmp_path):
-    opener, path, libc = Opener(), tmp_path / "scratch", ctypes.CDLL(None)
-
-    def function(text):
-        if text:
-            file = libc.creat(bytes(tmp_path / "new"), 0o600)
-            libc.write(file, text, len(text)), libc.close(file)
-            libc.rename(bytes(tmp_path / "new"), bytes(path))
-        return [np.array(len(path.read_text()))]
-
-    for text in b"first", b"", b"the last":
-        time.sleep(0.03)  # The files' clock is coarse.
-        opener.call(function, [text], may_trace=False)
-    assert in_two_versions([opener.inputs()]) is None

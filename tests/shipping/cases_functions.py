@@ -66,11 +66,6 @@ def file_replaced_while_a_function_runs_is_mixed_into_one_result():
     cell, puts a new table in place by a rename, and then reads the result. Expected: all from the
     old table, all from the new, or an error. Got: the first chunks from one and the rest from the
     other. The file is opened in Python, by the function itself, and the audit is the default.
-
-    Cause: `Observer.__call__` in worker/observing.py watches no file for a result that is stored.
-    For one that is not, `OpenedFiles.note` in shipping/checks/opened_files.py takes the versions
-    only once the read is over. So only the audit is left, which for a function of over 2 s takes
-    one block from the middle. Any other way of consuming a result has the same gap.
     """
     import numpy as np
 
@@ -274,10 +269,6 @@ def new_file_in_a_folder_that_a_function_lists_is_mixed_into_its_result():
     """P8, P113 and P145: a result is never pieced together from two states of what its function
     reads. Plain use: it takes the latest table in a folder, and another arrives between two reads.
     Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: in shipping/checks/opened_files.py `_on_event` notes the listing, but `_version` gives a
-    folder None, and `_is_data` keeps it from counting as unversioned. The one block that is audited
-    again has no element that differs. Under `resume=` a folder does have a version.
     """
     import numpy as np
 
@@ -293,9 +284,6 @@ def edited_file_of_parameters_in_python_is_mixed_into_a_result():
     """P8 and P113: a read raises if a file that the function read has changed. Plain use: it reads
     its parameters by `runpy.run_path("parameters.py")`, and that is edited between two reads.
     Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: `_is_data` in shipping/checks/opened_files.py passes over every name that ends in ".py",
-    as code that "is compared as it is sent". A file that is read and not imported is never sent.
     """
     import runpy
 
@@ -312,9 +300,6 @@ def table_that_arrow_maps_at_each_call_is_mixed_into_a_result():
     """P8 and P113. Plain use: the function maps an Arrow file anew for each block, and keeps
     nothing. The file is replaced between two reads. Expected: one table's values, or an error. Got:
     half of the result from each. It is noticed only in the application that first imports Arrow.
-
-    Cause: `Opener.call` in shipping/checks/opened_files.py traces a block only if that has called
-    `read`. To open and map a file in C calls none.
     """
     need("pyarrow")
     import pyarrow as pa
@@ -332,13 +317,28 @@ def table_that_arrow_maps_at_each_call_is_mixed_into_a_result():
 
 
 @case("wrong", seconds=60)
+def mapped_parquet_file_is_mixed_into_a_result():
+    """P113. `ParquetFile(memory_map=True)` opens its file in C, and calls no `read`."""
+    need("pyarrow")
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    def look_up(classes):
+        with pq.ParquetFile("albedo.parquet", memory_map=True, pre_buffer=False) as file:
+            return file.read(use_threads=False)["albedo"].to_numpy()[classes]
+
+    def publish(k):
+        pq.write_table(pa.table({"albedo": [1.0, k]}), "new")
+        os.replace("new", "albedo.parquet")
+
+    assert_of_one_table(look_up, publish)
+
+
+@case("wrong", seconds=60)
 def other_table_of_the_same_size_and_date_is_mixed_into_a_result():
     """P8 and P113. Rare: two tables of over 1 MiB have one size and one date, as when they come
     from one archive, and a link is moved from one to the other between two reads. Expected: one
     table's values, or an error. Got: half of the result from each.
-
-    Cause: `_version` in shipping/checks/opened_files.py knows a large file by its size and mtime
-    alone, and not by its inode or ctime.
     """
     import numpy as np
 
@@ -581,11 +581,9 @@ def tracing_a_function_that_starts_a_program_leaves_a_stuck_process():
 
     Expected: once a read has returned, the mesh has the processes that it had before. Got: each
     application leaves a copy of the worker, which waits for ever.
-
-    Cause: the child in `traced` (system/opens.py) keeps its own copy of the listener. So the
-    program that it was starting is never told that nobody will answer its `execve`.
     """
     need("psutil")
+    import numpy as np
     import psutil
 
     import skerry as sk
@@ -599,7 +597,7 @@ def tracing_a_function_that_starts_a_program_leaves_a_stuck_process():
     with sk.Mesh(1):
         sk.to_zarr(sk.ones((2000, 2000)), "ones.zarr", chunks=(100, 2000))
         x = sk.rechunk(sk.open_zarr("ones.zarr"), (100, -1))
-        assert float(x[7, 7]) == 1
+        assert float(sk.map_blocks(np.copy, x, dtype=float)[7, 7]) == 1  # This starts the watcher.
         before = processes()
         for _ in range(2):
             assert float(sk.map_blocks(scale, x, dtype=float)[7, 7]) == 2

@@ -1,29 +1,22 @@
 """A file that a function writes for itself is no input."""
 
 import contextlib
-import ctypes
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 import xarray as xr
 from numpy.testing import assert_allclose
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
-
-
-def need_fanotify():
-    libc = ctypes.CDLL(None)
-    if libc.fanotify_mark(libc.fanotify_init(0xC01, 0), 1, ctypes.c_uint64(2), -100, b"."):
-        raise Skipped("this kernel does not tell a process which files it has changed")
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("promise")
 def function_may_write_its_scratch_file_on_a_thread():
     """It could at 444eece. Only the bytes of the block's own thread were counted."""
-    need_fanotify()
 
     def through_scratch(block):
         write, name = xr.DataArray(block, name="v").to_netcdf, f"scratch-{os.getpid()}"
@@ -82,15 +75,13 @@ def file_that_is_mapped_for_writing_and_only_read_has_one_version():
         with open("table", "r+b") as file:
             file.write(np.ones(1))
 
-    need_fanotify()
     np.zeros(1).tofile("table")
     assert_refused(lambda: float(np.memmap("table", float)[0]), change)
 
 
-@known_bug
 @case("wrong")
 def file_that_another_edits_through_a_map_has_one_version():
-    """P145. Cause: nothing reports that write, or would report the function's own."""
+    """P145."""
     np.zeros(1).tofile("table")
     assert_refused(
         lambda: float(np.memmap("table", float)[0]), lambda: np.memmap("table", float).fill(1)
@@ -110,18 +101,27 @@ def cache_that_the_function_has_once_written_has_one_version():
 
 
 @case("promise")
-def workers_may_share_a_cache_and_a_mapped_output():
-    def fill(block, block_id=None):
+def workers_may_share_a_cache_and_an_output():
+    """Nothing tells a write through a map from another's, so that is refused."""
+
+    def fill(block, is_mapped, block_id=None):
         if not os.path.exists("cache"):
-            np.ones(2**18).tofile(own := f"cache-{os.getpid()}")
+            np.ones(2**20).tofile(own := f"cache-{os.getpid()}")
             os.replace(own, "cache")
-        np.memmap("out", float)[block_id[0]] = 1
+        if is_mapped:
+            np.memmap("out", float)[block_id[0]] = 2
+        else:
+            with open("out", "r+b") as file:
+                os.pwrite(file.fileno(), np.ones(1), 8 * block_id[0])
         return block + np.fromfile("cache")[0]
 
     np.zeros(8).tofile("out")
     with sk.Mesh(2):
-        x = sk.map_blocks(fill, sk.zeros((800, 1000)).rechunk((100, 1000)), dtype=float)
-        assert x.persist().min() == 1 and np.fromfile("out").all()
+        blocks = sk.zeros((800, 1000)).rechunk((100, 1000))
+        assert sk.map_blocks(fill, blocks, False, dtype=float).persist().min() == 1
+        assert np.fromfile("out").all()
+        with pytest.raises(RuntimeError, match="out, which has changed"):
+            sk.map_blocks(fill, blocks, True, dtype=float).persist()
 
 
 if __name__ == "__main__":
