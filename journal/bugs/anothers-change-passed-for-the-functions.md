@@ -1,6 +1,6 @@
 # Another's change to a cache or a mapped file passed for the function's own
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model, as it followed up a tester's lead.
 
@@ -29,7 +29,7 @@ On a quiet ext4 the failing case passed 40 times in 40, and the shared output st
 
 It was undone. To count another's closing of the file, as [for one that is only read](file-rewritten-during-every-block.md), would not tell a stranger from the next worker.
 
-## Still failing
+## What then still failed
 
 The kernel reports no write that is made through a map, or on another machine. To take such a change for another's would refuse every function that fills a mapped output, as `workers_may_share_a_cache_and_a_mapped_output` does.
 By reading, a cache that is changed during the very call that wrote it is missed too.
@@ -43,3 +43,7 @@ This fails: `file_that_another_edits_through_a_map_has_one_version`.
 
 The fix made `test_a_database_that_the_function_writes_to_may_be_shared_by_reads_of_the_same_rows` fail by chance. A file that is opened in C is watched only after the block, so the kernel could report another worker's writes and none of this one's.
 With a pause of 20 ms there, it failed 34 times in 80. The kernel is no longer asked about such a file, and with that pause it passed 80 times.
+
+## The end
+
+All of the above has been deleted. [The kernel now reports each use of a file](../files-of-functions.md), and a change that it has not reported is another's. So a function that fills a mapped output is refused, and `workers_may_share_a_cache_and_an_output` shows what to write instead. The case that was expected to fail now passes.

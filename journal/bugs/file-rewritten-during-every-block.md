@@ -1,6 +1,6 @@
 # A file that is rewritten during every block passes for the function's scratch
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by the developer of [the rule for scratch files](function-that-prints-mixes-two-versions-of-a-file.md).
 
@@ -26,7 +26,7 @@ A file was also to be an input if a trace showed the function opening nothing to
 
 A program's bytes are added to the worker's when it ends, so I let those decide for programs too. The case passed, but a function that fetches its day by `mv` or `ln` was refused, as a `cp` that shares extents would be.
 
-## Still failing
+## What then still failed
 
 A function that starts a program, since `fanotify` does not tell a child from a stranger. Without `fanotify`, so does one that writes more bytes elsewhere than the file has. Only tracing every write of the worker and its children could tell.
 Without any rule for scratch, every function that unpacks its input to one file is refused, which was [a regression](function-that-unpacks-each-day-to-one-scratch-file-is-refused.md).
@@ -38,3 +38,7 @@ In `tests/shipping/cases_side_effects.py`: `file_that_is_rewritten_during_every_
 
 A model tester later found that a new link was not counted as another's write, so the function's own touch passed for the change. It now is: `touched_input_that_is_linked_anew_has_one_version`, in `tests/shipping/cases_unreported_changes.py`.
 An edit through a map was hidden likewise. If the function opens the file only to read, another's closing of it after it could write now counts too: `touched_input_that_is_edited_through_a_map_has_one_version`.
+
+## The end
+
+All of the above has been deleted. [The kernel now reports each use of a file](../files-of-functions.md), and that includes what the function's programs write, so nothing is guessed to be scratch. The case that was expected to fail now passes.

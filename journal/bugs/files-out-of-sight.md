@@ -1,6 +1,6 @@
 # A file that another program reads, or that C code reads only once
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a tester, in [the reading of opened files](../readings/files-mounts-and-pilots.md).
 
@@ -48,3 +48,7 @@ pyproj's first transform made 115 reads and its second none, and Arrow's first u
 ## Tests
 
 `file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version`, in `tests/api/cases_shipping.py`, and `tests/api/test_opened_files.py`.
+
+## The end
+
+All of the above has been deleted. [The kernel now reports each use of a file](../files-of-functions.md), so it does not matter which program opens it, or how seldom. The case that was expected to fail now passes.

@@ -8,7 +8,7 @@ Found by a model tester of 444eece.
 
 After `cp -al`, a read says that the array has changed.
 
-A function that links its own cache of over 1 MiB in each block is refused for the same reason. A smaller file is known by its contents.
+A function that links an input of over 4 MiB is refused for the same reason. A smaller file is known by its contents.
 
 ## Cause
 
@@ -25,4 +25,4 @@ None.
 ## Tests
 
 - `snapshot_by_hard_links_fails_the_jobs_that_are_reading`
-- `function_may_link_the_cache_that_it_has_made`
+- `function_may_link_the_cache_that_it_has_made` passes, as its cache is smaller.

@@ -1,6 +1,6 @@
 # A function that writes its scratch file on a thread is refused
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -22,6 +22,10 @@ A model tester found that the next form took a mere `touch` for such a rewriting
 
 `function_may_write_its_scratch_file_on_a_thread`, in `tests/shipping/cases_scratch.py`.
 
-## Still failing
+## What then still failed
 
 `thread_may_write_scratch_in_two_folders`. The kernel's events are matched by a file's name alone, and a namesake in another folder gave a wrong answer, so only one folder is trusted.
+
+## The end
+
+All of the above has been deleted. [The kernel now reports each use of a file](../files-of-functions.md), by any thread, with its whole path. The case that was expected to fail now passes.

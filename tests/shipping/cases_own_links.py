@@ -5,10 +5,9 @@ import os
 from pathlib import Path
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-@known_bug
 @case("promise")
 def function_may_update_its_cache_through_a_link_that_an_earlier_block_made():
     def scaled(block, block_id=None):

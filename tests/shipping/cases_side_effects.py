@@ -15,8 +15,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.shipping.cases_scratch import need_fanotify
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def blocks():
@@ -52,12 +51,7 @@ def replace_table_before(number, function, age=0):
 
 @case("wrong", 60)
 def function_that_prints_mixes_two_versions_of_a_file():
-    """P8, P145. A function logs a line and reads a table, which another replaces during a block.
-
-    Cause: `Opener._take` takes ANY write call of the thread (a print, a log, its own export), or
-    any subprocess, as proof that the function wrote each input with a new mtime. The file is then
-    in `written` for good, and on behalf of all the workers. A gap in the fix, not a regression.
-    """
+    """P8, P145. A function logs a line and reads a table, which another replaces during a block."""
 
     def add(block):
         if TRIGGER:
@@ -69,11 +63,7 @@ def function_that_prints_mixes_two_versions_of_a_file():
 
 @case("wrong", 60)
 def function_with_a_temporary_folder_mixes_two_versions_of_a_file():
-    """P8, P145. A function copies its input, under the same name, into a TemporaryDirectory.
-
-    Cause: `_names_in` ignores `dir_fd`, so rmtree's `unlink("table.npy", dir_fd=)` counts as a
-    write to ./table.npy, which is then no input. `os.remove` was not watched before the fix.
-    """
+    """P8, P145. A function copies its input, under the same name, into a TemporaryDirectory."""
 
     def add(block):
         with tempfile.TemporaryDirectory() as folder:
@@ -109,8 +99,7 @@ def trial_leaves_made_up_data_in_a_module_that_the_function_imports():
 def function_that_unpacks_each_day_to_one_scratch_file_is_refused():
     """REGRESSION: right at 444eece. P40. Each block has a program (cp -p, tar, gunzip, rsync -a)
     fetch its day to the worker's scratch file. Nobody else touches it, and persist() is called.
-
-    Cause: `_has_changed` looks at mtime, which those programs set back. ctime would show it."""
+    """
     for k in range(8):
         np.save(f"day{k}.npy", [k])
         os.utime(f"day{k}.npy", (1e9 + k, 1e9 + k))
@@ -231,20 +220,17 @@ def read_while_rewritten(aside, blocks=blocks):
 @case("wrong")
 def file_that_is_rewritten_beside_a_long_log_has_one_version():
     """P145. The bytes of the log might have been the table's."""
-    need_fanotify()
     read_while_rewritten(lambda: Path("log").write_text("One more block. " * 1000))
 
 
 @case("wrong")
 def file_that_is_rewritten_between_small_chunks_has_one_version():
-    need_fanotify()
     read_while_rewritten(lambda: os.write(1, b" " * 200), lambda: sk.zeros(8).rechunk(1))
 
 
-@known_bug
 @case("wrong")
 def file_that_is_rewritten_beside_a_program_has_one_version():
-    """P145. Cause: nothing tells a worker which files its function's program has written."""
+    """P145."""
     read_while_rewritten(lambda: subprocess.run(["true"], check=True))
 
 
@@ -266,7 +252,7 @@ def function_may_rewrite_its_scratch_file_in_c():
 
 @case("wrong")
 def file_that_is_rewritten_during_every_block_of_one_worker_has_one_version():
-    """P145. To `Opener._take`, that was just what the function's own scratch looks like."""
+    """P145. By its times alone, that is just what the function's own scratch looks like."""
     read_while_rewritten(lambda: None)
 
 

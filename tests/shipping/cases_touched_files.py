@@ -10,7 +10,6 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.shipping.cases_scratch import need_fanotify
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
@@ -22,9 +21,7 @@ def let_the_clock_of_files_move_on():
 
 @case("wrong")
 def input_that_the_function_only_touches_has_one_version():
-    """P145. The function touches its input, to keep it from a purge of old files. `OwnChanges`
-    counted that as its own rewriting, so the file passed for a thread's scratch, though the kernel
-    has said that only another process wrote to it."""
+    """P145. The function touches its input, to keep it from a purge of old files."""
 
     def add(block, block_id=None):
         if TRIGGER:
@@ -111,7 +108,7 @@ def read_while_rewritten(read):
 
 @case("wrong")
 def changing_file_with_the_name_of_an_output_has_one_version():
-    """P145. `OwnChanges` went by a file's own name alone, whatever its folder."""
+    """P145. The two are in different folders."""
 
     def read():
         np.zeros(1).tofile("out/table" if TRIGGER else "out/other")
@@ -131,13 +128,11 @@ def function_may_touch_the_cache_that_it_has_made():
         os.utime("cache")
         return block + np.fromfile("cache")[0]
 
-    need_fanotify()
     with sk.Mesh(1, audit=0):
         x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
         assert x.persist().min() == 1
 
 
-@known_bug
 @case("promise")
 def function_may_link_the_cache_that_it_has_made():
     """A link moves the file's time of change, and the kernel tells its folder only the new name."""

@@ -1,4 +1,4 @@
-"""What the kernel's account of a function's own changes still gets wrong."""
+"""Telling a function's own changes from another's, where it touches or links its input."""
 
 import contextlib
 import os
@@ -10,8 +10,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.shipping.cases_scratch import need_fanotify
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def assert_one_version_though_touched(change):
@@ -42,14 +41,12 @@ def assert_one_version_though_touched(change):
 @case("wrong")
 def touched_input_that_is_linked_anew_has_one_version():
     """P145. The function touches its input and writes a log. Another process removes the input and
-    links a new one there. `OwnChanges` did not count that as a write, and the touch made the change
-    pass for the function's own."""
+    links a new one there."""
 
     def link():
         os.unlink("table")
         os.link("newer", "table")
 
-    need_fanotify()
     np.ones(1).tofile("newer")
     assert_one_version_though_touched(link)
 
@@ -57,14 +54,12 @@ def touched_input_that_is_linked_anew_has_one_version():
 @case("wrong")
 def touched_input_that_is_edited_through_a_map_has_one_version():
     """P145."""
-    need_fanotify()
     assert_one_version_though_touched(lambda: np.memmap("table", float).fill(1))
 
 
-@known_bug
 @case("promise")
 def thread_may_write_scratch_in_two_folders():
-    """P40. `OwnChanges` takes no file for `rewritten` once it watches a second folder."""
+    """P40."""
     import xarray as xr
 
     def through_scratch(block):
@@ -126,7 +121,6 @@ def input_behind_a_renamed_link_has_one_version():
     assert_one_version_behind(1, link)
 
 
-@known_bug
 @case("wrong")
 def hard_linked_input_has_one_version():
     assert_one_version_behind(1, os.link)

@@ -59,9 +59,6 @@ def file_that_a_function_has_cached_is_no_longer_watched():
     P113, P8. It takes plain use. With the file there from the start, the second read raises.
 
     Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: `_merge` in shipping/checks/opened_files.py marks a path as written for good, and
-    `OpenedFiles.note` keeps no version of those, though every later block only reads it.
     """
     table = Path("table.txt")
 
@@ -102,9 +99,6 @@ def older_kernel_misses_a_file_in_c_beside_one_in_python():
 
     P145, P113. It takes plain use, before Linux 5.5 or wherever `seccomp` is refused, as it is
     here. Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: with no trace, `Opener.call` in shipping/checks/opened_files.py takes it that a block
-    which has opened any file in Python has opened no other.
     """
     import pyarrow
 
@@ -116,6 +110,19 @@ def older_kernel_misses_a_file_in_c_beside_one_in_python():
     Path("settings.txt").write_text("table.txt")
     Path("table.txt").write_text("2")
     assert_of_one_table(look_up, lambda: Path("table.txt").write_text("3"))
+
+
+@case("wrong")
+def older_kernel_runs_a_function_on_its_line():
+    """Nothing there would show what it reads later."""
+    refuse_seccomp()
+    zarr.create_array("ones", data=np.ones((40, 200_000)), chunks=(1, 200_000))
+    with sk.Mesh(2, audit=0):
+        x, results = sk.open_zarr("ones").rechunk((1, -1)), []
+        for gain in 1, 2, 3:
+            Path("gain").write_text(str(gain))
+            results.append(sk.map_blocks(lambda a: a * int(Path("gain").read_text()), x))
+        assert [float(y.mean()) for y in results] == [1, 2, 3]
 
 
 @known_bug

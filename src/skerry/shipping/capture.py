@@ -17,6 +17,7 @@ import numpy as np
 from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
+from skerry.shipping.checks.files import watcher
 from skerry.shipping.closed import is_closed
 from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
@@ -311,7 +312,8 @@ class Looped:
         outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
         scalar = None if more or dtype.kind in "mM" else dtype.type
-        for place in itertools.product(*map(range, places)):
+        calls = watcher.count_of_calls()
+        for calls[0], place in enumerate(itertools.product(*map(range, places))):
             # A scalar cannot be written to, and checking costs more than a small function does.
             returned = function(*[x[place].copy() if core else x[place] for x, core in whole])
             if type(returned) is scalar:

@@ -6,8 +6,10 @@ forgotten before the verdict comes, since Ctrl-C may make the driver ask again.
 """
 
 import contextlib
+import linecache
 import os
 import tempfile
+import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -20,7 +22,8 @@ from skerry.net import values
 from skerry.plan.instructions import Fault
 from skerry.plan.steps import Task, acting
 from skerry.shipping.checks import checksums
-from skerry.shipping.checks.opened_files import Inputs, Opener
+from skerry.shipping.checks.files.log import Log
+from skerry.shipping.pickling.owners import attributes_of, users_modules
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
@@ -52,7 +55,8 @@ class Testimony(NamedTuple):
     samples: list[Sample]
     seconds: float  # that the function has taken
     trouble: str  # why a block could not be kept, if one could not
-    inputs: Inputs  # the files that it has opened
+    files: tuple[Any, ...]  # the fields of its `Log`
+    clock: int  # this machine's, in nanoseconds
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 
@@ -94,7 +98,7 @@ class Evidence:
     samples: list[Sample] = field(default_factory=list)
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
-    opener: Opener = field(default_factory=Opener)
+    files: Log = field(default_factory=Log)
     file: BlockFile | None = None
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
@@ -106,6 +110,14 @@ class Evidence:
     def merge_checksums(self) -> None:
         if self.unmerged:
             self.checksums, self.unmerged = [checksums.distinct(self.checksums)], 0
+
+    def finish_files(self) -> None:
+        """A module's source is sent at the call, and is read only to show or to date it."""
+        if sources := {x for x in self.files.needed if x[0].endswith(".py")}:
+            modules = (attributes_of(x).get("__file__") for x in users_modules())
+            code = {os.path.realpath(x) for x in (*linecache.cache, *modules) if x}
+            self.files.needed -= {x for x in sources if x[0] in code}
+        self.files.look_again(self.files.needed)
 
     def add_sample(
         self,
@@ -169,13 +181,15 @@ class Docket:
         held = self.origins_of(self.origins)
         for own in self.evidence.values():
             own.merge_checksums()
+            own.finish_files()
         return {
             k: Testimony(
                 x.checksums,
                 x.samples,
                 x.seconds,
                 x.trouble,
-                x.opener.inputs(),
+                tuple(vars(x.files).values()),
+                time.time_ns(),
                 k in held,
                 k in self._shown,
             )

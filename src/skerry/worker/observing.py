@@ -12,7 +12,7 @@ import numpy as np
 from skerry.shipping.capture import Looped
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.checksums import Grid, Labels
-from skerry.shipping.pickling.owners import read_metadata
+from skerry.shipping.checks.files import watcher
 from skerry.worker.evidence import Evidence, docket
 
 Blocks = Sequence[np.ndarray]
@@ -51,13 +51,15 @@ class Observer:
     application: int
     share: float  # of the blocks, that are kept for the audit
     function: Callable[..., Blocks] | None  # None if the kernel has it
+    may_read_files: bool
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
-        read_metadata()  # now, or it would pass for the function's own reading
-        evidence, began = docket.running(self.application), time.monotonic()
-        results = evidence.opener.call(self.function, blocks, may_trace=_grid is not None)
+        evidence = docket.running(self.application)
+        with self._watching(evidence):
+            began = time.monotonic()
+            results = self.function(*blocks)
         evidence.seconds += (seconds := time.monotonic() - began)
         # A function that has caught a cancellation may have returned a stand-in.
         if docket.worker.has_abandoned or not any(x.size for x in results):
@@ -69,6 +71,21 @@ class Observer:
         if _grid is not None:
             self._checksum(evidence, blocks, results, signature)
         return results
+
+    @contextlib.contextmanager
+    def _watching(self, evidence: Evidence) -> Iterator[None]:
+        if not (self.may_read_files and (files := watcher.current())):
+            evidence.files.is_blind |= self.may_read_files
+            yield
+            return
+        files.begin(self.application)
+        try:
+            yield
+        finally:
+            log = files.end()
+            if docket.worker.is_cancelled():  # Nothing will be made of this block.
+                log.needed.clear()
+            evidence.files.add(log)
 
     def _due(self, evidence: Evidence, count: int) -> np.ndarray:
         """Which of the next `count` calls of the function are for the audit."""

@@ -189,11 +189,6 @@ def rerun_misses_that_a_link_leads_to_another_file():
     It takes plain use of `resume=`, and a link to a file of SQLite's.
 
     Expected: 3.0. Got: 2.0, with no warning.
-
-    Cause: shipping/checks/opened_files.py and system/opens.py see only opens. SQLite follows the
-    link by itself, with `readlink`, and opens its target. So driver/recovery/resuming/functions.py
-    `_note` keeps the version of the old target, which has not changed. Any code that resolves a
-    path before it opens it does the same.
     """
     import sqlite3
 
@@ -227,10 +222,6 @@ def rerun_misses_a_change_to_a_file_that_was_mapped():
     is not the open bug about what a package keeps, as nothing is kept.
 
     Expected: 3.0. Got: 2.0, with no warning.
-
-    Cause: shipping/checks/opened_files.py `Opener.call` traces a block only if the process has
-    called `read` during it. So whatever else compiled code does with a file, without that call,
-    is missed too.
     """
     import pyarrow as pa
     import pyarrow.parquet as pq
@@ -264,11 +255,6 @@ def rerun_misses_that_a_kernel_in_c_was_compiled_again():
     `setup=`, and then always runs again.
 
     Expected: 3.0, or a refusal. Got: 2.0, with no warning.
-
-    Cause: shipping/checks/opened_files.py `Opener.call` forks its trace after the block, when the
-    library is loaded already. The copy opens nothing, and that counts as a whole trace, though the
-    block's own reads are then unexplained. docs/open-bugs.md has this blind spot as a mixing of
-    versions under `audit=0`. Here it needs no such setting, since a second run audits nothing.
     """
     if not shutil.which("cc"):
         raise Skipped("it needs a C compiler")
@@ -558,8 +544,6 @@ def rerun_misses_that_a_file_has_appeared():
     P137. It takes plain use of `resume=`. docs/resuming.md admits it as a limit.
 
     Expected: 3.0. Got: 1.0, with no warning. With `try: open(...)` in place of the test, it passes.
-
-    Cause: shipping/checks/opened_files.py `_EVENTS` and system/opens.py see no `stat` or `access`.
     """
     asking = """
         def scaled(block):

@@ -58,10 +58,6 @@ def resumed_job_ignores_a_link_that_now_leads_to_another_table():
     corrected table. Expected: the new table's values, as it gives without `.resolve()`, or an
     error. Got: the old ones. It does not ask whether a file exists or how large it is, which is the
     limit that docs/resuming.md admits.
-
-    Cause: `_on_event` in shipping/checks/opened_files.py hears only of the file that is opened in
-    the end, so `Functions` in driver/recovery/resuming/functions.py keeps no version of the link.
-    Whatever else follows a link before it opens a file is missed in the same way.
     """
     begin_store()
     os.mkdir("tables")

@@ -2,8 +2,8 @@
 
 - Every block passes an observer on its worker (`worker.observing`), which keeps evidence of it.
 - In the `audit`, the script's own process computes some of those blocks again, and compares.
-- If a result is not stored whole, `checksums` hold each later computation to the first, and
-  `opened_files` notices a change to what the function reads.
+- If a result is not stored whole, `checksums` hold each later computation to the first.
+- `files` notices that something which the function reads has changed since it was applied.
 
 The driver judges the evidence before anyone sees a result; see `driver.verdicts`.
 """

@@ -1,5 +1,6 @@
 """Telling the user's own modules from installed ones, and reading which names some code uses."""
 
+import contextlib
 import dis
 import functools
 import os
@@ -61,16 +62,6 @@ def installed_version(name: str, file: str) -> str | None:
     return _installed_in(root).get(package_of(name))
 
 
-@functools.cache
-def read_metadata() -> None:
-    """What `installed_version` may need for the modules that this process already has."""
-    for name in list(sys.modules):
-        if name == package_of(name) and isinstance(
-            file := attributes_of(name).get("__file__"), str
-        ):
-            installed_version(name, file)
-
-
 def users_modules() -> list[str]:
     """All but the script itself."""
     modules = dict(sys.modules)
@@ -85,9 +76,12 @@ def users_modules() -> list[str]:
 def _installed_in(folder: str) -> dict[str, str]:
     """The versions of the packages that were put in a folder of any name, as by `pip install
     --target`. `importlib.metadata` takes ten times as long to tell which files are whose."""
+    names: list[str] = []
+    with contextlib.suppress(OSError):  # To list the entry itself is no function's input.
+        names = os.listdir(next((x for x in sys.path if x == folder), folder or "."))
     return {
         package: path.parent.stem.partition("-")[2]
-        for path in sorted(Path(folder).glob("*.dist-info/RECORD"))
+        for path in sorted(Path(folder, x, "RECORD") for x in names if x.endswith(".dist-info"))
         if os.access(path, os.R_OK)
         for package in set(re.findall(r"\n(\w+)", "\n" + path.read_text(errors="replace")))
     }

@@ -1,0 +1,68 @@
+# Holding a function to the files of its call
+
+## The problem
+
+A script wrote a settings file, applied a function that read it, and did the same with 2 and 3. NumPy gives 1, 2, 3. We gave 3, 3, 3 in silence, since a function runs only when its result is needed.
+Some 690 lines watched for rarer changes, by four means: Python's audit events, counts of `read` calls, a forked copy under `seccomp`, and `fanotify`. They compared one read with the next, and never with the call.
+Five known wrong answers lay in the gaps between them.
+
+## The options
+
+| Design | Why it was or was not chosen |
+|---|---|
+| Run every function on its line | It is right, and the least code. But one point of a 511 MiB archive then took 2.6 s for 0.2 s in an earlier study, and a mean spilled 512 MiB. It is kept for kernels that cannot do the last design |
+| Run one real block on the line, and all of them if that opens a file | It gives 1, 2, 3, but waits at every call, and a table that nobody changes would no longer stream. A file that only a later block opens still needs the last design, whole. Not built |
+| Run on the line once a function is known to open files | In the example nothing is read until the loop has ended, so nothing is known in time. Not built |
+| Refuse any input that has changed since the call | Chosen. The example raises twice and gives 3, or gives 1, 2, 3 with `persist()` |
+
+## The design
+
+A worker's first user's function puts a `seccomp` filter on all its threads, which its programs inherit. The kernel then holds each call that uses a file's name until a *watcher* process has noted the file's version and ctime.
+It cannot be a thread, as h5py and `dlopen` open files while they hold the interpreter's lock. One watcher for a machine, in the agent, would add no process, but would answer every worker's imports in turn. That was not measured.
+
+A version that a result needs must date from before the call, once the function's own changes are taken away. One sighting that proves this serves all the others, so a small file may be written again as it was.
+The mark of the call is itself a ctime: a file is touched until its time moves on. That separates a write just before the call from one just after it, with no allowance for coarse clocks. If the current folder is not local, a temporary file there gives the server's own clock.
+A machine's clock is corrected by as much as one round trip proves it wrong. The replay of a stored result is held by its digests instead.
+
+## What it costs
+
+On a machine with a load of 36 for its 32 cores, so the figures are rough. Each job is the best of five, with 400 chunks of 160 kB on two workers.
+
+| | Before | After |
+|---|---|---|
+| A function that reads nothing | 0.45 s | 0.42 s |
+| One that reads a text file for each chunk | 0.48 s | 0.67 s |
+| One that opens a NetCDF file for each chunk | 0.38 s | 0.76 s |
+| An `open` inside a function | 3 µs | 49 µs |
+| An `open` elsewhere on that worker | 3 µs | 15 µs |
+| Each block that uses no file; each that uses one | | 3 µs; 128 µs |
+| Each call, in the script; starting a watcher | | 0.13 ms; 70 ms |
+
+The source did not shrink. It grew by over 300 lines, mostly for deletions, folders and clocks, which the old code did not judge at all.
+
+## Wrong guesses
+
+- **That a folder's ctime would do for a missing file.** Libraries look for `.ncrc` or `matplotlibrc` in the current folder, where the job's output goes too. So that folder and home are listed at each call, as is any that has had a function refused.
+- **That only the user's code lists folders.** MetPy's import, which xarray's first write sets off, lists the current one.
+- **That a test for existence is simply an input.** Some twenty tests have a function wait for a file, as users' may. A call now depends on its last test only. It may see a new answer if the old one was seen too, and no finished call has used that.
+- **That a block is one call.** It may be of many chunks or lines, so the watcher is told of each.
+- **That `makedirs(exist_ok=True)` reads nothing.** It tests for the folder, which another call may have made. Folders that lead only to outputs are now passed over.
+- **That all threads can take a filter together.** On a local mesh MPI's have one of their own, so every function ran on its line, and a test hung. There the watcher starts with the worker.
+
+A held call fails with `EINTR` under a signal that does not restart it, and an import would take that for a missing module. So the signal of a cancellation now restarts calls, and another is sent only to a worker that is asleep elsewhere. This is from reading, and was not seen.
+
+## What nothing shows
+
+- A folder that is renamed into place and then has an entry changed, if the folder above has changed too and was not listed at the call.
+- Another's change to a file during the very block that writes it.
+- A flag that comes or goes while all the first calls that test for it are still running.
+- A change within the error of the clock of a file server that holds neither the current folder nor one that has had a function refused.
+- Where times are in whole seconds, a change between the call and its `persist()` in one second. Without `persist()`, all of that second is refused.
+- What a package has kept of a file from an earlier call.
+
+What a lost worker's blocks had written is not known afterwards, so a cache that they made has the replay refused.
+NFS, Lustre, Yama, ARM and kernels before 6.13 were not run. The tests imitate a wrong clock, whole seconds, and a kernel without `seccomp`.
+
+## Tests
+
+`tests/shipping/test_late_files.py`, and `older_kernel_runs_a_function_on_its_line` in `tests/shipping/cases_unseen.py`.

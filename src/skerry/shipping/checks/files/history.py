@@ -1,0 +1,112 @@
+"""Judging on the driver whether what a function has read is as it was when that was applied."""
+
+import contextlib
+import os
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from skerry.shipping.checks.files.log import CONTENTS, ENTRIES, EXISTENCE, Log, State, ctime_of
+from skerry.shipping.checks.files.moment import Moment, latest_meant_by, listing_of
+
+
+class History:
+    """All that one application has found and changed, in all its reads and on every worker.
+
+    A version that a result needs must have been there since before the call, but for the function's
+    own changes. One sighting that shows this is enough for all the others.
+    """
+
+    def __init__(self, moment: Moment) -> None:
+        self._moment, self.log, self._proven = moment, Log(), set[State]()
+
+    def changed(self, logs: Iterable[tuple[Log, int]], persisted: int | None) -> str | None:
+        """Add the workers' logs, and return a path that is not as it was, if there is one.
+
+        Each comes with how far its machine's clock is ahead. `persisted` is when the script began
+        to wait in `persist()`, if it has. What may have changed only since then gets the benefit of
+        any doubt, as NumPy too would have been running.
+        """
+        logs, again = list(logs), Log()
+        # A worker may still have one open from an earlier read.
+        again.look_again(x for x in self.log.needed if os.path.lexists(x[0]))
+        logs.append((again, 0))
+        for log, _ in logs:
+            self.log.add(log)
+        doubted = set[State]()
+        for log, skew in logs:
+            for state in log.since.keys() - self._proven:
+                mark = self._moment.mark_of(state[0], skew)
+                since = self._before_own_changes(state, log.since[state], mark)
+                is_as_listed = self._is_as_listed(state, since < mark)
+                if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
+                    self._proven.add(state)
+                elif persisted and is_as_listed is None:
+                    is_unsure = since < mark or _is_of_its_folder(state)
+                    if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
+                        doubted.add(state)
+        needed = self.log.needed.intersection(x for log, _ in logs for x in log.needed)
+        seen, used = (Counter(x[:2] for x in y) for y in (self.log.since, self.log.needed))
+        for state in sorted(needed - self._proven):
+            was_awaited = state[1] == EXISTENCE and seen[state[:2]] > 1
+            if used[state[:2]] > 1 or not (was_awaited or state in doubted):
+                return state[0]
+            self._proven.add(state)
+        return None
+
+    def add_unused(self, logs: Iterable[Log]) -> None:
+        """Add the logs of blocks whose results have gone, as after a cancellation."""
+        for log in logs:
+            log.needed.clear()
+            self.log.add(log)
+
+    @contextlib.contextmanager
+    def auditing(self) -> Iterator[None]:
+        """The script runs the function too, and so changes what that has changed on the workers."""
+        before = {path: ctime_of(path) for path in self.log.changes}
+        try:
+            yield
+        finally:
+            for path, then in before.items():
+                if (now := ctime_of(path)) > then:
+                    self.log.changes[path].append((then, now, then))
+
+    def _before_own_changes(self, state: State, since: int, mark: int) -> int:
+        """Return since when the state has held, if the function's own changes count for nothing."""
+        path, asked, version = state
+        changes = self.log.changes
+        if since < mark:
+            return since
+        if (asked == EXISTENCE or not version) and self._has_made(path):
+            return 0
+        own = list(changes.get(path if version else os.path.dirname(path), ()))
+        while path := path.rpartition("/")[0]:  # It may have come in a folder that was moved there.
+            own += (x for x in changes.get(path, ()) if not x[0])
+        for before, after, base in sorted(own, key=lambda x: -x[0]):
+            if before < since <= after and since >= mark:
+                since = base
+        return since
+
+    def _has_made(self, path: str) -> bool:
+        """Whether the function itself has made, replaced or removed it."""
+        return any(not base for _, _, base in self.log.changes.get(path, ()))
+
+    def _is_as_listed(self, state: State, is_old: bool) -> bool | None:
+        """Whether the listings that were made at the call agree, or None if they cannot tell."""
+        path, asked, version = state
+        folder, name = (path, "") if asked == ENTRIES and version else os.path.split(path)
+        if not (then := self._moment.listings.get(folder)) or (asked == CONTENTS and version):
+            return None
+        if not name:
+            return then.version == version or None
+        if not version:
+            return None if is_old else not then.inode_of(name)
+        if self._has_made(path) or not (is_old and (now := listing_of(folder))):
+            return None
+        # A folder's own times hide a move, once its entries have changed again.
+        has_moved = now.inode_of(name) + 1 == version and then.inode_of(name) + 1 != version
+        return False if has_moved else None
+
+
+def _is_of_its_folder(state: State) -> bool:
+    """Whether only a folder's ctime dates it, which any other entry may have moved."""
+    return not state[2] or state[1] == ENTRIES
