@@ -294,7 +294,10 @@ def test_a_running_mesh_can_declare_and_new_workers_keep_to_that(sea):
 
 @pytest.mark.parametrize("name", [["sea"], "__main__", "a b"])
 def test_a_running_mesh_refuses_a_bad_name(name):
-    with sk.Mesh(1, dry_run=True) as mesh, pytest.raises((TypeError, ValueError), match="imports"):
+    with (
+        sk.Mesh(1, dry_run=True, sandbox=False) as mesh,
+        pytest.raises((TypeError, ValueError), match="imports"),
+    ):
         mesh.add_imports(name)
 
 
