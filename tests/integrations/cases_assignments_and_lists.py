@@ -173,10 +173,9 @@ def _two_large_files():
     return [xr.open_mfdataset("?.nc", chunked_array_type=x, **how).v for x in ("dask", "skerry")]
 
 
-@known_bug
 @case("wrong")
 def overlapping_function_gets_one_large_file_at_a_time():
-    """P41. `map_overlap` does not go by parts, as `map_blocks` now does."""
+    """P41."""
     with sk.Mesh(3):
         how = {"depth": {0: 1}, "boundary": "none", "dtype": float}
         both = [x.data[3:] for x in _two_large_files()]
@@ -193,7 +192,6 @@ def gufunc_of_chunks_gets_one_large_file_at_a_time():
         assert_array_equal(found[:, 0], np.tile(np.arange(9) - 4, 2))
 
 
-@known_bug
 @case("wrong")
 def blockwise_gets_one_large_file_at_a_time():
     import dask.array as da
@@ -205,10 +203,9 @@ def blockwise_gets_one_large_file_at_a_time():
         assert_array_equal(found[:, 0], np.tile(np.arange(9) - 4, 2))
 
 
-@known_bug
 @case("promise")
 def blocks_of_large_files_are_as_their_array_says():
-    """P41. `chunksize` and `chunks` tell of one block, but the function is given two."""
+    """P41. `chunksize` and `chunks` told of one block, but the function was given two."""
     with sk.Mesh(2):
         x = _two_large_files()[1].data
         first = x.map_blocks(lambda b: b[:, :1], chunks=(x.chunksize[0], 1), dtype=float)

@@ -4,7 +4,7 @@ import dask.array as da
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def assert_as_dask(compute):
@@ -18,7 +18,6 @@ def assert_as_dask(compute):
     assert found.tolist() == wanted.tolist(), (found[:, 0], wanted[:, 0])
 
 
-@known_bug
 @case("wrong")
 def broadcast_operand_of_blockwise_cuts_no_block():
     def anomalies(array):
@@ -29,7 +28,6 @@ def broadcast_operand_of_blockwise_cuts_no_block():
     assert_as_dask(anomalies)
 
 
-@known_bug
 @case("wrong")
 def blockwise_pairs_unaligned_blocks_by_their_numbers():
     def shifted(array):

@@ -4,7 +4,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def years():
@@ -46,7 +46,6 @@ def blockwise_takes_lengths_worked_out_from_the_arrays_chunks():
         assert np.array_equal(np.asarray(y[:, 0, 0]), wanted)
 
 
-@known_bug
 @case("wrong", seconds=240)
 def dasks_gufunc_gets_one_file_at_a_time():
     import dask.array as da
@@ -88,7 +87,6 @@ def blockwise_over_joined_files_has_as_many_blocks_as_the_array_shows():
     )
 
 
-@known_bug
 @case("wrong", seconds=240)
 def map_blocks_over_joined_files_has_as_many_blocks_as_the_array_shows():
     check_mean_of(lambda x: x.map_blocks(mean, dtype=float, chunks=(1, 200, 200)))

@@ -39,11 +39,7 @@ def rechunk(x: Array, /, chunks: Any = "auto", **ignored: Any) -> Array:
     """
     x = as_array(x)
     found = labels.normalized(chunks, x.shape, x.itemsize, labels.labels_of(x))
-    new = labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
-    if (parts := labels.parts_of(x)) == labels.labels_of(x):
-        return new
-    asked = labels.normalized(chunks, x.shape, x.itemsize)
-    return labels.set_parts(new, [None if own else part for own, part in zip(asked, parts)])
+    return labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
 
 
 def map_blocks(
@@ -66,6 +62,9 @@ def map_blocks(
     call as they are. If `func` has a parameter called `block_id` or `block_info`, it is told where
     the chunk lies. `name` and `token` are ignored.
 
+    After a step for which Dask chooses new chunks, such as `pad`, this raises `ValueError` until
+    you have chosen them with `rechunk`.
+
     Parameters
     ----------
     func
@@ -79,7 +78,7 @@ def map_blocks(
     new_axis
         Where the result has new axes.
     """
-    arrays = [labels.in_parts(x) for x in args if isinstance(x, Array)]
+    arrays = [x for x in args if isinstance(x, Array)]
     if not arrays:
         raise TypeError("map_blocks needs at least one array on a mesh")
     ndim = max(x.ndim for x in arrays)
@@ -92,7 +91,8 @@ def map_blocks(
         dims.insert(axis, f"new {axis}")
     lengths = [grid.get(d, (1,)) for d in dims]
     if chunks is not None:
-        lengths = [_lengths_of_result(own, old) for own, old in zip(chunks, lengths, strict=True)]
+        pairs = zip(chunks, lengths, strict=True)
+        lengths = [(own,) * len(old) if np.isscalar(own) else tuple(own) for own, old in pairs]
     constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
     sizes = dict(zip(dims, lengths, strict=True))
     places = [k for k in range(len(args)) if k not in constants]
@@ -102,13 +102,6 @@ def map_blocks(
     call = Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
     call.dtype, casting = _dtype_of(call, arrays, dtype, meta)
     return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
-
-
-def _lengths_of_result(asked: Any, blocks: Lengths) -> Lengths:
-    """A caller who gives the result an array's own `chunks` was not shown any parts that it has."""
-    if np.isscalar(asked):
-        return (asked,) * len(blocks)  # type: ignore[return-value]
-    return blocks if tuple(asked) == (sum(blocks),) else tuple(asked)
 
 
 def _block_grid(
@@ -121,6 +114,7 @@ def _block_grid(
         {d: (sum(own),) if d in dropped else own for d, own in enumerate(x.chunks, ndim - x.ndim)}
         for x in arrays
     ]
+    labels.refuse_guesses("map_blocks", (pair for side in sides for pair in side.items()))
     grid: dict[Hashable, Lengths] = {
         d: max((side[d] for side in sides if d in side), key=lambda own: (len(own), sum(own) != 1))
         for d in range(ndim)
@@ -152,9 +146,21 @@ def blockwise(
     given, dims = list(zip(pairs[::2], pairs[1::2], strict=True)), tuple(out_ind)
     operands = [(asarray(x), tuple(names)) for x, names in given if names is not None]
     constants = {k: x for k, (x, names) in enumerate(given) if names is None}
-    grid = shared_chunks(operands)
-    if (gone := grid.keys() - set(dims)) and not concatenate:
+    shared = shared_chunks(operands)
+    if (gone := shared.keys() - set(dims)) and not concatenate:
         raise NotImplementedError("on a mesh, blockwise needs concatenate=True to drop a dimension")
+    for k, (x, names) in enumerate(operands):
+        cut = [(d, own) for d, own in enumerate(x.chunks) if names[d] not in gone]
+        labels.refuse_guesses("blockwise", cut)
+        # A dimension that is broadcast goes whole to every call, and so has a name of its own.
+        is_broadcast = [n == 1 < sum(shared[own]) for own, n in zip(names, x.shape, strict=True)]
+        operands[k] = x, tuple((k, own) if b else own for own, b in zip(names, is_broadcast))
+    grid = shared_chunks(operands)
+    if not align_arrays and any(x.chunks != tuple(map(grid.get, own)) for x, own in operands):
+        raise NotImplementedError(
+            "on a mesh, blockwise cannot pair blocks by their numbers. Give the operands equal "
+            "chunks with rechunk(), or leave out align_arrays=False"
+        )
     grid |= {own: (sum(grid[own]),) for own in gone}
     sizes = grid | {own: tuple(np.ravel(n).tolist()) for own, n in (new_axes or {}).items()}
     for own, new in (adjust_chunks or {}).items():

@@ -4,16 +4,17 @@ Code written for Dask gives chunks a meaning. They are the blocks of `map_blocks
 spectrum and the files of a Zarr store. So an array may carry them, and results inherit them much as
 Dask's do. They never move an element, and no plan depends on them.
 
-A label is the lengths of one dimension's chunks, or None where nobody has asked for any.
+A label is the lengths of one dimension's chunks, or None where it has none. Lengths that the user
+did not choose are `Unchosen`, or `Guessed`.
 
 An operation declares how its results inherit labels, by naming one of the rules here. One that is
-built from others needs no rule. Nothing is guessed: a result that no rule reaches has no labels.
+built from others needs no rule. Only elementwise work, slices, transposes, reductions and joins are
+known to cut as Dask does. The chunks of a dimension that any other step changes are a guess.
 """
 
 import itertools
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
-from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
@@ -29,58 +30,62 @@ Shape = tuple[int, ...]
 AUTO_BYTES = 128 * MiB
 # Until some array has labels, an operation does not look for them.
 in_use = False
-_seeing_parts = ContextVar("seeing_parts", default=False)
+# The operations that are built from others, and cut a dimension as Dask's do though they change it.
+_AS_IN_DASK = """append apply_gufunc array_ufunc column_stack dstack flip fliplr flipud hstack
+isclose map_overlap rechunk rot90 stack vstack where""".split()  # noqa: SIM905
 
 
-class _WithParts(tuple[Lengths | None, ...]):
-    """The labels of a join whose parts are too large to be chunks, which could not be streamed.
-    Only a function of blocks is given them, as its answer may depend on them."""
+class Unchosen(tuple[int, ...]):
+    """Lengths that the user did not choose, such as those of a file's chunks."""
 
-    parts: Labels
+
+class Guessed(Unchosen):
+    """Lengths that Dask might have cut otherwise. If empty, the dimension has no chunks."""
+
+
+def is_chosen(label: Lengths | None) -> bool:
+    return type(label) is tuple
+
+
+def derived(lengths: Iterable[int], *sources: Lengths | None) -> Lengths:
+    """`lengths`, as a guess if any of the labels that they come from is, or else as chosen if any
+    of those is."""
+    kinds = set(map(type, sources))
+    return (Guessed if Guessed in kinds else tuple if tuple in kinds else Unchosen)(lengths)
+
+
+def guessed(labels: Iterable[Lengths | None]) -> list[Lengths | None]:
+    return [Guessed(own or ()) for own in labels]
+
+
+def refuse_guesses(name: str, sides: Iterable[tuple[Hashable, Lengths]]) -> None:
+    """Raise if `name` would get guessed blocks. `sides` pairs dimensions with their chunks."""
+    guesses = {d: max(own) for d, own in sides if type(own) is Guessed and sum(own) > 1}
+    if guesses:
+        method = "rechunk" if all(type(d) is int for d in guesses) else "chunk"
+        raise ValueError(
+            f"{name} might get other blocks than it would with Dask, because an earlier step has "
+            f"cut dimensions {list(guesses)} anew. Choose their chunks first, as in "
+            f".{method}({guesses}), or with -1 for a whole dimension"
+        )
 
 
 def labels_of(x: Any) -> Labels:
     found = getattr(x, "_labels", None) if isinstance(x, Handle) else None
-    if type(found) is _WithParts and _seeing_parts.get():
-        return parts_of(x)
     return found or (None,) * len(getattr(x, "shape", ()))
 
 
-def parts_of(x: Any) -> Labels:
-    """The labels by which a function of blocks goes."""
-    if type(found := getattr(x, "_labels", None)) is not _WithParts:
-        return labels_of(x)
-    return tuple(part or own for own, part in zip(found, found.parts, strict=True))
-
-
-def set_parts(x: Any, parts: Iterable[Lengths | None]) -> Any:
-    """For a new array, once it has its labels."""
-    global in_use
-    labels = _WithParts(labels_of(x))
-    labels.parts = tuple(
-        None if own == new else new for own, new in zip(labels, parts, strict=True)
-    )
-    if any(labels.parts):
-        x._labels, in_use = labels, True
-    return x
-
-
-def in_parts(x: Any) -> Any:
-    """The same array, with any parts as its chunks."""
-    return x if parts_of(x) == labels_of(x) else x.rechunk(parts_of(x))
-
-
 def chunks_of(x: Any) -> Chunks:
-    return tuple(own or (size,) for own, size in zip(labels_of(x), x.shape, strict=True))
+    return tuple(own or derived([n], own) for own, n in zip(labels_of(x), x.shape, strict=True))
 
 
 def set_labels(x: Any, labels: Iterable[Lengths | None]) -> Any:
     """Label a new array, which nobody else holds yet."""
     global in_use
-    parts, labels = getattr(labels, "parts", None), tuple(labels)
-    x._labels = labels if any(labels) else None
-    in_use = in_use or any(labels)
-    return set_parts(x, parts) if parts else x
+    labels = tuple(labels)
+    x._labels = None if labels.count(None) == len(labels) else labels
+    in_use = in_use or x._labels is not None
+    return x
 
 
 def regular(size: int, length: int) -> Lengths:
@@ -129,8 +134,8 @@ def normalized(
 
 
 def _lengths(asked: Any, size: int) -> Lengths | None:
-    if asked is None:
-        return None
+    if asked is None or (isinstance(asked, Unchosen) and sum(asked) in (0, size)):
+        return asked
     if np.isscalar(asked):
         if asked != int(asked) or (asked < 1 and asked != -1 and size):  # type: ignore[arg-type, operator]
             raise ValueError(f"a chunk's length must be a positive integer or -1, not {asked!r}")
@@ -143,13 +148,13 @@ def _lengths(asked: Any, size: int) -> Lengths | None:
 
 def common(labels: Iterable[Lengths | None]) -> Lengths | None:
     """The coarsest chunks that cut a dimension wherever any of `labels` does."""
-    if not (given := [own for own in labels if own]):
+    if not (sources := [own for own in labels if own is not None]):
         return None
-    first, *others = given
-    if all(own is first or own == first for own in others):
-        return first
-    cuts = sorted({cut for own in given for cut in bounds(own)})
-    return tuple(np.diff(cuts).tolist()) or (0,)
+    first, *others = [own for own in sources if own] or [()]
+    if not all(own is first or own == first for own in others):
+        cuts = sorted({cut for own in sources for cut in bounds(own)})
+        first = tuple(np.diff(cuts).tolist()) or (0,)
+    return first if all(type(own) is type(first) for own in sources) else derived(first, *sources)
 
 
 def alike(new: Any, old: Any) -> Any:
@@ -164,29 +169,21 @@ Rule = Callable[..., Found]
 _Side = tuple[Lengths | None, int]  # an operand's label and length, for one dimension
 
 
-def inherit(rule: Rule, args: Any, kwargs: dict[str, Any], result: Any) -> None:
-    """Label the new results of an operation from its operands."""
+def inherit(
+    name: str, rule: Rule | None, args: Any, kwargs: dict[str, Any], result: Any, is_outermost: bool
+) -> None:
+    """Label the new results of the operation `name` from its operands."""
     operands = [*arrays_among(args), *arrays_among(kwargs.values())]
-    if not (given := [own for x in operands if (own := getattr(x, "_labels", None))]):
+    if not any(getattr(x, "_labels", None) for x in operands):
         return
     for x in arrays_among([result]):
         if not x.shape or any(x is operand for operand in operands):
             continue
-        if any(map(any, given)) and (labels := rule(x.shape, *args, **kwargs)) is not None:
+        if rule and (labels := rule(x.shape, *args, **kwargs)) is not None:
             set_labels(x, labels)
-        inherit_parts(x, operands, rule, x.shape, *args, **kwargs)
-
-
-def inherit_parts(x: Any, operands: Iterable[Any], rule: Rule, /, *args: Any, **kwargs: Any) -> Any:
-    """Parts pass to a new result by the same call of a rule as its labels did."""
-    if not any(type(getattr(own, "_labels", None)) is _WithParts for own in operands):
-        return x
-    token = _seeing_parts.set(True)
-    try:
-        parts = tuple(rule(*args, **kwargs) or ())
-    finally:
-        _seeing_parts.reset(token)
-    return set_parts(x, parts) if parts else x
+        if is_outermost and rule not in _EXACT and name not in _AS_IN_DASK:
+            kept = [side for operand in operands for side in _sides(operand)]
+            set_labels(x, [a if (a, n) in kept else Guessed(a or ()) for a, n in _sides(x)])
 
 
 def arrays_among(items: Iterable[Any]) -> Iterator[Any]:
@@ -210,11 +207,12 @@ def _axes(axis: Any, ndim: int) -> list[int]:
 
 def _merged(sides: Iterable[_Side], size: int) -> Lengths | None:
     """Dimensions that keep their length keep their chunks. Others keep their chunks' length."""
-    sides = [(own, old) for own, old in sides if own]
-    if kept := common(own for own, old in sides if old == size):
+    sides = [(own, old) for own, old in sides if own is not None]
+    if (kept := common(own for own, old in sides if old == size)) is not None:
         return kept
-    own = next((own for own, old in sides if old > 1), None)
-    return own and ((size,) if len(own) == 1 else regular(size, max(own)))
+    if (own := next((own for own, old in sides if old > 1), None)) is None:
+        return None
+    return Guessed(own and ((size,) if len(own) == 1 else regular(size, max(own))))
 
 
 def _broadcast(operands: Sequence[Sequence[_Side]], shape: Shape) -> list[Lengths | None]:
@@ -228,9 +226,13 @@ def broadcast(shape: Shape, /, *args: Any, **kwargs: Any) -> Found:
     """All the arrays among the arguments are broadcast together."""
     operands = [*arrays_among(args), *arrays_among(kwargs.values())]
     labels = getattr(operands[0], "_labels", None) if operands else None
-    if labels and all(x.shape == shape and labels_of(x) == labels for x in operands):
+    if labels and all(x.shape == shape and _are_same(labels_of(x), labels) for x in operands):
         return labels  # the usual case, as quickly as it can be told
     return _broadcast([_sides(x) for x in operands], shape)
+
+
+def _are_same(first: Labels, second: Labels) -> bool:
+    return first is second or (first == second and [*map(type, first)] == [*map(type, second)])
 
 
 def like_first(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:
@@ -283,8 +285,18 @@ def indexed(shape: Shape, x: Any, key: Any) -> Found:
         keeps = len(chosen) == 1 and (new == 1 or set(chosen[0][0] or ()) == {1})
         own = [_merged(chosen, size) if keeps else None for size in shape[at : at + new]]
         indices = [_sides(k) for k in key if isinstance(k, Handle) and k._spec.dtype.kind != "b"]
-        found[at:at] = [a or b for a, b in zip(_broadcast(indices, shape[at : at + new]), own)]
+        own = [a or b for a, b in zip(_broadcast(indices, shape[at : at + new]), own)]
+        found[at:at] = guessed(own)
+        if new == len(chosen) == 1 and not any(isinstance(k, Handle) for k in key):
+            found[at] = _listed(*chosen[0], shape[at]) or found[at]
     return found
+
+
+def _listed(lengths: Lengths | None, old: int, size: int) -> Lengths | None:
+    """The chunks of `size` elements that a list picks, if all were alone or all were together."""
+    if lengths and max(lengths) == 1:
+        return derived(regular(size, 1), lengths)
+    return derived([size], lengths) if len(lengths or ()) < 2 and size <= old else None
 
 
 def _spelled_out(key: Any) -> tuple[list[Any], list[int]]:
@@ -303,11 +315,11 @@ def _sliced(lengths: Lengths | None, size: int, side: slice) -> Lengths | None:
     if not lengths or chosen == range(size):
         return lengths
     if len(chosen) < 2:
-        return (len(chosen),)
+        return derived([len(chosen)], lengths)
     rising = chosen if chosen.step > 0 else chosen[::-1]
     before = -((rising.start - np.cumsum((0, *lengths))) // rising.step)
     counts = np.diff(before.clip(0, len(rising)))
-    return tuple(counts[counts > 0].tolist())[:: 1 if chosen.step > 0 else -1] or (0,)
+    return derived(counts[counts > 0].tolist()[:: 1 if chosen.step > 0 else -1] or [0], lengths)
 
 
 def joined(shape: Shape, arrays: Any, /, axis: int | None = 0, **_: Any) -> Found:
@@ -315,30 +327,41 @@ def joined(shape: Shape, arrays: Any, /, axis: int | None = 0, **_: Any) -> Foun
     if axis is None or not parts:
         return None
     found = _broadcast(parts, shape)
-    along = (own[axis] for own in parts)
-    found[axis] = tuple(n for own, size in along for n in own or (size,) if n) or (0,)
+    along = [own[axis] for own in parts]
+    lengths = [n for own, size in along for n in own or (size,) if n] or [0]
+    found[axis] = derived(lengths, *(own for own, _ in along))
     return found
 
 
 def reshaped(shape: Shape, x: Any, _: Any = None, /, order: Any = "C", **__: Any) -> Found:
-    """Chunks survive wherever each is still one run of the same elements, or can be cut to rows."""
+    """A dimension that is neither split nor merged keeps its chunks. Those of the others are a
+    guess, unless all of them were whole."""
     if order not in ("C", "c", None):
-        return None
-    sides, found = [side for side in _sides(x) if side[1] != 1], list[Lengths | None]()
-    outer, old = 1, {}
-    for own, size in sides:
-        old[outer], outer = (own, size), outer * size
-    outer = 1
-    for size in shape:
-        own, was = old.get(outer, (None, 0)) if size > 1 and x.size else (None, 0)
-        whole = own and all(n * size % was == 0 for n in own)
-        if own and whole and size != was:
-            own = tuple(n * size // was for n in own)
-        elif own and not whole:
-            own = _in_rows(own, was // size) if was % size == 0 else None
+        return guessed([None] * len(shape))
+    old = dict(zip(_places(x.shape), labels_of(x), strict=True))
+    changed = [own for place, own in old.items() if place not in _places(shape) and place[1] > 1]
+    is_guess = any(len(own or ()) > 1 or type(own) is Guessed for own in changed)
+    firsts = {outer: (own, size) for (outer, size), own in old.items() if size > 1}
+    found = list[Lengths | None]()
+    for outer, size in _places(shape):
+        own, was = firsts.get(outer, (None, 0)) if size > 1 and x.size else (None, 0)
+        if size != was and size > 1:
+            rows = _rescaled(own, was, size) if own else None
+            own = Guessed(rows or ()) if is_guess else rows and derived(rows, own)
         found.append(own)
-        outer *= size
     return found
+
+
+def _places(shape: Shape) -> list[tuple[int, int]]:
+    """For each dimension: the product of the lengths before it, and its own length."""
+    return [(math.prod(shape[:d]), size) for d, size in enumerate(shape)]
+
+
+def _rescaled(lengths: Lengths, old: int, size: int) -> Lengths | None:
+    """Chunks survive wherever each is still one run of the same elements, or can be cut to rows."""
+    if all(n * size % old == 0 for n in lengths):
+        return tuple(n * size // old for n in lengths)
+    return _in_rows(lengths, old // size) if old % size == 0 else None
 
 
 def _in_rows(lengths: Lengths, row: int) -> Lengths:
@@ -349,5 +372,16 @@ def _in_rows(lengths: Lengths, row: int) -> Lengths:
     return tuple(filter(None, found))
 
 
-def windowed(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:
-    return [*_broadcast([_sides(x)], shape[: x.ndim]), *[None] * (len(shape) - x.ndim)]
+def recut(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:
+    """The result begins with the first argument's dimensions, any of which Dask may cut anew."""
+    return [*guessed(_broadcast([_sides(x)], shape[: x.ndim])), *[None] * (len(shape) - x.ndim)]
+
+
+def ranked(shape: Shape, x: Any, /, axis: Any = None, *_: Any, **__: Any) -> Found:
+    """As `reduced`, for a step that needs `axis` whole, for which Dask cuts the others anew."""
+    found, sides = reduced(shape, x, axis) or (), _sides(x)
+    along = [sides[d][0] for d in _axes(axis, len(sides))]
+    return guessed(found) if any(len(own or ()) > 1 for own in along) else found
+
+
+_EXACT = broadcast, indexed, joined, permuted, reduced, reshaped

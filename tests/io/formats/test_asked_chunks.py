@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import xrft
+import zarr
 
 import skerry as sk
 
@@ -93,9 +94,8 @@ CALLS = (
 
 
 @pytest.fixture
-def large_files(tmp_path, monkeypatch):
-    """Opened by Dask and by us, for whom any file counts as large."""
-    monkeypatch.setattr("skerry.integrations.xarray.adjustments._LARGEST_PART", 0)
+def joined(tmp_path):
+    """Files with no chunks, as Dask opens them and as we do."""
     for k, own in enumerate(np.random.default_rng(0).random((3, 4, 5))):
         data = xr.Dataset({"v": (("time", "x"), own)}, {"time": 4 * k + np.arange(4)})
         data.to_netcdf(tmp_path / f"{k}.nc")
@@ -105,21 +105,82 @@ def large_files(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("before", BEFORE)
-def test_results_remember_the_large_files_that_they_came_from(mesh, large_files, before):
-    dasks, ours = map(BEFORE[before], large_files)
-    assert ours.data.map_blocks(_anomaly, dtype=float).chunks == dasks.chunks
+def test_results_remember_the_files_that_they_came_from(mesh, joined, before):
+    dasks, ours = map(BEFORE[before], joined)
+    assert ours.chunks == dasks.chunks
 
 
-def test_a_function_gets_one_large_file_at_a_time(mesh, large_files):
-    dasks, ours = large_files
+def test_every_function_of_blocks_gets_one_file_at_a_time(mesh, joined):
+    dasks, ours = joined
     for k, call in enumerate(CALLS):
         np.testing.assert_allclose(call(ours), call(dasks), atol=1e-12, err_msg=f"call {k}")
 
 
-def test_large_files_are_no_chunks_to_a_writer(mesh, large_files):
-    assert (2 * large_files[1][1:]).chunks == ((11,), (5,))
+def test_large_files_are_no_chunks_to_a_writer(mesh, joined, monkeypatch, tmp_path):
+    x = 2 * joined[1].data
+    sk.to_zarr(x, tmp_path / "small.zarr")
+    monkeypatch.setattr("skerry.api.files._LARGEST_FILE", 0)
+    sk.to_zarr(x, tmp_path / "large.zarr")
+    sk.to_zarr(sk.asarray(x.to_numpy()), tmp_path / "plain.zarr")
+    small, large, plain = (zarr.open(tmp_path / f"{k}.zarr") for k in ("small", "large", "plain"))
+    assert small.chunks[0] == 4 and large.chunks == plain.chunks != small.chunks
 
 
-def test_large_files_are_segments(mesh, compat, large_files):
-    how = {"dim": ["time"], "chunks_to_segments": True}
-    xr.testing.assert_allclose(*(xrft.power_spectrum(x, **how).load() for x in large_files))
+ALONG_TIME = {"input_core_dims": [["time"]], "output_core_dims": [["time"]], "dask": "parallelized"}
+
+
+def _summed(x):
+    return xr.apply_ufunc(lambda b: b.cumsum(-1), x, output_dtypes=["f4"], **ALONG_TIME)
+
+
+def _archive(path, shape, chunks):
+    zarr.create_array(
+        path, name="v", shape=shape, chunks=chunks, dtype="f4", dimension_names=["time", "y", "x"]
+    )
+
+
+@pytest.mark.parametrize("stored", [(1, 2700, 3600), (30, 900, 1200)])
+@pytest.mark.parametrize(
+    "opened",
+    [
+        lambda path: xr.open_zarr(path, consolidated=False, **SKERRY).v,
+        lambda path: xr.open_zarr(path, consolidated=False, **SKERRY).v.chunk(time=-1) + 1,
+        lambda path: xr.open_zarr(path, consolidated=False, chunks={"time": 30}, **SKERRY).v[9:],
+        lambda path: _summed(xr.open_zarr(path, consolidated=False, **SKERRY).v.chunk(time=-1)),
+    ],
+)
+def test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks(tmp_path, opened, stored):
+    _archive(tmp_path, (7300, 2700, 3600), stored)
+    with sk.Mesh((8, 8), dry_run=True, memory_limit="30 GiB") as mesh:
+        x = opened(tmp_path)
+        _summed(x).persist()
+        assert mesh.stats().peak_bytes < x.nbytes / 16
+
+
+@pytest.mark.parametrize(
+    "opened",
+    [
+        lambda path: xr.open_zarr(path, consolidated=False, chunks={"y": -1}, **SKERRY),
+        lambda path: xr.open_zarr(path, consolidated=False, chunks={"y": 600}, **SKERRY),
+        lambda path: xr.open_zarr(path, consolidated=False, **SKERRY).chunk(y=600),
+        lambda path: xr.open_zarr(path, consolidated=False, chunks=None).chunk(y=600, **SKERRY),
+    ],
+)
+def test_but_it_gets_whole_maps_if_the_user_asked_for_them(tmp_path, opened):
+    _archive(tmp_path, (60, 600, 600), (1, 600, 600))
+
+    def size(block):
+        return np.full_like(block, block[..., 0].size)
+
+    with sk.Mesh(2):
+        found = xr.apply_ufunc(size, opened(tmp_path).v, output_dtypes=["f4"], **ALONG_TIME)
+        assert found.min() == 600 * 600
+
+
+def test_a_files_own_chunk_is_not_cut_however_large(tmp_path):
+    _archive(tmp_path, (2, 4200, 4200), (1, 4200, 4200))
+    with sk.Mesh(2):
+        x = xr.open_zarr(tmp_path, consolidated=False, **SKERRY).v
+        how = {"input_core_dims": [["x"]], "dask": "parallelized", "output_dtypes": [int]}
+        found = xr.apply_ufunc(lambda b: np.full(b.shape[:-1], b.size), x, **how)
+        assert found.min() == found.max() == 4200**2

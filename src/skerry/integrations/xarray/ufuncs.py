@@ -14,9 +14,9 @@ import numpy as np
 import xarray.core.missing
 
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, has_chunks, sees_one_place
+from skerry.api.black_boxes import by_chunks, goes_by_chunks, sees_one_place
 from skerry.api.calls import running
-from skerry.api.chunks import in_parts, labels_of, set_labels
+from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
@@ -36,6 +36,17 @@ _XGCMS = [("xgcm.transform", "interp_1d_linear"), ("xgcm.transform", "interp_1d_
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
+    """To make a core dimension whole, Dask cuts the others anew, so their chunks are a guess."""
+    results = _by_its_kind(func, signature, args, options)
+    depths = [len(re.findall(r"\w+", core)) for core in re.findall(r"\([^)]*\)", signature)]
+    cores = (own for x, depth in zip(args, depths) for own in labels_of(x)[::-1][:depth])
+    if any(len(own or ()) > 1 for own in cores):
+        for x in arrays_among([results]):
+            set_labels(x, guessed(labels_of(x)))
+    return results
+
+
+def _by_its_kind(func: Function, signature: str, args: Sequence[Any], options: Any) -> Any:
     if _is_interpolation(func) and args[0].dtype.kind in "fc" and not options.get("vectorize"):
         options["output_dtypes"] = [_interpolated_dtype(func, *args)]
     if not options.get("vectorize") and _is_at_points(func, *args):
@@ -334,10 +345,8 @@ def _as_dask_would(
     batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
     results = (math.prod(batch + shape) * dtype.itemsize for shape, dtype in wanted)
     size = max(*results, *(x.nbytes for x in arrays))
-    parts = list(map(in_parts, arrays))
-    must_go_by_parts = not any(cores) and has_chunks(parts, cores)
-    if has_chunks(arrays, cores) or size <= running().policy.large or must_go_by_parts:
-        return by_chunks(function, parts, cores, wanted)
+    if size <= running().policy.large or goes_by_chunks(arrays, cores, wanted):
+        return by_chunks(function, arrays, cores, wanted)
     if not any(cores):
         raise PlanError(
             f"{function.function.name} would get all {format_bytes(size)} at once, as its operands "
