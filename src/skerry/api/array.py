@@ -376,32 +376,22 @@ def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any)
     """A result whose dimensions inherit the chunks of the operands' that have the same labels."""
     if not labels.in_use:
         return Array(value)
-    call = value.shape, operands, inputs, output
-    result = labels.set_labels(Array(value), labels.labelled(*call))
-    return labels.inherit_parts(result, operands, labels.labelled, *call)
+    return labels.set_labels(Array(value), labels.labelled(value.shape, operands, inputs, output))
 
 
 def batch_result(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Array:
     """A result of a function of each operand's last `cores` dimensions. Its batch inherits the
     operands' chunks. If they have any, its last `own` dimensions are one chunk each, as in Dask;
     but not if a core dimension was in several, as one chunk might then be too large to write."""
-    if not labels.in_use:
+    if not (labels.in_use and any(getattr(x, "_labels", None) for x in operands)):
         return Array(value)
-    call = value, operands, cores, own
-    result = labels.set_labels(Array(value), _batch_labels(*call))
-    return labels.inherit_parts(result, operands, _batch_labels, *call)
-
-
-def _batch_labels(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Any:
-    if not any(any(labels.labels_of(x)) for x in operands):
-        return ()
     batches = [range(core - np.ndim(x), 0) for x, core in zip(operands, cores, strict=True)]
     count = len(value.shape) - own
     batch = labels.labelled(value.shape[:count], operands, batches, range(-count, 0))
-    asked = (cut for x, core in zip(operands, cores) for cut in labels.labels_of(x)[::-1][:core])
+    asked = [cut for x, core in zip(operands, cores) for cut in labels.labels_of(x)[::-1][:core]]
     is_whole = all(len(cut or ()) < 2 for cut in asked)
-    rest = [(n,) if is_whole else None for n in value.shape[count:]]
-    return [*batch, *rest]
+    rest = [labels.derived([n], *asked) if is_whole else None for n in value.shape[count:]]
+    return labels.set_labels(Array(value), [*batch, *rest])
 
 
 @operation

@@ -18,7 +18,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import times
 from skerry.api.array import Array
-from skerry.api.chunks import in_parts, labels_of, parts_of, regular, set_labels, set_parts
+from skerry.api.chunks import Guessed, labels_of, regular, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.api.time_array import in_native_order
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
@@ -73,17 +73,14 @@ def _reduce(
     reduced = way(x, codes, len(axes), math.prod(shape), func, options)
     grouping = codes, len(axes), math.prod(shape), method
     result = _by_groupers(reduced, shape, _chunks_of_groups(x, *grouping))
-    if (cut := in_parts(x)) is not x:
-        parts = parts_of(_by_groupers(reduced, shape, _chunks_of_groups(cut, *grouping)))
-        result = set_parts(result.rechunk(None), parts)
     labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
     return (result, *labels)
 
 
 def _by_groupers(x: Array, shape: tuple[int, ...], chunks: tuple[int, ...] | None) -> Array:
-    x = (x.rechunk({-1: chunks}) if chunks else x).reshape(*x.shape[:-1], *shape)
+    x = (x.rechunk({-1: Guessed(chunks)}) if chunks else x).reshape(*x.shape[:-1], *shape)
     if chunks and max(chunks) == 1:  # A reshape labels only the first of several groupers.
-        return x.rechunk(dict.fromkeys(range(-len(shape), 0), 1))
+        return x.rechunk({d: Guessed([1] * n) for d, n in enumerate(shape, -len(shape))})
     return x
 
 

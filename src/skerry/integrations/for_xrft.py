@@ -5,13 +5,14 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from skerry.api.chunks import refuse_guesses
 from skerry.integrations.wrapping import Function, wraps
-from skerry.integrations.xarray.blocks import in_its_parts
 
 
 @wraps("xrft.xrft:_stack_chunks")
-def _segments(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
-    return original(in_its_parts(da), *args, **kwargs)
+def _segments(original: Function, da: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
+    refuse_guesses("chunks_to_segments", ((d, da.chunks[da.get_axis_num(d)]) for d in dim))
+    return original(da, dim, *args, **kwargs)
 
 
 @wraps("xrft.xrft:_apply_window")

@@ -168,7 +168,7 @@ def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
     return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in operands)
 
 
-@operation_with(chunks=chunks.like_first)
+@operation_with(chunks=chunks.recut)
 def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     value = value_of(x)
     if axis is None:

@@ -29,7 +29,7 @@ def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
     ) -> Array:
         return _reduce(partial(reference), as_array(x), np.array(0.5), "median", axis, keepdims)
 
-    return operation(named(function, reference.__name__), chunks=chunks.reduced)
+    return operation(named(function, reference.__name__), chunks=chunks.ranked)
 
 
 def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]:
@@ -58,7 +58,7 @@ def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]
 
 
 def _chunks(shape: chunks.Shape, x: Array, /, q: Any, axis: Axis = None, **_: Any) -> chunks.Found:
-    return [*[None] * np.ndim(q), *(chunks.reduced(shape[np.ndim(q) :], x, axis) or ())]
+    return [*[None] * np.ndim(q), *(chunks.ranked(shape[np.ndim(q) :], x, axis) or ())]
 
 
 def _weighted(

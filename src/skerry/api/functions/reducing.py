@@ -216,11 +216,9 @@ def _by_runs(
 
 
 def _labelled_by_group(result: Array, x: Array, axis: int, spanned: int) -> Any:
-    def rule() -> chunks.Labels:
-        before = chunks.labels_of(x)
-        return (*before[:axis], None, *before[axis + spanned :])
-
-    return chunks.inherit_parts(chunks.set_labels(result, rule()), [x], rule)
+    before = chunks.labels_of(x)
+    groups = chunks.Guessed() if any(before) else None
+    return chunks.set_labels(result, (*before[:axis], groups, *before[axis + spanned :]))
 
 
 def largest_group(codes: Any) -> int:

@@ -11,7 +11,7 @@ from skerry.api.handle import Sliding
 from skerry.ops.windows import Windowed, reach_of
 
 
-@operation_with(chunks=chunks.windowed)
+@operation_with(chunks=chunks.recut)
 def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = None) -> Array:
     """A read-only view of every window. Only halos move, and no window is ever copied out."""
     x = as_array(x)

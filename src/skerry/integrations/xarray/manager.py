@@ -21,7 +21,7 @@ from skerry import integrations
 from skerry.api import times, tracebacks
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
-from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
+from skerry.api.chunks import AUTO_BYTES, Unchosen, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file, read_at_once
 from skerry.api.lazy import alias, marked
 from skerry.api.time_array import in_native_order
@@ -65,9 +65,12 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        opening.notice_call(is_opening=True)  # Nothing else of xarray's calls this method.
-        labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
-        return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
+        """For a variable that is being opened. Nothing else of xarray's calls this method."""
+        opening.notice_call(is_opening=True)
+        found = _normalized(chunks, shape, dtype, previous_chunks, limit)
+        sides = zip(found, chunks, previous_chunks or [None] * len(found))
+        # xarray asks for the file's own chunks along each dimension that the user left out.
+        return tuple(Unchosen(x) if new in (old, "auto") else x for x, new, old in sides)
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh`, `placements` and `unchanging`."""
@@ -86,6 +89,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return on_driver.left_on_driver(data) if lazy else data
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
+        if type(chunks) is tuple:  # xarray gives its length for a dimension that was left out.
+            chunks = [Unchosen([n]) if own == n else own for own, n in zip(chunks, data.shape)]
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if in_memory or layers.has_been_read_whole(data):
             elements = np.asarray(layers.with_exact_gaps(data))
@@ -93,7 +98,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
         own = data.chunks if is_dasks(data) else None
-        asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype, previous_chunks=own)
+        asked = _normalized(chunks, data.shape, data.dtype, own)
         unchanging = records.use(data) or bool(kwargs.get("unchanging"))
         data = layers.with_exact_gaps(data)
         try:
@@ -226,6 +231,11 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
 
 tracebacks.shorten_methods(SkerryManager)
+
+
+def _normalized(chunks: Any, shape: Any, dtype: Any, previous: Any, limit: Any = None) -> Any:
+    labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous, limit)
+    return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
 
 def _inside(x: Any, function: Callable[[Array], Any]) -> Any:

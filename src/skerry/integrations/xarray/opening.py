@@ -19,7 +19,7 @@ from xarray.backends.common import BACKEND_ENTRYPOINTS, _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
-from skerry.api.chunks import labels_of, set_labels
+from skerry.api.chunks import Unchosen, is_chosen, labels_of
 from skerry.driver import current, foreign, hooks
 from skerry.driver.program import sites
 from skerry.errors import MeshError
@@ -53,16 +53,15 @@ def is_unchanging(options: Mapping[str, Any]) -> bool:
 
 
 def keep_asked_chunks(group: Any, chunks: Any) -> None:
-    """A file's variable gets no labels if it is one chunk, as xarray asks for that by default. But
-    a dimension for which the user has given a length, or -1, must reach a function whole."""
+    """Mark as chosen each dimension for which the user has given a length, or -1. xarray does not
+    tell the chunk manager whether a length is the user's or the file's."""
     asked = chunks if isinstance(chunks, Mapping) else dict.fromkeys(group.dims, chunks)
+    given = {d for d, n in asked.items() if n is not None and not isinstance(n, (str, Unchosen))}
     for variable in group.variables.values():
-        if isinstance(x := variable._data, Array) and not any(labels_of(x)):
-            given = (asked.get(dim) for dim in variable.dims)
-            keeps = [n is not None and not isinstance(n, str) for n in given]
-            if any(keeps):
-                labels = [(size,) if is_kept else None for size, is_kept in zip(x.shape, keeps)]
-                variable._data = set_labels(x.rechunk(None), labels)
+        if isinstance(x := variable._data, Array):
+            sides = enumerate(zip(variable.dims, labels_of(x), strict=True))
+            if axes := [k for k, (d, own) in sides if d in given and not is_chosen(own)]:
+                variable._data = x.rechunk({k: tuple(x.chunks[k]) for k in axes})
 
 
 def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any = None) -> Any:
