@@ -273,7 +273,6 @@ def zarr_can_create_an_array_from_a_function_that_reads_zarr():
     assert_array_equal(z[...], np.arange(8))
 
 
-@known_bug
 @case("wrong")
 def operand_from_a_replaced_store_is_refused_under_a_client():
     def publish(value, scale):

@@ -8,7 +8,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("hang", seconds=60, long=True)
@@ -67,7 +67,6 @@ def hdf5_narrows_our_arrays_as_it_does_numpys():
         assert out[...].tolist() == [[1, 127]] * 2
 
 
-@known_bug
 @case("hang", seconds=30, long=True)
 def one_thread_may_loop_over_an_hdf5_group_while_another_moves_a_dataset_to_the_mesh():
     """P7. h5py holds its lock throughout a loop over `values()` or `items()`, and `visititems`."""

@@ -8,14 +8,9 @@ from typing import Any
 from skerry.driver import current, foreign
 from skerry.driver.data import transfers
 from skerry.driver.program.program import running
-from skerry.errors import PlanError
+from skerry.errors import PlanError, StoreError
 from skerry.io.formats.reading import sliced
 from skerry.units import GiB
-
-_USES_A_MESH = (
-    "a task of this Dask array uses an array on a mesh, which is waiting for it. Call its "
-    'compute() first, or use dask.config.set(scheduler="sync")'
-)
 
 
 def check_fits_driver(name: str, source: Any) -> None:
@@ -38,17 +33,22 @@ def computed_together(arrays: list[Any], mesh: Any = None, is_moved: bool = Fals
     for array in arrays:
         if not hasattr(array._meta, "nnz"):  # A sparse one's shape says nothing of its size.
             check_fits_driver("this Dask array", array)
-    on_client = not is_moved and _client() is not None
-    scheduler = None if on_client else "threads" if _may_use_threads() else "sync"
+    program = running.program  # This thread holds its lock, so no other may run the tasks.
+    scheduler: str | None = "threads" if _may_use_threads() and not program else "sync"
+    if not is_moved and _client() is not None and (not program or program.session):
+        if program or any(map(sliced.reads_files, arrays)):
+            raise StoreError(
+                "a Dask Client would compute this operand, and nothing would show if a file "
+                "behind it had changed. Put it on the mesh first, with sk.asarray(x), or for "
+                'xarray with x.chunk(chunked_array_type="skerry")'
+            )
+        scheduler = None
     call = partial(sliced.computed, arrays, scheduler)
-    if scheduler == "threads" and running.program:
-        call = partial(foreign.without_a_mesh, call, _USES_A_MESH)
-    if running.program and (on_client or any(map(sliced._futures_of, arrays))):
-        call = partial(foreign.without_clients_tasks, running.program, call, _USES_A_MESH)
-    if running.program:
-        return foreign.watched(call, running.program.look)
-    mesh = mesh or current.innermost()
-    return foreign.watched(call, mesh._program.look_for_failure) if mesh else call()
+    if program:
+        return foreign.watched(call, program.look)
+    if mesh := mesh or current.innermost():
+        return foreign.watched(call, mesh._program.look_for_failure, is_mesh_free=True)
+    return call()
 
 
 def _scheduler() -> Any:

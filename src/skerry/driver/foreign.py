@@ -5,7 +5,6 @@ a file for the mesh. On the main thread a signal breaks into it. No signal reach
 so a trial there, or the opening of one path, gets a thread of its own, which can be left behind.
 """
 
-import contextlib
 import contextvars
 import itertools
 import queue
@@ -15,7 +14,7 @@ import sys
 import threading
 import traceback
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial, wraps
 from pathlib import Path
 from types import FrameType
@@ -53,9 +52,6 @@ class _BreakIn(NamedTuple):
 _requests: list[_BreakIn] = []
 _endings = deque[Callable[[], None]](maxlen=8)  # see `insist`
 _caller = contextvars.ContextVar[hooks.Around | None]("caller", default=None)  # of a trial's thread
-_awaiting_tasks: dict["Program", Callable[[], object]] = {}  # each with what refuses them
-_STILL_TASKS = 20.0  # seconds for which none may finish, while another waits for a mesh
-_waiting_tasks = set[int]()  # the threads of those that wait for a mesh's lock
 
 
 def listen() -> bool:
@@ -67,13 +63,14 @@ def listen() -> bool:
     return signal.getsignal(_NUDGE) is _on_nudge
 
 
-def watched(call: Callable[[], _T], look: Look) -> _T:
+def watched(call: Callable[[], _T], look: Look, is_mesh_free: bool = False) -> _T:
     """Call a user's function, which may set handlers or use the mesh, and `look` every second.
 
-    Once that raises, the caller gets its error, whatever the function would make of it.
+    Once that raises, the caller gets its error, whatever the function would make of it. With
+    `is_mesh_free`, the caller promises that it does not hold the mesh's lock.
     """
     with exits.guarded():
-        return _in_place(call, look) if listen() else _at_arms_length(call, look)
+        return _in_place(call, look) if listen() else _at_arms_length(call, look, is_mesh_free)
 
 
 def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -83,78 +80,9 @@ def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
     def call(*args: _P.args, **kwargs: _P.kwargs) -> _T:
         if hand_over := _caller.get():
             return cast(_T, hand_over(function, args, kwargs))
-        with lock_of(cast(Any, args[0])._program) if _is_a_task() else contextlib.nullcontext():
-            return function(*args, **kwargs)
+        return function(*args, **kwargs)
 
     return call
-
-
-def without_a_mesh(on_threads: Callable[[], _T], reason: str) -> _T:
-    """For a caller that holds a mesh's lock. Threads that have its context are refused any
-    operation, as they would wait for ever."""
-    with (
-        _refusal(reason) as refuse,
-        hooks.setting(hooks.around, refuse),
-        hooks.setting(_caller, refuse),
-    ):
-        return on_threads()
-
-
-def without_clients_tasks(program: "Program", call: Callable[[], _T], reason: str) -> _T:
-    """The same for the tasks of a Dask `Client` in this process, which lack the context."""
-    with _refusal(reason) as _awaiting_tasks[program]:
-        try:
-            return call()
-        finally:
-            _awaiting_tasks.pop(program, None)
-
-
-def lock_of(program: "Program") -> contextlib.AbstractContextManager[object]:
-    return _lock_for_a_task(program) if _is_a_task() else program.lock
-
-
-def _is_a_task() -> bool:
-    """Whether this thread is running one for a Dask `Client`."""
-    worker = sys.modules.get("distributed.worker")
-    return worker is not None and hasattr(getattr(worker, "thread_state", None), "execution_state")
-
-
-@contextlib.contextmanager
-def _lock_for_a_task(program: "Program") -> Iterator[None]:
-    """It may already be waiting when the lock's holder begins to wait for it. It may also be no
-    part of that graph, so it waits for as long as other tasks get on. Those that only seem to run
-    may be waiting for a lock of this one's."""
-    before, still = None, 0
-    try:
-        _waiting_tasks.add(threading.get_ident())
-        while not program.lock.acquire(timeout=TICK):
-            refuse = _awaiting_tasks.get(program)
-            workers = list(sys.modules["distributed"].Worker._instances)
-            is_stuck = refuse and all(_waiting_tasks >= set(x.active_threads) for x in workers)
-            now = is_stuck, sum(x.state.executed_count for x in workers)
-            before, still = now, (still + 1) * (now == before)
-            if refuse and still and (is_stuck or still * TICK >= _STILL_TASKS):
-                refuse()
-    finally:
-        _waiting_tasks.discard(threading.get_ident())
-    try:
-        yield
-    finally:
-        program.lock.release()
-
-
-@contextlib.contextmanager
-def _refusal(reason: str) -> Iterator[Callable[..., Any]]:
-    """A function that raises. So does the block then, even if that error has been caught."""
-    refused = list[bool]()
-
-    def refuse(*_: object) -> Any:
-        refused.append(True)
-        raise RuntimeError(reason)
-
-    yield refuse
-    if refused:
-        raise RuntimeError(reason)
 
 
 class Lookout:
@@ -231,8 +159,8 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
                 raise error from None
 
 
-def _at_arms_length(call: Callable[[], _T], look: Look) -> _T:
-    """The caller may hold the mesh's lock, so it does the function's operations for it."""
+def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _T:
+    """A caller that may hold the mesh's lock does the function's operations for it."""
     errands, is_waiting = queue.SimpleQueue[Callable[[], None]](), True
     results = list[Callable[[], _T]]()
 
@@ -248,8 +176,9 @@ def _at_arms_length(call: Callable[[], _T], look: Look) -> _T:
         threading.Event().wait()  # It has been left behind, and might cache whatever was raised.
 
     def work() -> None:
-        hooks.around.set(hand_over)
-        _caller.set(hand_over)
+        if not is_mesh_free:
+            hooks.around.set(hand_over)
+            _caller.set(hand_over)
         errands.put(partial(results.append, _outcome(call)))
 
     ticker = Ticker()
