@@ -8,7 +8,8 @@ import numpy as np
 
 from skerry.api import chunks
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, operation_with, publish, running
+from skerry.api.foreign_arrays import first
 from skerry.api.wrappers import passing_on
 from skerry.driver import local_map as ranks
 from skerry.driver import operations
@@ -35,7 +36,7 @@ def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Arr
 
 
 @passing_on
-@operation
+@operation_with(reads=first(0))
 def local_map(
     fn: Callable[..., Any],
     *arrays: Any,

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import chunks, dtype_metadata, files, memory_order
+from skerry.api import chunks, dtype_metadata, files, foreign_arrays, memory_order
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -31,7 +31,22 @@ Shape = int | Sequence[int]
 _Device = Mesh | None
 
 
-@operation
+def moved_first(mesh: Mesh, args: Any, kwargs: dict[str, Any]) -> foreign_arrays.Arguments:
+    """`asarray`'s arguments, with its object read, or put on the mesh if it is Dask's."""
+    for obj in args[:1] if kwargs.get("copy") is not False else ():
+        obj = _from_dask(obj, kwargs.get("placements"), mesh, kwargs.get("unchanging", False))
+        dtype = args[1] if args[1:] else kwargs.get("dtype")
+        args = foreign_arrays.read(obj, mesh, True, dtype), *args[1:]
+    return args, kwargs
+
+
+def _from_dask(obj: Any, placements: Placements, device: _Device, unchanging: bool) -> Any:
+    if is_dasks(obj) and obj.dtype.kind in "biufc" and obj.size > 0:
+        return dtype_metadata.like(files.from_dask(obj, placements, device, unchanging), obj)
+    return obj
+
+
+@operation_with(reads=moved_first)
 def asarray(
     obj: Any,
     /,
@@ -51,8 +66,7 @@ def asarray(
     if is_elsewhere(obj, device):
         return asarray(carried(device, obj, placements, copy), dtype, order)
     _check_device(device)
-    if is_dasks(obj) and copy is not False and obj.dtype.kind in "biufc" and obj.size > 0:
-        obj = dtype_metadata.like(files.from_dask(obj, placements, device, unchanging), obj)
+    obj = obj if copy is False else _from_dask(obj, placements, device, unchanging)
     if order is not None:
         array = asarray(obj, dtype, copy=copy, placements=placements)
         if array is not obj and checked_order(order) in "CF":
@@ -405,4 +419,7 @@ def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
     return where(index == num - 1, stop, samples) if endpoint and num > 1 else samples
 
 
-publish(globals(), but=["checked_shape", "in_order", "generated", "generated_like", "index_along"])
+publish(
+    globals(),
+    but=["checked_shape", "in_order", "generated", "generated_like", "index_along", "moved_first"],
+)

@@ -13,7 +13,14 @@ from skerry.api import dtype_metadata, memory_order
 from skerry.api.arguments import DType
 from skerry.api.array import Array, as_array, read_number
 from skerry.api.calls import operation, operation_with, publish
-from skerry.api.functions.creation import arange, asarray, generated, linspace, meshgrid
+from skerry.api.functions.creation import (
+    arange,
+    asarray,
+    generated,
+    linspace,
+    meshgrid,
+    moved_first,
+)
 from skerry.api.functions.manipulation import atleast_1d, concat, stack, with_ndim
 from skerry.api.placing import Placements
 from skerry.driver.mesh import Mesh
@@ -22,7 +29,7 @@ from skerry.ops import creation
 _LONGEST_ON_DRIVER = 2**20
 
 
-@operation
+@operation_with(reads=moved_first)
 def array(
     obj: Any,
     /,

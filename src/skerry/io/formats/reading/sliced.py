@@ -109,6 +109,12 @@ def objects_in(array: Any) -> list[Any]:
     return list({id(x): x for x in held}.values())
 
 
+def reads_files(array: Any) -> bool:
+    """Whether a Dask array's tasks hold a lazy array of zarr's or xarray's, which can change."""
+    kinds = {type(x) for x in objects_in(array) if hasattr(type(x), "__array__")}
+    return any(kind.__module__ in ("zarr.core.array", "xarray.core.indexing") for kind in kinds)
+
+
 def has_separate_chunks(array: Any) -> bool:
     """Whether workers can share out a Dask array's chunks, and still run each task once."""
     from dask.core import flatten, get_dependencies, istask
