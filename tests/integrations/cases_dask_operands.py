@@ -11,7 +11,6 @@ import warnings
 import dask
 import dask.array as da
 import numpy as np
-import pytest
 import xarray as xr
 import zarr
 
@@ -29,8 +28,7 @@ def dask_operand_whose_tasks_read_a_mesh_scalar_does_not_deadlock():
         model = sk.arange(6.0)
         peak = model.max()
         obs = da.ones(6, chunks=3).map_blocks(lambda block: block * float(peak), dtype="f8")
-        with pytest.raises(RuntimeError, match="uses an array on a mesh"):
-            model - obs
+        assert np.array_equal((model - obs).to_numpy(), np.arange(6.0) - 5)
         with dask.config.set(scheduler="sync"):
             error = model - obs
         assert np.array_equal(error.to_numpy(), np.arange(6.0) - 5)
@@ -113,7 +111,7 @@ def dask_operands_from_files_that_have_not_changed_are_read():
 
 
 @case("wrong")
-def task_that_catches_every_error_does_not_hide_that_it_was_refused_a_mesh_scalar():
+def task_that_catches_every_error_gets_a_mesh_scalar():
     def scaled(block):
         with contextlib.suppress(Exception):
             return block * float(peak)
@@ -121,8 +119,8 @@ def task_that_catches_every_error_does_not_hide_that_it_was_refused_a_mesh_scala
 
     with sk.Mesh(1):
         peak = sk.arange(6.0).max()
-        with pytest.raises(RuntimeError, match="uses an array on a mesh"):
-            sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8"))
+        moved = sk.asarray(da.ones(6, chunks=3).map_blocks(scaled, dtype="f8"))
+        assert moved.to_numpy().tolist() == [5] * 6
 
 
 @case("lost")

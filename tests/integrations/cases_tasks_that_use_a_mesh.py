@@ -6,10 +6,9 @@ import sys
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 MODEL = """
 import threading, time
@@ -19,8 +18,10 @@ def in_a_pool(block):
 def shift(block):
     X.mesh.wait()
     return block + float(X.sum())
+is_wanted = threading.Event()
 def late(block, name):
-    while not X._program.in_operation: time.sleep(0.01)
+    is_wanted.wait()
+    time.sleep(1)
     return shift(block)
 is_reading, is_asking = threading.Event(), threading.Event()
 def job():
@@ -35,11 +36,9 @@ def slow_read(block):
 """
 
 
-@known_bug
 @case("promise")
 def dask_array_that_holds_a_scalar_of_ours_can_be_moved():
-    """data.md: a Dask array is read at once. `without_a_mesh` refuses its tasks the mesh, and no
-    longer falls back on the caller's thread."""
+    """data.md: a Dask array is read at once."""
     import dask.array as da
 
     with sk.Mesh(1):
@@ -50,8 +49,7 @@ def dask_array_that_holds_a_scalar_of_ours_can_be_moved():
 
 @case("hang", seconds=60, long=True)
 def operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads():
-    """Nothing hangs. `computed_together` gives the graph to the client while it holds the mesh's
-    lock, and that client's threads are in this process but lack the caller's context."""
+    """The client's threads are in this process, but lack the caller's context."""
     import dask.array as da
     import distributed
 
@@ -63,12 +61,11 @@ def operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads():
     with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
         model.X = (sk if TRIGGER else np).ones(3)
         shifted = da.zeros(6, chunks=2).map_blocks(model.shift, meta=np.ones(0))
-        with contextlib.suppress(RuntimeError):
-            assert (sk.ones(6) + shifted).to_numpy().tolist() == [4] * 6
+        assert (sk.ones(6) + shifted).to_numpy().tolist() == [4] * 6
 
 
 @case("hang")
-def clients_threads_are_refused_the_mesh_only_while_it_waits_for_them():
+def clients_threads_may_use_the_mesh_that_waits_for_them():
     import dask.array as da
     import distributed
 
@@ -79,10 +76,11 @@ def clients_threads_are_refused_the_mesh_only_while_it_waits_for_them():
     where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
     with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
         model.X, zeros = sk.ones(3), da.zeros(3)
-        for use in (model.X.__add__, sk.asarray):
+        for use, wanted in (model.X.__add__, 4), (sk.asarray, 3):
+            model.is_wanted.clear()
             begun = zeros.map_blocks(model.late, use.__name__, meta=np.ones(0)).persist()
-            with pytest.raises(RuntimeError, match="uses an array on a mesh"):
-                use(begun)
+            model.is_wanted.set()
+            assert use(begun).to_numpy().tolist() == [wanted] * 3
         assert zeros.map_blocks(model.shift, meta=np.ones(0)).compute().tolist() == [3] * 3
         assert (model.X + zeros).to_numpy().tolist() == [1] * 3
 
@@ -104,11 +102,9 @@ def unrelated_job_of_a_client_waits_its_turn():
         assert job.result() == 3
 
 
-@known_bug
 @case("hang")
 def task_that_uses_the_mesh_from_a_pool_ends():
-    """The task's own thread is taken for one of the script's, and waits for its turn. Only the
-    task's time limit ends that."""
+    """The task's own thread cannot be told from one of the script's."""
     import dask.array as da
     import distributed
 
@@ -120,8 +116,7 @@ def task_that_uses_the_mesh_from_a_pool_ends():
     with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=2, **where):
         model.X = sk.ones(3)
         obs = da.zeros(3).map_blocks(model.in_a_pool if TRIGGER else model.shift, meta=np.ones(0))
-        with contextlib.suppress(RuntimeError):
-            assert (model.X + obs).to_numpy().tolist() == [4] * 3
+        assert (model.X + obs).to_numpy().tolist() == [4] * 3
 
 
 @case("hang")
@@ -141,13 +136,9 @@ def tasks_that_use_the_mesh_under_a_lock_end():
         locked.X = sk.ones(4)
         locked.LOCK = threading.Lock() if TRIGGER else contextlib.nullcontext()
         obs = da.zeros(4, chunks=2).map_blocks(locked.shift, meta=np.ones(0))
-        try:
-            assert (locked.X + obs).to_numpy().tolist() == [5] * 4
-        except RuntimeError as error:
-            assert "uses an array on a mesh" in str(error)
+        assert (locked.X + obs).to_numpy().tolist() == [5] * 4
 
 
-@known_bug
 @case("promise")
 def unrelated_job_waits_while_a_graph_is_prepared():
     import threading
@@ -164,17 +155,17 @@ def unrelated_job_waits_while_a_graph_is_prepared():
     def slowly(graph, keys, **_):
         model.go.set()
         end = time.monotonic() + 15 * TRIGGER
-        while time.monotonic() < end and not job.done():
+        while time.monotonic() < end and not model.future.done():
             time.sleep(0.1)
         return graph
 
     where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
     with sk.Mesh(1), distributed.Client(processes=False, threads_per_worker=4, **where) as client:
         model.X, model.go = sk.ones(3), threading.Event()
-        job = client.submit(model.job)
+        model.future = client.submit(model.job)  # `slowly` is pickled, and cannot hold it.
         with dask.config.set(array_optimize=slowly):
             assert (model.X + da.ones(3)).to_numpy().tolist() == [2] * 3
-        assert job.result() == 3
+        assert model.future.result() == 3
 
 
 if __name__ == "__main__":
