@@ -271,7 +271,9 @@ class Guarded:
             if not _may_cast(result, dtype, self.casting):
                 raise TypeError(
                     f"{self.function.name} returned {result.dtype} where {dtype} was expected; "
-                    f"make it return one dtype throughout, or state the dtype"
+                    f"state {result.dtype} as its dtype, output_dtypes or template, or have it "
+                    f"round its own result with astype. If a package stated the dtype, convert "
+                    f"the input with astype"
                 )
             result = result.astype(dtype)
         return result.view(np.int64) if dtype.kind in "mM" else result
