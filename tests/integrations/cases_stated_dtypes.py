@@ -8,17 +8,17 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 OPENING = f"""
 import ctypes, os, numpy as np, skerry as sk, xarray as xr
 depth = 10.0 * np.arange(30)
 values = np.tile(25 - depth / 15, (4, 1)).astype("f4" if {TRIGGER} else "f8")
 whole = xr.DataArray(values, {{"x": range(4), "z": depth}})
-def check(function):
+def check(function, dtype=values.dtype):
     with sk.Mesh(1):
         x = whole.chunk(x=2, chunked_array_type="skerry")
-        found = x.map_blocks(function, template=x).values
+        found = x.map_blocks(function, template=x.astype(dtype)).values
     print("computed")
     return found
 """
@@ -70,19 +70,30 @@ check(mix)
 
 
 @case("promise")
-def filter_of_scipys_may_have_its_input_as_a_template():
+def filter_of_scipys_is_told_which_template_it_needs():
     """`template=` is given just when a function fails on empty arrays. It returns doubles."""
     _run("""
 from scipy import signal
-check(lambda block: block.copy(data=signal.filtfilt(*signal.butter(2, 0.2), block.values)))
+def smooth(block):
+    return block.copy(data=signal.filtfilt(*signal.butter(2, 0.2), block.values))
+try:
+    found = check(smooth)
+except TypeError as refusal:
+    assert "state float64 as its dtype, output_dtypes or template" in str(refusal)
+    found = check(smooth, "f8")
+np.testing.assert_array_equal(found, smooth(whole).values, strict=True)
 """)
 
 
-def _has_numpys_values(step):
+def _has_numpys_values(step, may_refuse=False):
     values = np.linspace(1, 2, 48, dtype="f4" if TRIGGER else "f8").reshape(8, 6)
     whole = xr.DataArray(values, {"z": np.arange(6)}, ("t", "z"), "v")
     with sk.Mesh(1):
-        found = step(whole.chunk(t=3, chunked_array_type="skerry")).values
+        try:
+            found = step(whole.chunk(t=3, chunked_array_type="skerry")).values
+        except TypeError as refusal:
+            assert may_refuse and TRIGGER and "state float64 as its" in str(refusal), refusal
+            return
     assert_array_equal(found, step(whole).values)
 
 
@@ -90,20 +101,19 @@ def _density(x):
     return x + np.float64(1027)
 
 
-@known_bug
 @case("wrong")
 def doubles_are_not_rounded_to_output_dtypes():
-    """Nor are they with NumPy or Dask. Cause: each block is cast to the dtype that was stated."""
+    """Nor are they with NumPy or Dask."""
     _has_numpys_values(
-        lambda x: xr.apply_ufunc(_density, x, dask="parallelized", output_dtypes=[x.dtype])
+        lambda x: xr.apply_ufunc(_density, x, dask="parallelized", output_dtypes=[x.dtype]),
+        may_refuse=True,
     )
 
 
-@known_bug
 @case("wrong")
 def doubles_are_not_rounded_to_a_template():
     """Likewise."""
-    _has_numpys_values(lambda x: x.map_blocks(_density, template=x))
+    _has_numpys_values(lambda x: x.map_blocks(_density, template=x), may_refuse=True)
 
 
 @case("wrong", seconds=240, long=True)
