@@ -1,10 +1,15 @@
-"""Singles that are stated and returned stay singles. For doubles, see cases_stated_dtypes.py."""
+"""Singles that are stated and returned stay singles. Doubles are never rounded in silence."""
+
+import functools
 
 import gsw
 import numpy as np
 import pytest
 import xarray as xr
 import xgcm
+from scipy import signal
+
+import skerry as sk
 
 SINGLES = xr.DataArray(np.linspace(1, 2, 48, dtype="f4").reshape(8, 6), dims=("t", "z"), name="v")
 WAYS = {
@@ -35,6 +40,37 @@ def test_what_cannot_be_tried_runs(mesh, way):
     singles = np.arange(12, dtype="f4")[::2]
     found = WAYS[way](lambda x: x + singles.reshape(x.shape[-1]), on_mesh(SINGLES))
     np.testing.assert_array_equal(found.values, SINGLES.values + singles, strict=True)
+
+
+ON_ARRAYS = {
+    "blocks": lambda f, x: x.data.map_blocks(f, dtype=x.dtype),
+    "overlap": lambda f, x: sk.map_overlap(f, x.data, depth=1, dtype=x.dtype),
+    "no chunks": lambda f, x: sk.map_overlap(f, sk.asarray(x.values), depth=1, dtype=x.dtype),
+    "gufunc": lambda f, x: sk.apply_gufunc(f, "()->()", x.data, output_dtypes=x.dtype),
+}
+
+
+@pytest.mark.parametrize("way", [*WAYS, *ON_ARRAYS])
+def test_doubles_are_refused_only_if_singles_cannot_hold_them(mesh, way):
+    apply, x = (WAYS | ON_ARRAYS)[way], on_mesh(SINGLES)
+    with pytest.raises(TypeError, match="state float64 as its dtype"):
+        np.asarray(apply(lambda block: block + np.float64(1027), x))
+    np.testing.assert_array_equal(apply(lambda block: block * np.float64(2), x), 2 * SINGLES)
+
+
+def test_a_vectorized_function_is_rounded_as_it_is_for_numpy(mesh):
+    how = {"dask": "parallelized", "vectorize": True, "output_dtypes": ["f4"]}
+    both = (xr.apply_ufunc(lambda v: v / 3.3, x, **how) for x in (on_mesh(SINGLES), SINGLES))
+    np.testing.assert_array_equal(*(x.values for x in both), strict=True)
+
+
+def test_a_packages_function_keeps_its_doubles(mesh):
+    smooth = functools.partial(signal.lfilter, *signal.butter(2, 0.2))
+    how = {"input_core_dims": [["z"]], "output_core_dims": [["z"]], "output_dtypes": ["f4"]}
+    both = (
+        xr.apply_ufunc(smooth, x, dask="parallelized", **how) for x in (on_mesh(SINGLES), SINGLES)
+    )
+    np.testing.assert_array_equal(*(x.values for x in both), strict=True)
 
 
 def test_a_trial_makes_nothing_narrower(mesh):

@@ -24,7 +24,7 @@ from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.layout import Shard
 from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
-from skerry.shipping.capture import Casting, WithConstants, name_of
+from skerry.shipping.capture import WithConstants, name_of
 
 _LONGEST_INDEX = 2**20  # that is made on the driver
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
@@ -100,8 +100,8 @@ def map_blocks(
         k: {d: grid[d] for d in names} for k, (_, names) in zip(places, operands, strict=True)
     }
     call = Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
-    call.dtype, casting = _dtype_of(call, arrays, dtype, meta)
-    return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
+    call.dtype = _dtype_of(call, arrays, dtype, meta)
+    return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes)[0]
 
 
 def _block_grid(
@@ -167,22 +167,20 @@ def blockwise(
         lengths = list(map(new, sizes[own])) if callable(new) else new
         sizes[own] = tuple(np.broadcast_to(lengths, len(sizes[own])).tolist())
     call = Positioned(WithConstants(func, constants), kwargs, {})
-    dtype, casting = _dtype_of(call, [x for x, _ in operands], dtype, meta)
+    dtype = _dtype_of(call, [x for x, _ in operands], dtype, meta)
     sizes = {own: sizes[own] for own in dims}
-    return per_block(call, operands, grid, [Result(dims, dtype)], sizes, casting)[0]
+    return per_block(call, operands, grid, [Result(dims, dtype)], sizes)[0]
 
 
-def _dtype_of(
-    call: Positioned, arrays: Sequence[Array], dtype: Any, meta: Any
-) -> tuple[np.dtype, Casting]:
+def _dtype_of(call: Positioned, arrays: Sequence[Array], dtype: Any, meta: Any) -> np.dtype:
     if dtype is not None or meta is not None:
-        return np.dtype(meta.dtype if dtype is None else dtype), "stated"
+        return np.dtype(meta.dtype if dtype is None else dtype)
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
     look = arrays[0]._program.look_for_failure if arrays else bool
     first = functools.partial(_first_result, call)
     captured = captured_for(arrays[0] if arrays else None, first, name_of(call))
     (tried,) = trial(captured, dtypes, shapes, 1, "dtype", look)
-    return tried.dtype, "same values"
+    return tried.dtype
 
 
 def _first_result(call: Positioned, *blocks: np.ndarray) -> Any:
@@ -204,7 +202,6 @@ def per_block(
     grid: Grid,
     results: Sequence[Result],
     result_grid: Grid,
-    casting: Casting = "stated",
 ) -> list[Array]:
     """Call `function(position, *blocks)` for each block of `grid`.
 
@@ -221,7 +218,7 @@ def per_block(
     spans = spans or {_SINGLE: range(1)}
     grid = {_SINGLE: (1,), **grid}
     found = _over(
-        Blocks(function, [d for _, d in operands], grid, results, result_grid, casting),
+        Blocks(function, [d for _, d in operands], grid, results, result_grid, "same values"),
         [x for x, _ in operands],
         spans,
     )

@@ -21,7 +21,6 @@ from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
 from skerry.ops.arguments import own_copy
 from skerry.ops.per_block import Grid, Result
-from skerry.shipping.capture import Casting
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
@@ -56,7 +55,7 @@ def _map_blocks(
     else:
         model, sizes = _from_template(template, grid)
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
-    _fill(model, call, operands, grid, sizes, "same values" if template is None else "stated")
+    _fill(model, call, operands, grid, sizes)
     return model.assembled(model.variables, model.indexes)
 
 
@@ -66,7 +65,6 @@ def _fill(
     operands: Sequence[tuple[Array, Any]],
     grid: Grid,
     sizes: Grid,
-    casting: Casting,
 ) -> None:
     """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
     # Indexes and names must stay on the driver. Each block's must agree with the template's.
@@ -82,7 +80,7 @@ def _fill(
         results = [Result(computed[name].dims, computed[name].dtype) for name in names]
         some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
         cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
-        for name, x in zip(names, per_block(call, some, cut, results, made, casting), strict=True):
+        for name, x in zip(names, per_block(call, some, cut, results, made), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
 

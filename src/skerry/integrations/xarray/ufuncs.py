@@ -20,6 +20,7 @@ from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
+from skerry.driver.program import sites
 from skerry.errors import MeshError, PlanError
 from skerry.integrations import points
 from skerry.integrations.wrapping import Function, array_in, count_import, sk
@@ -110,12 +111,31 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
         return apply()
     if not _ignores_chunks(func, call.kwargs, whole, args[0]):
         apply = functools.partial(apply, runner=_as_dask_would)
-    return _with_true_dtypes(apply, stated)
+    must_try = stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated))
+    if stated is not None and _is_a_packages(func, [*constants.values(), *call.kwargs.values()]):
+        must_try |= any(np.dtype(own).char in "efF" for own in np.ravel(stated))
+        floats = [x.dtype for x in arrays if x.dtype.kind == "f"]
+        stated = _widened(stated, np.result_type(*floats) if floats else None)
+    # Packages often state an input's dtype for a result that is a fraction or a double, and Dask
+    # gives what the function returns. So a trial's dtype is preferred, if there can be one.
+    if must_try:
+        with _trial_may_fail():
+            return apply(output_dtypes=None)
+    return apply(output_dtypes=stated, casting="same values")
+
+
+def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:
+    """Whether it is an installed package's function, and is given none of the user's to call."""
+    if isinstance(func, functools.partial):
+        return _is_a_packages(func.func, [*arguments, *func.args, *func.keywords.values()])
+    code = getattr(unwrap(func), "__code__", None)
+    is_installed = code is not None and sites.is_library(code.co_filename)
+    return is_installed and not any(callable(x) and not isinstance(x, type) for x in arguments)
 
 
 def _known_dtype(func: Any, args: Sequence[Any]) -> np.dtype | None:
     """The floats that a library's function returns. A user's cannot safely be tried, once they
-    have stated a dtype (journal/bugs/doubles-rounded-to-stated-singles.md)."""
+    have stated floats (journal/bugs/doubles-rounded-to-stated-singles.md)."""
     bare, dtypes = _without_keywords(func), [getattr(x, "dtype", type(x)) for x in args]
     if _is_among(bare, _XGCMS):
         return np.dtype("f4" if all(x == "f4" for x in dtypes) else "f8")
@@ -141,16 +161,6 @@ def _without_keywords(func: Any) -> Any:
 
 def _is_among(func: Any, places: Sequence[tuple[str, str]]) -> bool:
     return any(func is getattr(sys.modules.get(module), name, None) for module, name in places)
-
-
-def _with_true_dtypes(apply: Function, stated: Any) -> Any:
-    """Apply a function whose results' dtypes have been `stated`."""
-    if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
-        # Packages often state an integer input's dtype for a result that is a fraction, and Dask
-        # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-        with _trial_may_fail():
-            return apply(output_dtypes=None)
-    return apply()
 
 
 @contextlib.contextmanager
