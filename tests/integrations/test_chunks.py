@@ -341,3 +341,15 @@ def test_an_interpolation_does_not_gather_what_has_one_chunk():
         field = xr.DataArray(maps, {"lat": np.arange(2160.0)}, ("time", "lat", "lon"))
         field.chunk(time=-1).interp(lat=np.arange(0, 2000, 2.2), method="nearest").persist()
         assert mesh.stats().peak_bytes < maps.nbytes / 8
+
+
+@pytest.mark.parametrize("how", [{}, {"chunked_array_type": "skerry"}], ids=["unnamed", "named"])
+def test_naming_another_mesh_moves_the_data(mesh, field, how):
+    here = both(field, time=12)[0]
+    data = here.to_dataset().assign(top=here.max(), when=here.time.broadcast_like(here).copy())
+    with sk.Mesh(2) as other:
+        moved = data.chunk(lat=2, from_array_kwargs={"mesh": other}, **how)
+        assert {x.data.mesh for x in moved.values()} == {other} and data.sst.data.mesh is mesh
+        assert moved.sst.chunks == ((12, 12), (2, 2, 1), (7,))
+        xr.testing.assert_identical(moved.compute(), data.compute())
+        assert here.chunk(from_array_kwargs={"mesh": other}, **how).data.mesh is other
