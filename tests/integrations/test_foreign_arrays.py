@@ -107,3 +107,16 @@ def test_a_client_is_not_given_an_operand_that_reads_a_file(mesh, tmp_path):
         for moved in sk.asarray(obs.data), sk.asarray(obs), obs.chunk(chunked_array_type="skerry"):
             np.testing.assert_array_equal(ours + moved, VALUES + 1)
         np.testing.assert_array_equal(ours + da.ones(6), 2)
+
+
+@pytest.mark.long
+def test_files_that_a_client_opens_follow_the_scripts_chunk_manager(mesh, tmp_path):
+    for k in range(2):
+        xr.Dataset({"v": ("x", VALUES + k)}, {"x": 6 * k + VALUES}).to_netcdf(tmp_path / f"{k}.nc")
+    where = {"host": "127.0.0.1", "scheduler_port": 0, "dashboard_address": None}
+    with (
+        distributed.Client(n_workers=1, threads_per_worker=1, **where),
+        xr.set_options(chunk_manager="skerry"),
+        xr.open_mfdataset(str(tmp_path / "*.nc"), parallel=True) as data,
+    ):
+        assert isinstance(data.v.data, sk.Array) and data.v.sum() == 36

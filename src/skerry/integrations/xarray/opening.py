@@ -201,6 +201,8 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
 
 @wraps(f"{_BACKENDS}.api:open_mfdataset", applies=lambda _, kwargs: is_for_a_mesh(kwargs))
 def _open_many(original: Function, paths: Any, *args: Any, **kwargs: Any) -> Any:
+    kwargs["chunked_array_type"] = "skerry"  # A Dask client's workers lack xarray's options.
+
     def opener() -> Any:
         if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
             return original(paths, *args, **kwargs)
