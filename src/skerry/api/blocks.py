@@ -92,7 +92,7 @@ def map_blocks(
     lengths = [grid.get(d, (1,)) for d in dims]
     if chunks is not None:
         pairs = zip(chunks, lengths, strict=True)
-        lengths = [(own,) * len(old) if np.isscalar(own) else tuple(own) for own, old in pairs]
+        lengths = [tuple(own) if np.ndim(own) else (own,) * len(old) for own, old in pairs]
     constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
     sizes = dict(zip(dims, lengths, strict=True))
     places = [k for k in range(len(args)) if k not in constants]
