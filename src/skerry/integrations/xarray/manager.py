@@ -75,6 +75,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh`, `placements` and `unchanging`."""
         integrations.for_xarray.turn_on(for_good=True)
+        if type(chunks) is tuple:  # xarray gives its length for a dimension that was left out.
+            chunks = [Unchosen([n]) if own == n else own for own, n in zip(chunks, data.shape)]
         with opening.chunking(bool(kwargs.get("unchanging"))):
             array = self._from_array(data, chunks, kwargs)
         return marked(array) if isinstance(array, Array) else array
@@ -89,8 +91,6 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return on_driver.left_on_driver(data) if lazy else data
         if lazy and dask_client.opens_for_a_client():
             return dask_client.Selection(dask_client.File(data, chunks, kwargs))
-        if type(chunks) is tuple:  # xarray gives its length for a dimension that was left out.
-            chunks = [Unchosen([n]) if own == n else own for own, n in zip(chunks, data.shape)]
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if in_memory or layers.has_been_read_whole(data):
             elements = np.asarray(layers.with_exact_gaps(data))
