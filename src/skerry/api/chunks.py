@@ -287,13 +287,15 @@ def indexed(shape: Shape, x: Any, key: Any) -> Found:
         indices = [_sides(k) for k in key if isinstance(k, Handle) and k._spec.dtype.kind != "b"]
         own = [a or b for a, b in zip(_broadcast(indices, shape[at : at + new]), own)]
         found[at:at] = guessed(own)
-        if new == len(chosen) == 1 and not any(isinstance(k, Handle) for k in key):
-            found[at] = _listed(*chosen[0], shape[at]) or found[at]
+        if new == len(chosen) == 1:
+            found[at] = _listed(key, *chosen[0], shape[at]) or found[at]
     return found
 
 
-def _listed(lengths: Lengths | None, old: int, size: int) -> Lengths | None:
+def _listed(key: Any, lengths: Lengths | None, old: int, size: int) -> Lengths | None:
     """The chunks of `size` elements that a list picks, if all were alone or all were together."""
+    if any(isinstance(k, Handle) for k in key):
+        return None
     if lengths and max(lengths) == 1:
         return derived(regular(size, 1), lengths)
     return derived([size], lengths) if len(lengths or ()) < 2 and size <= old else None

@@ -33,7 +33,6 @@ _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 # Other packages' functions that treat each line by itself, whatever block they are given.
 _OF_LINES = [("xclim.core.utils", "calc_perc")]
-_XGCMS = [("xgcm.transform", "interp_1d_linear"), ("xgcm.transform", "interp_1d_conservative")]
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
@@ -63,8 +62,6 @@ def _by_its_kind(func: Function, signature: str, args: Sequence[Any], options: A
         func = OnPythonNumbers(func, is_real)
     if not options.get("vectorize") and _spreads_gaps(func, *args):
         return _spline_with_gaps(func, signature, args, options)
-    if not options.get("vectorize") and (stated := options.get("output_dtypes")) is not None:
-        options["output_dtypes"] = _widened(stated, _known_dtype(func, args))
     return _applied(func, signature, args, options)
 
 
@@ -111,48 +108,31 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
         return apply()
     if not _ignores_chunks(func, call.kwargs, whole, args[0]):
         apply = functools.partial(apply, runner=_as_dask_would)
-    must_try = stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated))
-    if stated is not None and _is_a_packages(func, [*constants.values(), *call.kwargs.values()]):
-        must_try |= any(np.dtype(own).char in "efF" for own in np.ravel(stated))
-        floats = [x.dtype for x in arrays if x.dtype.kind == "f"]
-        stated = _widened(stated, np.result_type(*floats) if floats else None)
-    # Packages often state an input's dtype for a result that is a fraction or a double, and Dask
-    # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-    if must_try:
-        with _trial_may_fail():
-            return apply(output_dtypes=None)
-    return apply(output_dtypes=stated, casting="same values")
+    is_packages = _is_a_packages(func, [*constants.values(), *call.kwargs.values()])
+    return _with_true_dtypes(apply, stated, [x.dtype for x in arrays] if is_packages else [])
 
 
 def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:
-    """Whether it is an installed package's function, and is given none of the user's to call."""
+    """Whether it is an installed package's function, and is given none of the user's to call. Those
+    cannot safely be tried (journal/bugs/doubles-rounded-to-stated-singles.md)."""
     if isinstance(func, functools.partial):
         return _is_a_packages(func.func, [*arguments, *func.args, *func.keywords.values()])
     code = getattr(unwrap(func), "__code__", None)
-    is_installed = code is not None and sites.is_library(code.co_filename)
+    is_installed = sites.is_library(code.co_filename) if code else isinstance(func, np.ufunc)
     return is_installed and not any(callable(x) and not isinstance(x, type) for x in arguments)
 
 
-def _known_dtype(func: Any, args: Sequence[Any]) -> np.dtype | None:
-    """The floats that a library's function returns. A user's cannot safely be tried, once they
-    have stated floats (journal/bugs/doubles-rounded-to-stated-singles.md)."""
-    bare, dtypes = _without_keywords(func), [getattr(x, "dtype", type(x)) for x in args]
-    if _is_among(bare, _XGCMS):
-        return np.dtype("f4" if all(x == "f4" for x in dtypes) else "f8")
-    name = str(getattr(bare, "__name__", ""))
-    if _is_among(bare, [("gsw", name)]) and hasattr(sys.modules.get("gsw._gsw_ufuncs"), name):
-        return np.dtype("f8")  # Its compiled routines have no other loops.
-    if isinstance(func, np.ufunc):
-        with contextlib.suppress(TypeError):  # The real call will say what is wrong.
-            return func.resolve_dtypes((*dtypes, *[None] * func.nout))[func.nin]
-    return None
-
-
-def _widened(stated: Any, known: np.dtype | None) -> Any:
-    if known is None or known.kind not in "fc":
-        return stated
-    dtypes = map(np.dtype, stated if isinstance(stated, (list, tuple)) else [stated])
-    return [np.promote_types(x, known) if x.kind == known.kind else x for x in dtypes]
+def _with_true_dtypes(apply: Function, stated: Any, operands: Sequence[np.dtype]) -> Any:
+    """Packages often state an input's dtype for a result that is a fraction or a double, and Dask
+    gives what the function returns. So a trial's dtype is preferred to `stated` integers. For a
+    package's function, which has `operands`, it is preferred to singles too, or else theirs is."""
+    dtypes = [] if stated is None else list(map(np.dtype, np.ravel(stated)))
+    if any(x.kind in "biu" or (operands and x.char in "efF") for x in dtypes):
+        with _trial_may_fail():
+            return apply(output_dtypes=None)
+    reals = [x for x in operands if x.kind in "iuf"]
+    dtypes = [np.result_type(x, *reals) if x.kind in "fc" else x for x in dtypes]
+    return apply(output_dtypes=dtypes or None, casting="same values")
 
 
 def _without_keywords(func: Any) -> Any:
