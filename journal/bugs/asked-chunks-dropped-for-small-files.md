@@ -1,6 +1,6 @@
 # Daily files that were opened in chunks of a day became one chunk
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -26,16 +26,10 @@ Forty-five of xarray's calls were compared with the same calls on small files, a
 
 `apply_ufunc` with core dimensions still cuts a large array with no chunks as it likes, as it does one large file, and as docs/packages.md says.
 
-## Still failing
+## How it was closed
 
-`blocks_of_large_files_are_as_their_array_says`, in `tests/integrations/cases_assignments_and_lists.py`: `map_blocks` raises if its `chunks=` were worked out from those that the array shows. That came with the fix, which stays, as the old bug was the worse.
-
-`overlapping_function_gets_one_large_file_at_a_time` in that file, and `dasks_gufunc_gets_one_file_at_a_time` in `tests/integrations/cases_joined_large_files.py`: with no other chunks, `map_overlap` and `apply_gufunc` cut the array anywhere.
-To go by parts passed both, and was undone. A model tester showed that a true stencil over files of 117 MB then needed 449 MiB on each worker, where it had streamed under 100 MB.
-To do so only for Dask's spellings was tried too, and would refuse the same work in ported scripts.
-
-`blockwise_gets_one_large_file_at_a_time`. To go by parts passed it too, and was undone: a model tester divided a sum of its blocks' means by `numblocks`, and got three times the mean.
-`map_blocks` has that very fault, `map_blocks_over_joined_files_has_as_many_blocks_as_the_array_shows`. Only showing the parts in `chunks` would mend both.
+The parts made `map_blocks` disagree with `chunks`, and `map_overlap`, `blockwise` and `apply_gufunc` with Dask. Each attempt to mend one broke another.
+They are deleted, and joined files of any size show as chunks. See [the design](../chosen-chunks.md).
 
 ## Cost
 

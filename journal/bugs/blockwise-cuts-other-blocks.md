@@ -1,6 +1,6 @@
 # `blockwise` cuts other blocks than Dask's
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -14,6 +14,10 @@ And `align_arrays=False` is ignored, so an operand with one element for each blo
 To leave broadcast operands out of `shared_chunks` made `_split` raise, since it stretches an operand only if the blocks are irregular. Dask would not stretch it at all.
 To refuse `align_arrays=False` for unequal chunks passed its case. It was not kept, as no time was left for anyone to try to break it.
 
-## Still failing
+## Fix
 
-`broadcast_operand_of_blockwise_cuts_no_block` and `blockwise_pairs_unaligned_blocks_by_their_numbers`, in `tests/integrations/cases_blockwise.py`.
+A dimension that is broadcast now has a name of its own, and so goes whole to every call. `align_arrays=False` is refused unless the chunks are equal.
+
+## Tests
+
+`tests/integrations/cases_blockwise.py`.

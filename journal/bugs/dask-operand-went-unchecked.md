@@ -1,6 +1,6 @@
 # A Dask array that met one of ours was computed with no checks
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -23,9 +23,10 @@ At first each item of a list was computed by itself, so a shared task ran twice,
 A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
 A dry run still computes Dask's arrays within lists, its dates, and one that is assigned to a part of ours.
 
-## Still failing
+## Under a client
 
-A `Client` reads an operand's files out of our sight: `operand_from_a_replaced_store_is_refused_under_a_client`, in `tests/integrations/cases_assignments_and_lists.py`. The attempt that failed is below.
+A `Client` reads an operand's files out of our sight. So an operand whose graph holds a lazy array of zarr's or xarray's is refused there, with the advice to move it: `operand_from_a_replaced_store_is_refused_under_a_client`.
+To refuse every operand would have failed those that read no file, for no gain. Tasks [may now use the mesh](../foreign-arrays-first.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Dask's tasks cannot use the mesh that is waiting for them
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 Found by model testers who wrote none of the library.
 
@@ -23,12 +23,9 @@ An unrelated task is thus still refused if the operand gets no thread, or has a 
 
 ## Tests
 
-`operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads`, `unrelated_job_of_a_client_waits_its_turn` and `clients_threads_are_refused_the_mesh_only_while_it_waits_for_them`, in `tests/integrations/cases_tasks_that_use_a_mesh.py`.
+`operand_whose_task_uses_the_mesh_ends_under_a_client_of_threads`, `unrelated_job_of_a_client_waits_its_turn` and `clients_threads_may_use_the_mesh_that_waits_for_them`, in `tests/integrations/cases_tasks_that_use_a_mesh.py`.
 
-## Still failing
+## How it was closed
 
-`dask_array_that_holds_a_scalar_of_ours_can_be_moved`, which is refused.
-
-`task_that_uses_the_mesh_from_a_pool_ends`, which hangs. A thread that a task starts cannot be told from one of the script's. To refuse every thread that waits was tried. It passed this case, but failed a script whose own thread only shared the mesh.
-
-`unrelated_job_waits_while_a_graph_is_prepared`, which came with the fix. While Dask prepares the operand's graph no other task runs, and that passes for a deadlock.
+Those guesses refused a scalar of ours in a moved array, missed a thread that a task had started, and failed an unrelated job. They are deleted.
+An operand is now [computed before the lock is taken](../foreign-arrays-first.md), so its tasks may use the mesh.

@@ -1,6 +1,6 @@
 # Doubles were rounded to the singles that were stated for Dask's sake
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -34,15 +34,20 @@ To widen every such result would change the dtype of those that are right, and t
 | Applies a function to an anomaly, four times over | Each call waited, and the function ran 141 times instead of 80 |
 | Has a dry run | That said `float32`, where the real run had `float64` |
 
-## What is fixed
+## A partial fix, since replaced
 
-Some functions' dtypes are known with no trial: those of ufuncs, of gsw's compiled routines, and of xgcm's two interpolations. `_known_dtype` widens what is stated for them.
-Their results then take twice the room. A function of the user's, even one that only calls gsw, is still rounded.
+A table widened what was stated for ufuncs, gsw's compiled routines and xgcm's two interpolations. The trial of a package's function, below, covers them all.
 
 ## Tests
 
 `tests/integrations/test_stated_dtypes.py`, and the first four of `tests/integrations/cases_stated_dtypes.py`, which any fix must pass. `doubles_of_xgcms_transform_are_not_rounded` is there too.
 
-## Still failing
+## How it was closed
 
-`doubles_are_not_rounded_to_output_dtypes` and `doubles_are_not_rounded_to_a_template`.
+A block that would lose values in its stated dtype now raises, and the error says which dtype to state. That holds for `output_dtypes`, `template=`, `meta`, and the `dtype` of `map_blocks`, `blockwise` and `map_overlap`.
+It needs no trial, so the first three regressions above do not return. The fourth is the price: `filtfilt` needs `template=x.astype("f8")`. `vectorize=True` still rounds, as it does for NumPy.
+
+A user cannot change what a package states. With the refusal alone, GCM-Filters failed for singles. So a function from an installed package that is given no callable is tried, and its own dtype is used.
+Two of four grids of GCM-Filters refuse made-up masks. Then the stated floats are widened to the operands', which holds every value.
+
+The cases `doubles_are_not_rounded_to_output_dtypes` and `doubles_are_not_rounded_to_a_template` now accept the refusal.

@@ -1,6 +1,6 @@
 # Periods and groups became one chunk
 
-Kind: wrong. State: partly fixed.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -23,9 +23,7 @@ A search for cohorts on the driver. `to_zarr` writes these chunks, as it does wi
 
 `test_a_function_gets_dasks_blocks_of_periods_and_groups` in `tests/integrations/test_chunks.py`.
 
-## Still failing
+## How it was closed
 
-Another model tester found two more ways, which 444eece has too. No fix has been tried, for lack of time. They are in `tests/integrations/cases_coarsened_chunks.py`:
-
-- `function_gets_dasks_blocks_of_padded_weeks`: `_in_rows` in api/chunks.py is not Dask's rule for uneven chunks.
-- `function_gets_dasks_blocks_of_years_by_months`: `reshaped` labels only the first of the new dimensions.
+Another model tester found two more differences, after `coarsen` of uneven chunks and after its `construct`. They are in `tests/integrations/cases_coarsened_chunks.py`.
+All such chunks are now marked as guesses, which a function of blocks refuses. See [the design](../chosen-chunks.md).

@@ -1,6 +1,6 @@
 # Threads that both read and write h5py's datasets with our arrays can deadlock
 
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -29,6 +29,7 @@ Three other fixes were considered, and not built:
 
 In `tests/integrations/cases_lock_order.py`: `one_thread_may_assign_to_hdf5_while_another_moves_a_dataset_to_the_mesh`, `threads_may_give_h5py_our_arrays_as_values_keys_and_attributes` and `hdf5_narrows_our_arrays_as_it_does_numpys`.
 
-## Still failing
+## How it was closed
 
 h5py also holds its lock around the user's own code, in `visititems` and in a loop over `items()` or `values()`: `one_thread_may_loop_over_an_hdf5_group_while_another_moves_a_dataset_to_the_mesh`.
+So the second of those fixes was built after all. See [the design](../foreign-arrays-first.md).
