@@ -25,6 +25,8 @@ A Dask array that is still met under the lock, as inside a function on trial, is
 The first version read `out=zarr_array` too. The result then went into the copy, and was lost in silence, in 15 of 20 calls that were tried. The copies are now read-only, so such a write raises.
 So `put`, `putmask` and `place` no longer write to a Zarr array, as NumPy's do not.
 
+It also took h5py's datasets for xarray's arrays, as they have `dims`, and so left them unread. The case of the loop still hung, which showed only when the `long` tests were run.
+
 ## What is left
 
 A write to an h5py dataset by `dask.array.store` still takes h5py's lock while it holds the mesh's.

@@ -34,6 +34,7 @@ USES = [
 
 class Foreign:
     shape, dtype, ndim = VALUES.shape, VALUES.dtype, 1
+    dims = ()  # as h5py's datasets have, though they are not xarray's
 
     def __init__(self, mesh):
         self.lock, self.were_locked = mesh._program.lock, []
@@ -90,12 +91,17 @@ def test_a_write_to_a_foreign_array_is_not_lost_in_a_copy(mesh, write):
         eval(write, globals(), {"x": sk.ones(6), "stored": zarr.zeros(6)})
 
 
+def client():
+    """Its worker has a process of its own, or later tests would take this one for a worker."""
+    where = {"host": "127.0.0.1", "scheduler_port": 0, "dashboard_address": None}
+    return distributed.Client(n_workers=1, threads_per_worker=1, **where)
+
+
 @pytest.mark.long
 def test_a_client_is_not_given_an_operand_that_reads_a_file(mesh, tmp_path):
     xr.Dataset({"v": ("x", VALUES)}).to_zarr(tmp_path, consolidated=False)
     ours = xr.DataArray(sk.ones(6), dims="x")
-    where = {"host": "127.0.0.1", "protocol": "tcp://", "dashboard_address": None}
-    with distributed.Client(processes=False, n_workers=1, **where):
+    with client():
         obs = xr.open_zarr(tmp_path, consolidated=False).v
         for use in (
             lambda: ours + obs,
@@ -113,9 +119,8 @@ def test_a_client_is_not_given_an_operand_that_reads_a_file(mesh, tmp_path):
 def test_files_that_a_client_opens_follow_the_scripts_chunk_manager(mesh, tmp_path):
     for k in range(2):
         xr.Dataset({"v": ("x", VALUES + k)}, {"x": 6 * k + VALUES}).to_netcdf(tmp_path / f"{k}.nc")
-    where = {"host": "127.0.0.1", "scheduler_port": 0, "dashboard_address": None}
     with (
-        distributed.Client(n_workers=1, threads_per_worker=1, **where),
+        client(),
         xr.set_options(chunk_manager="skerry"),
         xr.open_mfdataset(str(tmp_path / "*.nc"), parallel=True) as data,
     ):

@@ -57,7 +57,7 @@ def _within(x: Any) -> Iterator[Any]:
         for item in () if PLAIN.issuperset(map(type, items)) else items:
             yield from _within(item)
     elif type(x) not in PLAIN and hasattr(type(x), "__array__"):
-        held = next(unusual([x]), None)  # inside one of xarray's
+        held = getattr(getattr(x, "variable", x), "_data", x) if hasattr(type(x), "dims") else x
         if hasattr(kind := type(held), "__array__") and not (is_wrapper(kind) or is_sparse(kind)):
             is_in_memory = kind.__module__.partition(".")[0] in _IN_MEMORY
             if not (is_in_memory or isinstance(held, (np.ndarray, np.generic))):
