@@ -12,7 +12,7 @@ import xarray as xr
 
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
-from skerry.api.chunks import AUTO_BYTES, bounds, in_parts, labels_of
+from skerry.api.chunks import AUTO_BYTES, bounds, labels_of, refuse_guesses
 from skerry.api.files import is_unread
 from skerry.api.functions.applying import captured_for
 from skerry.driver import foreign
@@ -21,7 +21,6 @@ from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
 from skerry.ops.arguments import own_copy
 from skerry.ops.per_block import Grid, Result
-from skerry.shipping.capture import Casting
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
@@ -42,7 +41,7 @@ def _map_blocks(
 
     given = [obj, *args]
     places = [k for k, x in enumerate(given) if isinstance(x, _LABELLED)]
-    labelled = xr.align(*(in_its_parts(given[k]) for k in places), join="exact", copy=False)
+    labelled = xr.align(*(given[k] for k in places), join="exact", copy=False)
     for k, x in zip(places, labelled):
         given[k] = x
     parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
@@ -54,29 +53,10 @@ def _map_blocks(
     if template is None:
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
-        model, sizes = _from_template(in_its_parts(template), grid)
-        # A template that was cut as `chunks` says knows nothing of the parts.
-        shown = {d: own for v in _variables_of(obj) for d, own in v.chunksizes.items()}
-        sizes = {
-            d: grid[d] if own == shown.get(d) and len(own) == 1 else own for d, own in sizes.items()
-        }
+        model, sizes = _from_template(template, grid)
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
-    _fill(model, call, operands, grid, sizes, "same values" if template is None else "stated")
+    _fill(model, call, operands, grid, sizes)
     return model.assembled(model.variables, model.indexes)
-
-
-def in_its_parts(x: Any) -> Any:
-    """A Dataset or a DataArray, in which each of the large files that were joined is a chunk."""
-    x = x.copy(deep=False)
-    for variable in _variables_of(x):
-        if isinstance(variable._data, Array):
-            variable._data = in_parts(variable._data)
-    return x
-
-
-def _variables_of(x: Any) -> list[Any]:
-    is_array = isinstance(x, xr.DataArray)
-    return [x.variable, *x.coords.variables.values()] if is_array else list(x.variables.values())
 
 
 def _fill(
@@ -85,7 +65,6 @@ def _fill(
     operands: Sequence[tuple[Array, Any]],
     grid: Grid,
     sizes: Grid,
-    casting: Casting,
 ) -> None:
     """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
     # Indexes and names must stay on the driver. Each block's must agree with the template's.
@@ -101,7 +80,7 @@ def _fill(
         results = [Result(computed[name].dims, computed[name].dtype) for name in names]
         some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
         cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
-        for name, x in zip(names, per_block(call, some, cut, results, made, casting), strict=True):
+        for name, x in zip(names, per_block(call, some, cut, results, made), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
 
@@ -143,6 +122,7 @@ def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
 def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Grid:
     grid: dict[Hashable, Any] = {name: (n,) for x in labelled for name, n in x.sizes.items()}
     grid |= shared_chunks(operands)
+    refuse_guesses("map_blocks", grid.items())
     for x, dims in operands:
         for name, chunks in zip(dims, x.chunks, strict=True):
             if len(chunks) > 1 and chunks != grid[name]:
