@@ -51,3 +51,5 @@ A user cannot change what a package states. With the refusal alone, GCM-Filters 
 Two of four grids of GCM-Filters refuse made-up masks. Then the stated floats are widened to the operands', which holds every value.
 
 The cases `doubles_are_not_rounded_to_output_dtypes` and `doubles_are_not_rounded_to_a_template` now accept the refusal.
+
+A Dask array that was moved with `unchanging=True` was rounded to its declared singles in the same way, and is refused too.

@@ -38,15 +38,17 @@ def test_a_mask_is_refused_unless_it_masks_nothing(mesh, way):
         assert WAYS[way](nothing_masked).sum() == 15
 
 
-@pytest.mark.parametrize(("factor", "declared"), [(0.5, "i8"), (100, "i1"), (-1, "u8"), (1, "?")])
+@pytest.mark.parametrize(
+    ("factor", "declared"), [(0.5, "i8"), (100, "i1"), (-1, "u8"), (1, "?"), (0.1, "f4")]
+)
 def test_workers_refuse_values_that_the_declared_dtype_cannot_hold(mesh, factor, declared):
     x = dask.array.arange(4, chunks=2).map_blocks(np.multiply, factor, dtype=declared)
     with pytest.raises((TypeError, sk.StoreError), match="its true dtype"):
         sk.asarray(x, unchanging=True).to_numpy()
 
 
-@pytest.mark.parametrize(("factor", "declared"), [(2.0, "i8"), (3, "i1"), (0.1, "f4")])
-def test_workers_take_values_that_it_holds_or_rounds(mesh, factor, declared):
+@pytest.mark.parametrize(("factor", "declared"), [(2.0, "i8"), (3, "i1"), (np.nan, "f4")])
+def test_workers_take_values_that_it_holds(mesh, factor, declared):
     x = dask.array.arange(4, chunks=2).map_blocks(np.multiply, factor, dtype=declared)
     want = (np.arange(4) * factor).astype(declared)
     np.testing.assert_array_equal(sk.asarray(x, unchanging=True).to_numpy(), want, strict=True)

@@ -151,7 +151,7 @@ def _archive(path, shape, chunks):
 )
 def test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks(tmp_path, opened, stored):
     _archive(tmp_path, (7300, 2700, 3600), stored)
-    with sk.Mesh((8, 8), dry_run=True, memory_limit="30 GiB") as mesh:
+    with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="30 GiB") as mesh:
         x = opened(tmp_path)
         _summed(x).persist()
         assert mesh.stats().peak_bytes < x.nbytes / 16

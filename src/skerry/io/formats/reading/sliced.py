@@ -44,8 +44,8 @@ def numbers_of(array: Any, key: Key) -> np.ndarray:
     elements, dtype = _unmasked(array[key]), array.dtype
     if dtype.kind in "mM":
         return _as_numbers(elements.copy(), dtype)
-    declared, may_round = elements.astype(dtype), elements.dtype.kind == dtype.kind in "fc"
-    if may_round or np.can_cast(elements.dtype, dtype) or np.array_equal(declared, elements):
+    declared = elements.astype(dtype)
+    if np.can_cast(elements.dtype, dtype) or np.array_equal(declared, elements, dtype.kind in "fc"):
         return declared
     raise TypeError(
         f"a lazy array says that it holds {dtype}, but gives {elements.dtype} values which that "
