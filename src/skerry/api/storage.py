@@ -1,5 +1,7 @@
 """Saving arrays in the mesh's store, and loading them again on any mesh."""
 
+import contextlib
+import os
 from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import Any, SupportsIndex, cast
@@ -13,7 +15,27 @@ from skerry.api.time_array import in_native_order, ticks_of, time_dtype, with_dt
 from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
+from skerry.io.store.cluster import store_at
 from skerry.layout import Layout
+
+
+def init_store(path: str | os.PathLike[str]) -> None:
+    """Begin a store in a folder, so that `sk.Mesh(store=path)` can save there.
+
+    A folder needs this once, or `skerry store init`, since an empty one may only be a drive that is
+    not mounted. Missing folders are made. A store that is there already is left as it is, and a dry
+    run begins none.
+
+    Parameters
+    ----------
+    path
+        A folder or a URL, as `sk.Mesh` takes it for `store`.
+    """
+    with contextlib.closing(store_at(path, idle=True)) as store:
+        if scope := dry_run.here():
+            saving.imagine_begun(scope, store)
+        else:
+            store.begin()
 
 
 def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None) -> None:

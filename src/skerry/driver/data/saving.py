@@ -22,7 +22,7 @@ from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import PlanError, StoreError
+from skerry.errors import NotSavedError, PlanError, StoreError
 from skerry.io.store import chunks, reading
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
@@ -56,6 +56,7 @@ DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _Saves = dict[str, dict[Label, Spec]]  # by name
 _imagined = weakref.WeakKeyDictionary[object, dict[object, _Saves]]()
+_begun = weakref.WeakKeyDictionary[object, set[str]]()  # the stores that it has pretended to begin
 
 
 @dataclass(eq=False)
@@ -143,6 +144,7 @@ def save(
         dry_run.end_write(program)
         return None
     store = store_of(program)
+    store.need_begun()  # before anything is computed for it
     if store.has_one_disk:
         store.has_one_disk = False
         warnings.warn(
@@ -305,6 +307,14 @@ def _imagined_by(program: Program) -> _Saves:
     )
 
 
+def imagine_begun(scope: dry_run.Scope, store: Store) -> None:
+    """Have a dry run's loads find this store empty, if it has yet to be begun."""
+    try:
+        store.need_begun()
+    except StoreError:
+        _begun.setdefault(scope, set()).add(store.where)
+
+
 def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value, np.dtype]]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it. Each value comes with the dtype that it was saved as."""
@@ -314,6 +324,8 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value
 
     def find() -> tuple[Pin | None, dict[Label, reading.Source]]:
         if program.checkpoints is None:
+            if store.where in _begun.get(dry_run.here() or program, ()):
+                raise NotSavedError(f"nothing is saved as {name!r} in this store")
             version = store.find(name, dry_run=True)
             return None, {x: store.source(version, x, machines, check) for x in version.arrays}
         program.owner._cleanup.arm()

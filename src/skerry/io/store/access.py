@@ -324,7 +324,7 @@ class Access:
                 self.delegate("convene")
                 return self.view().roster
             if not view.roster.epoch:
-                self.store.found(self.fleet, is_asked=self.founds)
+                self.store.found(self.fleet)
                 if self._is_checkpoint:
                     view = view._replace(roster=Roster(PROVISIONAL + nonce()))
             else:

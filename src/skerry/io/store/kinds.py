@@ -1,4 +1,4 @@
-"""Which kind of store a folder is. It gets its kind with its first save, and keeps it.
+"""Which kind of store a folder is. Once anything has been saved there, it keeps its kind.
 
 A plain folder has a folder called `.skerry`, and one of stand-in disks has `machine-<k>` folders.
 Whoever makes the stand-ins' folders first makes a *file* called `.skerry`, and removes it
@@ -8,6 +8,8 @@ afterwards. A name cannot be both a file and a folder, so only one kind can win.
 import contextlib
 import os
 import re
+import secrets
+import shutil
 from collections.abc import Collection
 from enum import Enum
 
@@ -94,6 +96,31 @@ def make_stand_ins(root: str, names: Collection[str]) -> None:
         Folder(f"{root}/{name}").make_folder("")
     with contextlib.suppress(OSError):
         os.unlink(f"{root}/{INSIDE}")
+
+
+def is_unused(root: str) -> bool:
+    """Whether the folder is a plain store in which no save has ever been begun."""
+    return _is_unused(f"{root}/{INSIDE}")
+
+
+def remove_unused(root: str) -> bool:
+    """Remove a plain store if it is unused. Of several who try at once, one is told True."""
+    inside = f"{root}/{INSIDE}"
+    try:
+        os.rename(f"{inside}/", aside := f"{inside}-{secrets.token_hex(4)}")
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    if not _is_unused(aside):  # A save has come in between.
+        os.rename(aside, inside)
+        return False
+    shutil.rmtree(aside, ignore_errors=True)
+    return True
+
+
+def _is_unused(disk: str) -> bool:
+    with contextlib.suppress(OSError):
+        return os.listdir(f"{disk}/records") == ["roster"] and not Folder(disk).names("versions")
+    return False
 
 
 def _has_records(disk: str) -> bool:

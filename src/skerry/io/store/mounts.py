@@ -1,7 +1,7 @@
 """Which mount each folder store was on, when this person last used it.
 
-An empty mount point looks like any other folder, so a first save could begin a store there that the
-mount then hides. Only a note on another file system can tell. Each is a small file at home.
+Where a mount is missing, an old copy of the store or another store may be in its place. Only a note
+on another file system can tell. Each is a small file at home.
 """
 
 import contextlib
@@ -18,9 +18,7 @@ from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.system.linux import birth_of, has_lasting_inodes, mount_of
-from skerry.system.watchdog import comes_true
 
-_FOUNDING = 2.0  # seconds for another save to fill the folder that it has just made
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
 _MOST_SIGHTINGS = 16  # in one note, and as many more of machines that have seen a change
@@ -135,53 +133,6 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
                 f"{', of type '.join(now)}, which has {'another' if identity else 'none'}. A "
                 f"mount is missing, or hides your saves. If this is the right place, {how_to_begin}"
             )
-
-
-def check_new(root: str, how_to_begin: str, was_bare: str = "", wait: float = _FOUNDING) -> None:
-    """Raise if a store that nobody has asked for could be begun under a mount point.
-
-    `was_bare` is what `bare_folder` gave earlier, as the job may have put other files there since.
-    """
-    if not os.path.exists(parent := os.path.dirname(root)):
-        raise StoreError(
-            f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
-            f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
-        )
-    check_mounted(root, how_to_begin)
-    if not comes_true(lambda: not bare_folder(root), wait):
-        raise StoreError(
-            f"there is no store at {root}, only an empty folder, as where a drive is not mounted. "
-            f"If one should be, mount it. Otherwise {how_to_begin}"
-        )
-    if was_bare and os.path.exists(was_bare) and _could_be_mounted_on(was_bare):
-        raise StoreError(
-            f"there is no store at {root}, and {was_bare} was empty when the mesh opened, as where "
-            f"a drive is not mounted. If one should be, mount it. Otherwise {how_to_begin}"
-        )
-
-
-def bare_folder(root: str) -> str:
-    """It, or else its parent, if that is an empty folder with nothing mounted on it. If not, "".
-
-    The current folder and a store in it are trusted. So are temporary folders: /tmp itself, and
-    one that this account has made for itself alone, as `mkdtemp` does.
-    """
-    for near in root, os.path.dirname(root):
-        with contextlib.suppress(OSError):
-            if os.path.samefile(near, "."):
-                return ""
-    folder = os.path.realpath(root if os.path.exists(root) else os.path.dirname(root))
-    with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError):
-        if _could_be_mounted_on(folder) and not os.listdir(folder):
-            return folder
-    return ""
-
-
-def _could_be_mounted_on(folder: str) -> bool:
-    status = os.stat(folder)
-    if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or folder == "/tmp":
-        return False
-    return _mount_point(folder) != folder
 
 
 def check_mounted(root: str, how_to_begin: str) -> None:

@@ -128,10 +128,11 @@ def _names_a_host(address: str) -> bool:
 @_on_a_store
 @_options.count("--machines", default=1, help="Make a new folder so many stand-in disks.")
 def init(store: Store, catalog: Catalog, names: list[str]) -> None:
-    """Begin a store, unless there is one. Machines' own disks need this once, and must all be up.
+    """Begin a store, unless there is one. A folder needs this once. So do machines' own disks,
+    which must all be up.
 
-    In a folder or a bucket the first save does it too. Until then a load is refused, since only a
-    store can say that nothing is saved.
+    In a bucket the first save does it too. Until then a load is refused, since only a store can
+    say that nothing is saved.
     """
     if names:
         raise click.UsageError("give one store, and no names")
