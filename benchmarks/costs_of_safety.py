@@ -28,6 +28,7 @@ def main(folder: str) -> None:
     with timed("five meshes"):
         for _ in range(5):
             sk.Mesh(4).close()
+    sk.init_store(f"{folder}/store")
     with sk.Mesh(4, store=f"file://{folder}/store"):
         x = sk.arange(10)
         with timed("200 new names"):

@@ -32,6 +32,7 @@ from skerry.layout import Layout, Spec
 
 def fill(root: Path, count: int, disks: int) -> None:
     root.mkdir(0o700)
+    sk.init_store(root)
     with sk.Mesh(disks, machines=disks, store=root):
         sk.save(sk.arange(10), "first")
     old = key_of("first")

@@ -41,10 +41,7 @@ def main() -> None:
     options = {k: ast.literal_eval(v) for k, v in (text.split("=") for text in given.option)}
     options |= {"shape": given.workers, "machines": given.machines, "shard_above": 0}
     report("start and close", lambda: sk.Mesh(**options).close(), 5)
-    with (
-        tempfile.TemporaryDirectory() as store,
-        sk.Mesh(**options, store=f"file://{store}") as mesh,
-    ):
+    with sk.Mesh(**options) as mesh:
         small, data = sk.arange(8.0), np.ones((4096, 4096))
         rows = sk.asarray(data, placements=(sk.Shard(0),))
         report("round trip", mesh.stats, 20, 300)
@@ -54,6 +51,7 @@ def main() -> None:
         report("transpose 128 MiB", lambda: (rows.redistribute((sk.Shard(1),)), mesh.wait()), 30)
     if given.machines > 1:
         with tempfile.TemporaryDirectory() as store, sk.Mesh(**options, store=store):
+            sk.init_store(store)
             rows = sk.asarray(data, placements=(sk.Shard(0),))
             report("save 128 MiB twice over", lambda: sk.save(rows, "x"), 8)
 

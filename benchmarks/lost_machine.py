@@ -123,4 +123,6 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory(prefix="skerry-store-") as folder:
         chosen = parse()
         chosen.store = chosen.store or (None if chosen.cluster else folder)
+        if chosen.store:
+            sk.init_store(chosen.store)
         main(chosen)

@@ -74,10 +74,12 @@ def name_of(options: argparse.Namespace, what: str) -> str:
 
 
 def prepare(options: argparse.Namespace) -> None:
+    if options.store:
+        sk.init_store(options.store)
     with open_mesh(options):
         try:
             sk.load(name_of(options, "inputs"))
-        except sk.StoreError:  # There may be no store yet. The inputs can always be made again.
+        except sk.StoreError:  # The inputs can always be made again.
             inputs = reanalysis.inputs(sk, shape_of(options.size), options.seed)
             sk.save(inputs, name_of(options, "inputs"))
 

@@ -97,6 +97,7 @@ def phases(folder: Path, write: Callable[[], object], read: Callable[[], object]
 def compare(options: argparse.Namespace, root: Path) -> None:
     shape, copies = shape_of(options.size), min(2, options.machines)
     store = root / "store" if copies > 1 else f"file://{root}/store"
+    sk.init_store(store)
     with contextlib.ExitStack() as stack:
         mesh = stack.enter_context(
             sk.Mesh(shape_of(options.mesh), machines=options.machines, store=store)

@@ -116,4 +116,5 @@ if __name__ == "__main__":
     logging.getLogger("skerry").setLevel(logging.ERROR)
     local.AgentProcess = Pinned
     with tempfile.TemporaryDirectory(dir=given.store) as given.store:
+        sk.init_store(given.store)
         main(given)

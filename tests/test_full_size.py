@@ -34,6 +34,7 @@ def test_the_checksum_sees_every_bit_and_position_and_no_layout(mesh):
 def test_the_sitting_runs_unattended(tmp_path, monkeypatch, capsys):
     monkeypatch.chdir(tmp_path)
     words = "--mesh 2x2 --shard 5x3x40x50 --store store --steps floors inputs calm check --runs 2"
+    sk.init_store("store")
     full_size.main(full_size.parse(words.split()))
     said = capsys.readouterr().out
     assert '"event": "check"' in said and said.count('"event": "patch"') == 2

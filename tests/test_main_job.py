@@ -8,6 +8,7 @@ import reanalysis
 
 import skerry as sk
 from tests.support.programs import assert_same_bits
+from tests.support.stores import begun
 
 
 def results_of(xp, size):
@@ -46,7 +47,7 @@ def test_little_memory_changes_no_bit(tmp_path):
     size, found = (16, 4, 256, 512), []
     shard = 8 * math.prod(size) // 2
     for limit in (None, int(1.4 * shard)):
-        with sk.Mesh(2, store=tmp_path.as_uri(), memory_limit=limit, spill=False) as mesh:
+        with sk.Mesh(2, store=begun(tmp_path.as_uri()), memory_limit=limit, spill=False) as mesh:
             if limit is None:
                 sk.save(reanalysis.inputs(sk, size, seed=1), "inputs")
             inputs = sk.load("inputs")

@@ -27,7 +27,8 @@ MOST_WORKERS = 12
 
 def shrink_meshes():
     """A mesh that would need a cluster becomes a small local one, with its store in this folder."""
-    start = sk.Mesh.__init__
+    start, begin = sk.Mesh.__init__, sk.init_store
+    begin("store")
 
     def small(mesh, shape, *, cluster=None, **options):
         if not options.get("dry_run") and math.prod(np.atleast_1d(shape)) > MOST_WORKERS:
@@ -36,7 +37,7 @@ def shrink_meshes():
             options["store"] = Path("store").absolute().as_uri()
         start(mesh, shape, **options)
 
-    sk.Mesh.__init__ = small
+    sk.Mesh.__init__, sk.init_store = small, lambda _: begin("store")
 
 
 def execute(code, where, names, expected):

@@ -10,6 +10,7 @@ import xarray as xr
 import skerry as sk
 from tests.io.formats.cases_persisted_views import _file, _lose_a_worker
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -168,7 +169,7 @@ def an_opened_file_whose_save_a_rerun_skipped_outlives_that_file():
     for is_last in (False, True) if TRIGGER else (True,):
         with (
             contextlib.suppress(SystemExit),
-            sk.Mesh(2, machines=2, store="saves", resume="job") as mesh,
+            sk.Mesh(2, machines=2, store=begun("saves"), resume="job") as mesh,
         ):
             sk.save(x := sk.open_zarr("source"), "imported")
             if not is_last:

@@ -18,6 +18,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from tests.support.stores import begun
 
 REFUSED = r"on a worker and .* in your script.*setup="
 
@@ -40,7 +41,7 @@ def hidden():
 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):
-    mesh = sk.Mesh(2, shard_above=0, store=tmp_path_factory.mktemp("store").as_uri())
+    mesh = sk.Mesh(2, shard_above=0, store=begun(tmp_path_factory.mktemp("store").as_uri()))
     yield mesh
     mesh.close()
 
@@ -493,7 +494,7 @@ def test_checkpoints_do_not_make_a_loop_audited_more_often(tmp_path):
                 print(int(a.flat[0]), file=file)
         return a + 1
 
-    with sk.Mesh(1, store=tmp_path / "store", on_failure="recover") as mesh:
+    with sk.Mesh(1, store=begun(tmp_path / "store"), on_failure="recover") as mesh:
         x = sk.ones((1, 8))
         for turn in range(1, 21):
             x = sk.apply_gufunc(step, "(i)->(i)", x, output_dtypes=float)

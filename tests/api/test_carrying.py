@@ -13,6 +13,7 @@ import skerry as sk
 from skerry.driver.data import transfers
 from skerry.io.store.format import schema, zarr3
 from skerry.io.store.format.manifest import Saved
+from tests.support.stores import begun
 
 DATA = np.arange(7 * 11 * 6.0).reshape(7, 11, 6)
 TIMES = ["M8[s]", "M8[ns]", "m8[15m]", ">M8[D]", "m8"]
@@ -67,7 +68,7 @@ def test_it_is_never_gathered_and_outlasts_its_first_mesh_and_a_lost_worker():
 
 def test_times_are_saved_and_loaded(tmp_path):
     given = {str(k): times(dtype) for k, dtype in enumerate(TIMES)} | {"plain": DATA}
-    with sk.Mesh((2,), store=tmp_path.as_uri(), shard_above=0):
+    with sk.Mesh((2,), store=begun(tmp_path.as_uri()), shard_above=0):
         sk.save({label: sk.asarray(x) for label, x in given.items()}, "all")
         sk.save(given["0"], "one")
     with sk.Mesh((3,), store=tmp_path.as_uri(), shard_above=0):

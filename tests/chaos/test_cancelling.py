@@ -16,6 +16,7 @@ import pytest
 import skerry as sk
 from skerry import cli
 from skerry.driver.recovery import lineage, supervisor
+from tests.support.stores import begun
 
 ROWS = (sk.Shard(0),)
 DATA = np.arange(160_000.0).reshape(400, 400)
@@ -99,7 +100,7 @@ def test_an_endless_function_is_left_and_its_array_is_computed_when_needed(tmp_p
 
 @pytest.mark.parametrize("origin", ["asarray", "load", "save", "local_map"])
 def test_an_array_that_was_written_over_comes_back_from_where_it_began(tmp_path, origin):
-    with sk.Mesh((4,), shard_above=0, store=f"file://{tmp_path}/store") as mesh:
+    with sk.Mesh((4,), shard_above=0, store=begun(f"file://{tmp_path}/store")) as mesh:
         x = sk.asarray(DATA, placements=ROWS)
         if origin in ("load", "save"):
             sk.save(x, "x")
@@ -192,7 +193,7 @@ def test_workers_are_not_replaced_at_the_cost_of_a_finished_array(tmp_path, monk
 
 
 def test_a_cancelled_save_commits_nothing_and_a_file_gets_no_blanks(tmp_path):
-    with sk.Mesh((4,), machines=2, shard_above=0, store=tmp_path / "store") as mesh:
+    with sk.Mesh((4,), machines=2, shard_above=0, store=begun(tmp_path / "store")) as mesh:
         x = sk.asarray(DATA, placements=ROWS)
         sk.save({"a": x, "b": x}, "both")
         new = gated(x, tmp_path)
@@ -226,7 +227,7 @@ def test_cancelling_at_random_moments_changes_no_answer(tmp_path, on_failure, th
     wanted = [data]
     for k in range(12):
         wanted.append(turn(np, wanted[-1], k))
-    options = {"store": tmp_path, "on_failure": on_failure, "machines": 2, "shard_above": 0}
+    options = {"store": begun(tmp_path), "on_failure": on_failure, "machines": 2, "shard_above": 0}
     assert cli.main(["store", "init", str(tmp_path), "--machines=2"]) == 0
     with sk.Mesh((2, 2), **options) as mesh:
         workers, cuts = mesh.workers, 0

@@ -14,6 +14,7 @@ import skerry as sk
 from skerry.cluster.local import LocalLauncher
 from skerry.net.mailbox import Mailbox
 from skerry.system import signals
+from tests.support.stores import begun
 
 
 @contextlib.contextmanager
@@ -115,7 +116,7 @@ def test_ctrl_c_ends_a_wait_for_a_lock_that_is_never_freed(further_wrapper):
 
 
 def test_ctrl_c_as_a_load_starts_its_threads_is_still_ctrl_c(tmp_path):
-    with sk.Mesh((2,), machines=2, store=tmp_path):
+    with sk.Mesh((2,), machines=2, store=begun(tmp_path)):
         sk.save(sk.arange(10), "x")
         for point in range(1, 80):
             with ctrl_c_at(point, within=("/threading.py",)):
@@ -154,7 +155,7 @@ def test_ctrl_c_as_an_array_is_freed_is_not_lost():
 
 
 def test_ctrl_c_as_a_pin_or_a_mailbox_is_freed_is_not_lost(tmp_path):
-    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
         sk.save(sk.ones(3), "x")
         for make in (lambda: mesh._store.pin("x")), (lambda: Mailbox(1, 8)):
             held, went_on = [make()], False

@@ -23,6 +23,7 @@ from importlib.util import find_spec
 from pathlib import Path
 
 from tests.support.cases import Skipped, case, main
+from tests.support.stores import begun
 
 SLURM = """\
 ClusterName=lab
@@ -357,7 +358,7 @@ def cancel_ends_a_wait_in_the_queue():
     import skerry as sk
 
     slurm(1)
-    mesh = sk.Mesh(2, cluster="slurm", store="saves")
+    mesh = sk.Mesh(2, cluster="slurm", store=begun("saves"))
     x = rows(sk, 9)
     assert mesh.release()
     sh("sbatch -n2 -o /dev/null --wrap 'sleep 600'")
@@ -480,7 +481,7 @@ def chain_of_short_operations_outlives_the_time_limit():
         return row + 1
 
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=begun("saves")):
         x = rows(sk, (2, 8))
         for _ in range(400):
             x = sk.roll(sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float), 1, axis=0)
@@ -501,7 +502,7 @@ def chain_on_an_unread_file_outlives_the_time_limit():
 
     slurm(1)
     zarr.create_array("in.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=begun("saves")):
         x = sk.open_zarr("in.zarr", placements=(sk.Shard(0),))
         for _ in range(400):
             x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
@@ -519,7 +520,7 @@ def chain_that_fills_the_memory_outlives_the_time_limit():
         return block + 1
 
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", memory_limit="40 MiB"):
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=begun("saves"), memory_limit="40 MiB"):
         x = rows(sk, (2000, 2000)).persist()
         for _ in range(400):
             x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
@@ -538,7 +539,7 @@ def chain_that_suddenly_slows_outlives_the_time_limit():
         return row + 1
 
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=begun("saves")):
         x = rows(sk, (2, 8))
         for _ in range(5000):
             x = sk.roll(x, 1, axis=0)
@@ -558,7 +559,9 @@ def chain_of_long_operations_that_is_saved_outlives_the_time_limit():
         return row + 1
 
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store=Path("saves").absolute().as_uri()):
+    with sk.Mesh(
+        2, cluster="slurm", job={"time": 1}, store=begun(Path("saves").absolute().as_uri())
+    ):
         x = rows(sk, (2, 8))
         for _ in range(13):
             x = sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float)
@@ -575,7 +578,9 @@ def recovery_late_in_a_job_does_not_make_the_next_job_futile():
     import skerry as sk
 
     slurm(1)
-    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", on_failure="recover") as mesh:
+    with sk.Mesh(
+        2, cluster="slurm", job={"time": 1}, store=begun("saves"), on_failure="recover"
+    ) as mesh:
         x = rows(sk, 8)
         time.sleep(mesh.time_left - 20)
         os.kill(mesh.workers[1].pid, signal.SIGKILL)

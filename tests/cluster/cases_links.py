@@ -58,6 +58,7 @@ def colleagues_links_to_common_folders_are_followed():
         places.append(str(link(65534, "to-work", folder_of(ANN, "work", 0o700))))
         lab.use("cruise")
         code = f"for place in {places}:\n"
+        code += "    sk.init_store(f'{place}/saves')\n"
         code += "    with sk.Mesh(1, store=f'file://{place}/saves'):\n"
         code += "        sk.save(sk.ones(3), 'x'); data(1).to_netcdf(f'{place}/out.nc')\n"
         code += "        data(1).to_zarr(f'{place}/out.zarr')"

@@ -13,6 +13,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.stores import begun
 
 MiB = 2**20
 
@@ -20,7 +21,7 @@ MiB = 2**20
 def save_and_lose_a_machine():
     """A field of 2 MB, which is just too large for the driver to carry to the workers."""
     field = np.random.default_rng(0).integers(0, 100, (720, 360))
-    with sk.Mesh((2, 2), machines=2, store="store"):
+    with sk.Mesh((2, 2), machines=2, store=begun("store")):
         sk.save(sk.asarray(field), "field")
     shutil.rmtree("store/machine-0")
     return field
@@ -56,7 +57,7 @@ def a_sound_disk_is_not_given_up_because_many_workers_call_it():
     call that disk at once."""
     field = save_and_lose_a_machine()
     keep_to_cores(4)
-    with sk.Mesh((16, 32), store="store"):
+    with sk.Mesh((16, 32), store=begun("store")):
         found = sk.load("field", placements=[sk.Replicate(), sk.Replicate()]).to_numpy()
     assert np.array_equal(found, field)
 
@@ -71,7 +72,7 @@ def a_stand_in_disk_takes_more_links_than_the_soft_limit_on_files():
     if 0 <= hard < 1024:
         raise Skipped("the hard limit on open files is low too")
     resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard))
-    with sk.Mesh(48, store="store"):
+    with sk.Mesh(48, store=begun("store")):
         found = sk.load("field", placements=[sk.Replicate()]).to_numpy()
     assert np.array_equal(found, field)
 

@@ -229,6 +229,10 @@ def zarr_write_does_not_empty_what_a_link_leads_to():
             assert Path("ann/thesis/one.tex").exists(), f"her home was emptied, with {module}.ones"
 
 
+def begin(folder):
+    return f"sk.init_store({str(folder)!r})\n"
+
+
 @case("lost", seconds=60)
 def moved_link_does_not_lead_out_of_the_store():
     """Bob moves a link of Ann's own to `.skerry`. Her save must not reach her closed store."""
@@ -237,8 +241,8 @@ def moved_link_does_not_lead_out_of_the_store():
         group.parent.chmod(0o1777)
         lab.use(group)
         save = "with sk.Mesh(1, store='file://{}'): sk.save(sk.full(3, {}), 'run-7/analysis')"
-        assert not lab.python(ANN, save.format(own, 1), umask=0o077)
-        assert not lab.python(ANN, save.format(group, 2))
+        assert not lab.python(ANN, begin(own) + save.format(own, 1), umask=0o077)
+        assert not lab.python(ANN, begin(group) + save.format(group, 2))
         lab.shell(
             BOB,
             f"cd {group}; to=$(readlink run-7/analysis); mv .skerry old; mv run-7/analysis .skerry;"
@@ -361,6 +365,7 @@ def store_folder_that_another_made_first_is_not_taken_for_shared():
         assert not lab.shell(BOB, "mkdir -m 777 ../scratch/anns-saves")
         lab.use("scratch/anns-saves")
         save = f"sk.Mesh(1, store='file://{lab.top}/scratch/anns-saves'); sk.save(sk.ones(3), 'x')"
+        save = begin(lab.top / "scratch/anns-saves") + save
         lab.python(ANN, save, umask=0o077)  # to refuse this is right
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable"), "Bob can read her save"
 
@@ -380,7 +385,9 @@ def no_folder_that_another_made_first_overrides_the_umask():
 
         def save(path, umask=0o077, machines=1):
             code = f"sk.Mesh(2, machines={machines}, store={str(lab.top / path)!r})\n"
-            code = f"import warnings; warnings.simplefilter('ignore')\n{code}"
+            code = (
+                f"import warnings; warnings.simplefilter('ignore')\n{begin(lab.top / path)}{code}"
+            )
             return lab.python(ANN, f"{code}sk.save(sk.ones(3), 'x')", umask=umask)
 
         refusals = [save(f"scratch/{x}") for x in ("group", "listed", "above/ann")]
@@ -408,7 +415,7 @@ def umask_027_lets_in_only_the_group_that_ones_files_would_have():
 
         def save(path, group=ANN):
             code = f"sk.Mesh(1, store='file://{lab.top / path}'); sk.save(sk.ones(3), 'x')"
-            return lab.python(ANN, code, umask=0o027, group=group)
+            return lab.python(ANN, begin(lab.top / path) + code, umask=0o027, group=group)
 
         refusals = save("scratch/group"), save("scratch/above/ann")
         assert not lab.shell(BOB, "find ../scratch -name 'c.*' -readable 2>/dev/null")
@@ -428,6 +435,7 @@ def folders_of_unusual_rights_take_saves_as_they_did():
 
         def save(user, path, umask):
             code = f"sk.Mesh(1, store='file://{lab.top}/{path}'); sk.save(sk.ones(3), 'x{user}')"
+            code = begin(lab.top / path) + code
             assert not (said := lab.python(user, code, umask=umask)), last(said)
 
         save(ANN, "left", 0o022)
@@ -451,7 +459,7 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
         lab.use(group)
         lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text > {results}/ann/one.tex")
         save = f"sk.Mesh(1, store='file://{group}'); sk.save(sk.ones(3), 'x')"
-        assert not (said := lab.python(ANN, save)), said
+        assert not (said := lab.python(ANN, begin(group) + save)), said
         assert "denied" in lab.shell(BOB, f"rm -r {results}/ann")
         lab.shell(BOB, f"mv {results} {group}/.skerry/writers/x")
         lab.python(ANN, save)  # to refuse this is right
@@ -487,6 +495,7 @@ def repair_makes_nothing_outside_the_store():
         lab.use(group := lab.group_folder("saves"))
         code = f"""
             import json, pathlib, zlib
+            sk.init_store("{group}")
             with sk.Mesh(1, store="file://{group}"):
                 sk.save(sk.ones(3), "his")
             (path,) = pathlib.Path("{group}/.skerry/records").glob("?" * 32)
@@ -513,7 +522,9 @@ def access_list_does_not_open_a_store_to_the_group():
         assert "denied" in lab.shell(BOB, f"touch {folder}/his")
         lab.use(folder)
         mesh = f"sk.Mesh(1, store='file://{folder}')\n"
-        assert not (said := lab.python(ANN, mesh + "sk.save(sk.ones(3), 'thesis')")), said
+        assert not (
+            said := lab.python(ANN, begin(folder) + mesh + "sk.save(sk.ones(3), 'thesis')")
+        ), said
         lab.shell(BOB, f"rm {folder}/.skerry/versions/*/data/c.*")
         said = lab.python(ANN, mesh + "print(int(sk.load('thesis').sum()))")
         assert said == "3", "Bob, who may only read the folder, has deleted her save"
@@ -530,7 +541,7 @@ def access_list_shares_a_store_with_an_account_outside_the_group():
             lab.use(folder)
             mesh = f"sk.Mesh(1, store='file://{folder}')\n"
             for user in people:
-                code = mesh + f"sk.save(sk.ones(3), 'run/{user}')"
+                code = begin(folder) + mesh + f"sk.save(sk.ones(3), 'run/{user}')"
                 assert not (said := lab.python(user, code, umask=0o077)), said
             assert "denied" in lab.shell(BOB, f"rm {folder}/run/*/data/c.*")
             said = lab.python(BOB, mesh + f"print(int(sk.load('run/{STORE}').sum()))")

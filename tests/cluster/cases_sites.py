@@ -172,6 +172,7 @@ def mesh_that_gave_way_comes_back_on_half_its_memory_and_fails():
     await_nodes(1)
     code = f"""
         import threading
+        sk.init_store("store")
         mesh = sk.Mesh(4, cluster=HEAD, store="file://" + os.path.abspath("store"), spill=False)
         x = (sk.arange(160_000_000) % 7).persist()
         total = int(x.sum())
@@ -201,6 +202,7 @@ def mesh_that_gave_way_waits_five_times_its_queue_timeout():
     start_node(0, "--cores=2")
     await_nodes(1)
     code = f"""
+        sk.init_store("store")
         store = "file://" + os.path.abspath("store")
         mesh = sk.Mesh(2, cluster=HEAD, store=store, queue_timeout=5)
         x = sk.arange(1000).persist()
@@ -230,6 +232,7 @@ def pool_of_a_killed_driver_keeps_its_checkpoints_in_the_store():
     code = f"""
         from concurrent.futures import ProcessPoolExecutor
         from multiprocessing import get_context
+        sk.init_store("store")
         mesh = sk.Mesh(2, store="file://" + os.path.abspath("store"))
         x = sk.random.default_rng(0).random((2000, 2000)).persist()
         assert mesh.release()
@@ -473,6 +476,7 @@ def reader_goes_on_fetching_a_version_that_is_no_longer_shared():
 
 
 LIMITED = """
+    sk.init_store("volume/store")
     store = "file://" + os.path.abspath("volume/store")
     mesh = sk.Mesh(2, cluster="slurm", job={"time": "1"}, store=store)
     sk.save(sk.ones(3), "inputs")

@@ -31,6 +31,7 @@ from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
 from tests.support.faults import signal_all, strike
 from tests.support.processes import assert_all_end, script
+from tests.support.stores import begun
 
 
 @pytest.fixture(autouse=True)
@@ -238,7 +239,7 @@ def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):
             words = "node", f"--head={head}", f"--name={name}", "--cores=2", *words
             last = stack.enter_context(command(*words))
         wait_for(head, has(*"abc"))
-        with sk.Mesh(6, cluster=head, store=store, queue_timeout=faults.PROMISE) as mesh:
+        with sk.Mesh(6, cluster=head, store=begun(store), queue_timeout=faults.PROMISE) as mesh:
             kept = sk.sqrt(sk.arange(1e5))
             sk.save(sk.ones(10**5), "input")
             x = sk.load("input") * 2

@@ -18,6 +18,7 @@ from skerry.net.wire import header_for
 from skerry.system.linux import allow_many_files
 from skerry.units import MiB
 from tests.support import faults
+from tests.support.stores import begun
 
 
 class Bomb:
@@ -34,7 +35,7 @@ def listeners(processes):
 
 
 def test_a_local_mesh_is_out_of_reach_and_never_imports_ray(tmp_path):
-    with sk.Mesh((2, 2), machines=2, store=tmp_path) as mesh:
+    with sk.Mesh((2, 2), machines=2, store=begun(tmp_path)) as mesh:
         sk.save(sk.ones(5), "x")
         family = [psutil.Process(), *faults.processes_of(mesh)]
         assert {host for host, _ in listeners(family)} == {"127.0.0.1"}

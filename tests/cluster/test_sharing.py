@@ -23,6 +23,7 @@ from skerry.io.store.places import open_store
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all
 from tests.support.processes import assert_all_end, script
+from tests.support.stores import begun
 
 SPLIT = (sk.Shard(0),)
 
@@ -46,7 +47,7 @@ def hoard(_, shard):
 
 def test_a_runaway_and_a_sleeper_harm_nobody(tmp_path):
     first = free_ports(100)
-    head, store = f"127.0.0.1:{first}", f"file://{tmp_path}/store"
+    head, store = f"127.0.0.1:{first}", begun(f"file://{tmp_path}/store")
     words = f"--data={tmp_path}/disk", f"--ports={first}-{first + 99}", "--memory=400MiB"
     text = f"""
 with sk.Mesh(1, cluster={head!r}, store={store!r}, lease=1, deadline=2) as mesh:
@@ -85,7 +86,9 @@ def test_a_small_mesh_only_borrows_the_cores_of_a_large_one_that_is_overdue(tmp_
             wait_for(head, lambda status: any(m.seconds > 10 for m in status.meshes if not m.cores))
             with pytest.raises(sk.MeshError, match="has waited longer goes first"):
                 sk.Mesh(1, cluster=head, queue_timeout=2, lease=None)  # It would never give way.
-            with sk.Mesh(1, cluster=head, store=f"file://{tmp_path}/s", queue_timeout=20) as small:
+            with sk.Mesh(
+                1, cluster=head, store=begun(f"file://{tmp_path}/s"), queue_timeout=20
+            ) as small:
                 x = sk.arange(10**6)
                 small.wait()
                 running.close()
@@ -95,7 +98,7 @@ def test_a_small_mesh_only_borrows_the_cores_of_a_large_one_that_is_overdue(tmp_
 
 
 def test_a_killed_driver_takes_its_own_checkpoints_with_it(tmp_path):
-    store = f"file://{tmp_path}/store"
+    store = begun(f"file://{tmp_path}/store")
     text = f"""
 with sk.Mesh(1, store={store!r}) as mesh:
     x = sk.arange(10**6)

@@ -32,6 +32,7 @@ with sk.Mesh((2, 2), shard_above=0):
 """
 UNWARNED = """
 import itertools, os, skerry as sk
+sk.init_store("saves")
 with sk.Mesh((2, 2), cluster="slurm", store="saves", on_failure="recover") as mesh:
     try:
         x = sk.load("state")
@@ -212,7 +213,7 @@ def the_shell_of_a_pilot_is_the_last_to_be_ended():
 
 def an_idle_mesh_gives_its_nodes_back():
     slurm = Slurm()
-    own = notebook(slurm, "store='saves', lease=2, deadline=2")
+    own = notebook(slurm, "store=sk.init_store('saves') or 'saves', lease=2, deadline=2")
     slurm.wait_until_idle()
     assert own(CHECK).endswith("True")
     own.process.send_signal(signal.SIGSTOP)  # now it cannot checkpoint
@@ -414,6 +415,7 @@ def work_outlives_the_time_limit(has_store):
     slurm = Slurm()
     own, options = Notebook(slurm), "store='saves'" if has_store else "on_failure='recover'"
     own(STEPS)
+    own("sk.init_store('saves')")
     own(f"mesh = sk.Mesh(1, cluster='slurm', job={{'time': 1}}, {options})")
     if has_store:
         assert own("run(130)").endswith("True")
@@ -428,7 +430,7 @@ def a_requeued_driver_carries_on():
     slurm, benchmarks = Slurm(), Path(__file__).parents[2] / "benchmarks"
     own, log = Notebook(slurm), Path(f"{ALICE}/log")
     own(f"sys.path.append({str(benchmarks)!r}); import reanalysis")
-    own("mesh = sk.Mesh((1, 2), store='saves')")
+    own("sk.init_store('saves'); mesh = sk.Mesh((1, 2), store='saves')")
     own("sk.save(reanalysis.inputs(sk, 'small', 0), 'inputs')")
     command = f"srun -n1 {sys.executable} -u {benchmarks}/requeued_job.py 1x2 saves"
     sbatch = f"sbatch --parsable --requeue -c2 --open-mode=append -o log --wrap '{command}'"

@@ -5,13 +5,14 @@ import pytest
 
 import skerry as sk
 from skerry.units import MiB
+from tests.support.stores import begun
 
 SHAPE, SHARD = (2048, 2048), 16 * MiB
 
 
 @pytest.fixture
 def tight(tmp_path):
-    options = {"memory_limit": int(2.2 * SHARD), "spill": False, "store": tmp_path.as_uri()}
+    options = {"memory_limit": int(2.2 * SHARD), "spill": False, "store": begun(tmp_path.as_uri())}
     with sk.Mesh(2, **options) as mesh, mesh._program.lock:
         yield mesh
 

@@ -17,6 +17,7 @@ from skerry.net.rpc import Request
 from skerry.net.wire import frame
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA
+from tests.support.stores import begun
 
 
 def test_a_damaged_message_is_never_believed(trials):
@@ -34,7 +35,7 @@ def test_a_damaged_message_is_never_believed(trials):
 
 def test_any_file_on_one_disk(trials, tmp_path):
     """It is damaged, and may be joined by a stray of any kind. No load may even be refused."""
-    with sk.Mesh(3, machines=3, shard_above=0, store=tmp_path):
+    with sk.Mesh(3, machines=3, shard_above=0, store=begun(tmp_path)):
         sk.save(sk.asarray(DATA), "x")
         store = open_store(tmp_path, idle=True)
 

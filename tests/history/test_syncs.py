@@ -27,6 +27,7 @@ def note_return(call):
             os.access(f"RETURNED {call} {folder}/{name}", os.F_OK)
 
 store = sys.argv[1]
+sk.init_store(store)
 with sk.Mesh(3, machines=3, store=store) as mesh:
     mesh._store._scrubber.stop()  # Its own writes would pass for the save's, and its syncs too.
     sk.save(jobs.wide_version(sk, 1), "wide")

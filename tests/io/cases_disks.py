@@ -36,6 +36,7 @@ from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the
 from tests.io.formats.test_spill import status
 from tests.support import workloads
 from tests.support.cases import Skipped, case, main
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -123,7 +124,7 @@ def spill_files(mesh):
 @case("lost", seconds=90)
 def clearing_checkpoints_spares_a_released_mesh():
     """`skerry store rm` of a released mesh's checkpoints does not take its arrays."""
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         total = float((x := costly()).sum())
         mesh.release()
         listed = [line.split("\t")[0] for line in store_command("ls", "store").splitlines()]
@@ -136,7 +137,7 @@ def clearing_checkpoints_spares_a_released_mesh():
 def release_keeps_an_array_whose_checkpoint_is_damaged():
     """`release()` does not trust an old checkpoint that has been damaged since it was written."""
     for is_damaged in False, True:
-        with sk.Mesh(2, store=f"store-{is_damaged}") as mesh:
+        with sk.Mesh(2, store=begun(f"store-{is_damaged}")) as mesh:
             total = float((x := costly()).sum())
             mesh.release()
             assert can_read(x, total), "the case was not set up"
@@ -223,7 +224,7 @@ def zarr_overwrite_goes_where_the_system_says():
 @case("lost")
 def saving_a_dataset_keeps_its_coordinates_or_is_refused():
     """`sk.save(ds, name)` does not drop a dataset's coordinates in silence."""
-    with sk.Mesh(2, store="store"):
+    with sk.Mesh(2, store=begun("store")):
         depth = ("x", sk.arange(4.0) * 10)
         ds = xr.Dataset({"sst": ("x", sk.ones(4))}, {"x": [5.0, 6, 7, 8], "depth": depth})
         try:
@@ -364,7 +365,7 @@ def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
             x = x.redistribute(x.placements) if is_even else x
         return x.to_numpy()
 
-    with sk.Mesh((2, 2), store="store"):
+    with sk.Mesh((2, 2), store=begun("store")):
         sk.save(sk.random.default_rng(0).random((3000, 1000)), "inputs")
         for is_even in True, False:
             differ = int((run(2, is_even) != run(None, is_even)).sum())
@@ -384,7 +385,7 @@ def a_save_does_not_undo_a_revocation():
         store.share("thesis", [])
         return commit(*arguments)
 
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         store = mesh._store
         for is_racing in False, True:
             store.person = Person("ann", has_namespace=True)

@@ -21,6 +21,7 @@ import skerry as sk
 from skerry.integrations import writing
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import archives
+from tests.support.stores import begun
 
 pytestmark = [
     pytest.mark.skipif(not os.path.ismount("/mnt/client-8"), reason="`make nfs` runs it"),
@@ -32,7 +33,7 @@ CHUNKS = {"encoding": {"sst": {"chunks": (4, 2, 6)}}}
 
 @pytest.fixture(scope="module", autouse=True)
 def mesh():
-    with sk.Mesh(4, shard_above=0, store="/mnt/nfs/saves") as mesh:
+    with sk.Mesh(4, shard_above=0, store=begun("/mnt/nfs/saves")) as mesh:
         roots = ["", *(f"/proc/{worker.pid}/root" for worker in mesh.workers)]
         assert len({os.stat(f"{root}/mnt/nfs").st_dev for root in roots}) == len(roots)
         yield mesh

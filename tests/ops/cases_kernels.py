@@ -13,6 +13,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.stores import begun
 
 MiB = 2**20
 
@@ -210,7 +211,7 @@ def a_program_that_fits_in_21_mb_is_refused_in_27():
     names = (f"result{k}" for k in itertools.count())
 
     def run_under(limit):
-        with sk.Mesh(1, memory_limit=limit, spill=False, store=f"store{limit}"):
+        with sk.Mesh(1, memory_limit=limit, spill=False, store=begun(f"store{limit}")):
             sk.save(sk.asarray(data), "field")
             field = sk.load("field")
             sums = sliding_window_view(field, 3, axis=2).sum(axis=-1)

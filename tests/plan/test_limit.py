@@ -18,6 +18,7 @@ from skerry.driver import hooks
 from skerry.driver.data import transfers
 from skerry.plan.operation import RULES
 from skerry.units import GiB, MiB
+from tests.support.stores import begun
 from tests.support.workloads import WORKLOADS, noise, scope_for, stop_the_pager
 
 MARGIN = 64 * MiB
@@ -135,7 +136,7 @@ def test_work_on_sixteen_times_the_limit_needs_no_pager(name):
 @pytest.mark.measured
 @pytest.mark.parametrize("source", ["store", "zarr"])
 def test_reading_into_spill_needs_no_pager(source, tmp_path):
-    with sk.Mesh(2, memory_limit=8 * MiB, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(2, memory_limit=8 * MiB, store=begun(f"file://{tmp_path}")) as mesh:
         stop_the_pager(mesh)
         write, read = (sk.save, sk.load) if source == "store" else (sk.to_zarr, sk.open_zarr)
         name = "ones" if source == "store" else tmp_path / "ones.zarr"
@@ -241,7 +242,9 @@ def test_work_beside_stranded_arrays_is_right_or_raises(tmp_path, full):
 @pytest.mark.parametrize("sort", [sk.sort, sk.argsort])
 def test_no_part_of_a_sort_gets_out_if_one_disk_was_full(tmp_path, sort):
     """That worker has sent zeros, so what lies on the other is wrong too."""
-    with sk.Mesh(2, memory_limit=4 * MiB, spill=tmp_path, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(
+        2, memory_limit=4 * MiB, spill=tmp_path, store=begun(f"file://{tmp_path}")
+    ) as mesh:
         x, most = noise(2**22).persist(), (MiB * 8, resource.RLIM_INFINITY)
         resource.prlimit(mesh.workers[1].pid, resource.RLIMIT_FSIZE, most)
         elsewhere = sort(x)[:1000]

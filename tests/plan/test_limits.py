@@ -11,6 +11,7 @@ from footprint import Footprint, is_numbered, numbered, shard_bytes
 import skerry as sk
 from skerry.driver.passes import schedule
 from skerry.units import GiB, MiB
+from tests.support.stores import begun
 
 S0, S1, R, P = sk.Shard(0), sk.Shard(1), sk.Replicate(), sk.Partial("sum")
 
@@ -134,7 +135,9 @@ def test_a_long_loop_stays_flat(fresh: sk.Mesh, name: str, thorough: bool) -> No
 
 def test_an_array_that_fits_can_be_saved(tmp_path) -> None:
     """Its shard is 60% of the limit, and its cuts are not those of the saved chunks."""
-    with sk.Mesh((2, 2), memory_limit=150 * MiB, store=tmp_path.as_uri(), spill=False) as mesh:
+    with sk.Mesh(
+        (2, 2), memory_limit=150 * MiB, store=begun(tmp_path.as_uri()), spill=False
+    ) as mesh:
         x = sk.random.default_rng(0).random((365, 180, 720))
         total = float(x.sum())
         sk.save(x, "a")

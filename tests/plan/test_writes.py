@@ -10,6 +10,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 import skerry as sk
 from skerry.driver.memory import writes
 from skerry.units import MiB
+from tests.support.stores import begun
 
 SHAPE = (2000, 2000)  # 15.3 MiB on each of two workers
 UNFIT = ["x.sort(0)", "x += x.T", "x[::-1] = x", "x @= x", "x[:1000] = x[1000:]", "x[:].sort(0)"]
@@ -109,7 +110,10 @@ ORIGINS = {
 
 @pytest.fixture(scope="module", params=["no spill", "a small disk"])
 def tight(request, tmp_path_factory):
-    options = {"spill": request.param != "no spill", "store": tmp_path_factory.mktemp("store")}
+    options = {
+        "spill": request.param != "no spill",
+        "store": begun(tmp_path_factory.mktemp("store")),
+    }
     with sk.Mesh(2, memory_limit="23 MiB", **options) as mesh:
         if options["spill"]:
             mesh._program.ledger.disk = MiB

@@ -20,6 +20,7 @@ from tests.support.programs.archived import generate_archived
 from tests.support.programs.archives import Trial
 from tests.support.programs.checks import KINDS, examine_archived, twins
 from tests.support.programs.staged import examine_staged, generate_staged
+from tests.support.stores import begun
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -95,7 +96,7 @@ def test_programs_reach_the_paths_for_long_mesh_axes(make, tmp_path):
     """On a real mesh, those need an axis of over 64 workers."""
     calls = []
     with (
-        sk.Mesh((2, 2), store=(tmp_path / "store").as_uri()) as mesh,
+        sk.Mesh((2, 2), store=begun((tmp_path / "store").as_uri())) as mesh,
         hooks.setting(hooks.on_plan, lambda plan, _: calls.extend(plan.calls)),
     ):
         for program in (x for x in map(make, range(1, 200, 2)) if x.policy.long_axis == 1):

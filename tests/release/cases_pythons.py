@@ -83,6 +83,7 @@ def a_mesh_starts_on_the_python_of_conda_forge():
     job = """
         import skerry as sk
 
+        sk.init_store("store")
         with sk.Mesh(2, store="store"):
             x = sk.random.default_rng(0).random((4000, 4000))
             sk.save(x, "x")

@@ -44,6 +44,7 @@ SAMPLE = """
 """
 WITH_NO_EXTRAS = """
 import skerry as sk
+sk.init_store("store")
 with sk.Mesh(2, machines=2, store="store"):
     sk.save(sk.arange(10**6) * 2 + 1, "odd")
     assert int(sk.load("odd").sum()) == 10**12

@@ -428,6 +428,7 @@ def successor_imports_a_constant_that_was_edited_while_the_job_ran():
     Path("edited.py").write_text(source.format(30 if TRIGGER else 2))
     code = """
         import model
+        sk.init_store("store")
         with sk.Mesh(2, machines=2, imports=["model"], on_failure="recover", store="store") as mesh:
             x = sk.rechunk(sk.ones((20, 100_000)), (1, -1))
             float(sk.map_blocks(model.tidy, x, dtype=float).sum())

@@ -30,13 +30,14 @@ from xarray.core import indexing
 
 import skerry as sk
 from tests.support.cases import case, main
+from tests.support.stores import begun
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
 
 
 def store(name="saves"):
-    return f"file://{os.path.abspath(name)}"
+    return begun(f"file://{os.path.abspath(name)}")
 
 
 def python(*words, seconds=80):
@@ -103,7 +104,7 @@ def explain_does_not_close_the_real_store():
         with mesh:
             sk.save(sk.ones(8) + 1, "result")
 
-    with sk.Mesh(2, machines=2, store="saves") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("saves")) as mesh:
         x = sk.ones(8)
         sk.explain(job, mesh, show=False)
         sk.save(x, "x")

@@ -16,6 +16,7 @@ from tests.support.scenes.sites import (
     run,
     script,
 )
+from tests.support.stores import begun
 
 
 @case("lost", seconds=60)
@@ -78,7 +79,7 @@ def explained_job_loads_the_old_version_of_what_it_has_just_saved():
     store, peaks = "file://" + os.path.abspath("store"), []
 
     def job(side=4000):
-        with sk.Mesh(4, store=store):
+        with sk.Mesh(4, store=begun(store)):
             sk.save(sk.random.default_rng(0).random((side, side)), "state")
         with sk.Mesh(2, store=store) as mesh:
             x = sk.load("state")

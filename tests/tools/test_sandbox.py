@@ -27,6 +27,7 @@ import xarray as xr
 import skerry as sk
 from skerry.system.watchdog import comes_true
 from skerry.tools.explaining.sandbox import Unavailable, kernel, process
+from tests.support.stores import begun
 from tests.tools.harmful_jobs import DATASET, JOBS, WRITE, contents, namespace, ours, total
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -299,7 +300,7 @@ def test_ordinary_jobs_work_after_the_fork(means, unchanged):
 
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_job_loads_from_the_store_and_saves_nothing(means, tmp_path, machines):
-    with sk.Mesh(2, machines=machines, store=tmp_path / "saves"):
+    with sk.Mesh(2, machines=machines, store=begun(tmp_path / "saves")):
         sk.save(sk.ones(8), "state")
         assert not explain(lambda: sk.save(sk.load("state") + 1, "state")).stopped
         np.testing.assert_array_equal(sk.load("state"), np.ones(8))

@@ -14,6 +14,7 @@ from unittest import mock
 
 import skerry as sk
 from skerry.driver.display import progress
+from tests.support.stores import begun
 
 SKERRY = [sys.executable, "-m", "skerry"]
 JOB = """\
@@ -48,7 +49,7 @@ def skerry(folder, script, *words):
 
 
 def test_run(tmp_path):
-    options = "--mesh", "1x2", "--store", f"file://{tmp_path}/store", "--trace", "t.json"
+    options = "--mesh", "1x2", "--store", begun(f"file://{tmp_path}/store"), "--trace", "t.json"
     done = skerry(tmp_path, JOB, "run", *options, "--dashboard", "--", "300", "--year")
     assert (done.returncode, done.stdout) == (0, "(1, 2) 4.0 ['--year']\n"), done.stderr
     assert "?token=" in done.stderr and json.loads((tmp_path / "t.json").read_text())
@@ -104,7 +105,7 @@ def test_saves_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
     monkeypatch.setitem(sys.modules, "IPython", kernel)
     monkeypatch.setattr(progress, "DELAY", 0)
     monkeypatch.setattr("skerry.cluster.session._GLANCE", 0.0001)
-    with sk.Mesh(2, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}")) as mesh:
         sk.save(x := sk.ones((2048, 1024)), "ones")
         x.to_numpy()
         loaded = sk.load("ones")

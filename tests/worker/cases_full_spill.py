@@ -8,6 +8,7 @@ import numpy as np
 import skerry as sk
 from skerry.units import MiB
 from tests.support.cases import TRIGGER, case, main
+from tests.support.stores import begun
 
 DATA = np.arange(8000 * 2000.0).reshape(8000, 2000)
 
@@ -91,7 +92,7 @@ def upload_that_had_no_room_has_its_own_values_afterwards():
 
 @case("lost")
 def load_and_upload_outlive_several_reads_with_no_room():
-    with sk.Mesh(2, machines=2, memory_limit=4 * MiB, spill="spill", store="store") as mesh:
+    with sk.Mesh(2, machines=2, memory_limit=4 * MiB, spill="spill", store=begun("store")) as mesh:
         sk.save(sk.asarray(DATA[:1000]), "maps")
         arrays = [sk.load("maps")]
         with full_disk(mesh):

@@ -5,6 +5,7 @@ import pytest
 import zarr
 
 import skerry as sk
+from tests.support.stores import begun
 
 OCEAN = np.random.default_rng(0).integers(1, 99, (2, 50, 180, 360)).astype(float)
 
@@ -62,7 +63,7 @@ def test_a_later_write_to_a_loaded_index_spares_an_earlier_assignment(tmp_path):
     n = 2_000_000
     index = np.random.default_rng(0).permutation(n)
     zarr.create_array(tmp_path / "ones", data=np.ones(n, int), chunks=(n // 40,))
-    with sk.Mesh(2, memory_limit="22 MiB", store=f"file://{tmp_path}/store"):
+    with sk.Mesh(2, memory_limit="22 MiB", store=begun(f"file://{tmp_path}/store")):
         sk.save(sk.asarray(index), "index")
         got = program(sk.open_zarr(tmp_path / "ones"), sk.load("index")).to_numpy()
     np.testing.assert_array_equal(got, program(np.ones(n, int), index))

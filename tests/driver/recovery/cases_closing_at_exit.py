@@ -12,6 +12,7 @@ def close_at_exit_keeps_the_checkpoint_of_a_script_that_failed():
     `sys.exc_info()`, which is empty at exit. So it is after Ctrl-C or `sys.exit(1)`."""
     lines = [
         "import atexit, skerry as sk",
+        "sk.init_store('store')",
         "mesh = sk.Mesh(2, machines=2, store='store', resume='job')",
         "atexit.register(mesh.close)" * TRIGGER,
         "x = sk.arange(9) + 1",
@@ -27,6 +28,7 @@ def close_at_exit_keeps_the_checkpoint_of_a_script_that_failed():
 def is_kept(lines, *options, first=""):
     opening = [
         "import sys, skerry as sk",
+        "sk.init_store('store')",
         "mesh = sk.Mesh(2, machines=2, store='store', resume='job')",
         "x = sk.arange(9) + 1",
         "assert mesh.release()",

@@ -23,6 +23,7 @@ from tests.support.scenes.mishaps import (
     script,
     until,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -69,6 +70,7 @@ def persist_in_a_rerun_trusts_a_checkpoint_that_it_has_not_read():
     """
     code = """if True:
         import os, shutil, signal, sys, numpy as np, skerry as sk
+        sk.init_store("saves")
         with sk.Mesh(2, store="saves", resume="job") as mesh:
             x = (sk.open_zarr("sst") * 2).persist()
             if sys.argv[1] == "first":
@@ -107,7 +109,7 @@ def release_relies_on_a_save_that_has_no_pin():
     checkpoint. All else that asks whether a value has a pin is misled too.
     """
     pins = "saves/.skerry/pins"
-    with sk.Mesh(2, store="saves") as mesh:
+    with sk.Mesh(2, store=begun("saves")) as mesh:
         sk.save(sk.asarray(start := noise(2000, 500)), "state")
         state = sk.load("state") + 1
         mesh.wait()

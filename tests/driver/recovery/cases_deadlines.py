@@ -15,6 +15,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.stores import begun
 
 
 @case("promise", seconds=240)
@@ -39,7 +40,7 @@ def successor_fails_when_its_save_was_replaced():
                 file.write(str(comm.rank))
             return shard * 1.5
 
-        with sk.Mesh((3,), machines=3, store=store, on_failure="recover") as mesh:
+        with sk.Mesh((3,), machines=3, store=begun(store), on_failure="recover") as mesh:
             sk.save(sk.asarray(np.random.default_rng(0).random((900, 700))), "state")
             x, sums = sk.load("state"), []
             for cycle in range(6):

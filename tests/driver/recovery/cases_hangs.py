@@ -29,13 +29,14 @@ import zarr
 import skerry as sk
 from tests.support.cases import Skipped, case, main, own_network
 from tests.support.processes import runs
+from tests.support.stores import begun
 
 ROWS = (sk.Shard(0),)
 PROMISE = 30
 
 
 def shared_store():
-    return Path("store").absolute().as_uri()
+    return begun(Path("store").absolute().as_uri())
 
 
 def by_rows(function, x):
@@ -348,7 +349,7 @@ def error_is_held_up_by_the_end_of_the_with_block():
     paused too."""
     paused = []
     try:
-        with sk.Mesh((2,), machines=2, store="store") as mesh:
+        with sk.Mesh((2,), machines=2, store=begun("store")) as mesh:
             sk.save(sk.arange(2e6), "inputs")
             x = (sk.load("inputs") + 1).persist()
             assert mesh.release()  # which makes a checkpoint, as a long job does by itself

@@ -12,6 +12,7 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, main
 from tests.support.processes import assert_all_end
 from tests.support.scenes.mishaps import mounted, noise, save_over_from_another_script
+from tests.support.stores import begun
 
 
 def _lose_a_worker(mesh):
@@ -30,10 +31,10 @@ def array_persisted_from_a_read_only_store_outlives_its_version():
     """P114, P57. `lineage.reads_files` passes over every load, pinned or not. So `persist()` keeps
     no copy of one that has no pin, and does not raise. It is even dropped to make room."""
     os.mkdir("work")
-    with sk.Mesh(1, store="saves"):
+    with sk.Mesh(1, store=begun("saves")):
         sk.save(sk.asarray(data := noise(1200, 1000)), "state")
     how = "--bind", "-o", "ro" if TRIGGER else "rw", "saves"
-    with mounted("theirs", *how), sk.Mesh(2, store="theirs", memory_limit="12 MiB"):
+    with mounted("theirs", *how), sk.Mesh(2, store=begun("theirs"), memory_limit="12 MiB"):
         x = sk.load("state").persist()
         save_over_from_another_script()
         _others = [sk.full(data.shape, k / 2).persist() for k in range(3)]
@@ -45,7 +46,7 @@ def job_with_a_large_long_double_array_is_checkpointed():
     """P30, P222. A checkpoint is saved in the array's own dtype, which Zarr lacks. Under `resume=`
     one such array fails the whole checkpoint, every time, and the mesh never gives way."""
     os.mkdir("work")
-    with sk.Mesh(2, machines=2, store="saves", resume="job") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("saves"), resume="job") as mesh:
         _total = sk.ones((1200, 1000), dtype=np.longdouble if TRIGGER else float) / 3
         assert mesh.release()
 
@@ -55,7 +56,7 @@ def long_doubles_come_back_from_a_release_with_all_their_digits():
     """P30. The small ones are kept by the driver, and the large ones by the store."""
     kinds = np.longdouble, np.clongdouble
     data = [noise(rows, 501).astype(kind) / 3 for kind in kinds for rows in (0, 3, 601)]
-    with sk.Mesh(2, machines=2, store="saves") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("saves")) as mesh:
         arrays = [(sk.asarray(x) / 7).persist() for x in data]
         assert mesh.release()
         assert all(np.array_equal(x.to_numpy(), want / 7) for x, want in zip(arrays, data))

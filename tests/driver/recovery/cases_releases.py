@@ -11,6 +11,7 @@ import zarr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.stores import begun
 
 DATA = np.arange(500 * 2000.0).reshape(500, 2000)
 
@@ -21,7 +22,7 @@ def opened():
 
 
 def save_over(name):
-    with sk.Mesh(2, machines=2, store="store"):
+    with sk.Mesh(2, machines=2, store=begun("store")):
         sk.save(sk.ones(3), name)
 
 
@@ -29,7 +30,7 @@ def save_over(name):
 def release_keeps_a_saved_array_whose_file_has_gone():
     """P31: "even if its saves were replaced". The workers hold it, and reads work. But `secure`
     passed over what is `rereadable`, with no look at its file, and its save has no pin."""
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         sk.save(x := opened(), "input")
         shutil.rmtree("staged.zarr")
         assert float(x.sum()) == DATA.sum()
@@ -43,7 +44,7 @@ def release_keeps_a_saved_array_whose_file_has_gone():
 def release_keeps_a_saved_array_that_a_cancellation_has_left_pending():
     """P31, likewise. `secure` looked only at stored nodes, so `release` said True for an array that
     can be had only from a save with no pin."""
-    with sk.Mesh(2, machines=2, store="store", on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store"), on_failure="recover") as mesh:
         sk.save(x := opened() + 1, "state")
         shutil.rmtree("staged.zarr")
         if TRIGGER:
@@ -58,7 +59,7 @@ def release_keeps_a_saved_array_that_a_cancellation_has_left_pending():
 def array_with_an_error_does_not_keep_a_released_mesh_from_coming_back():
     """P31 and P38. `_needs_no_copy` has a value with an error worked out again, though its lineage
     needs a file. If that had gone, every other array raised `MeshError` too."""
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         sound = sk.asarray(DATA)
         mistake = (opened() + 1)[sk.asarray([10**7 if TRIGGER else 0])]
         mesh.release()
@@ -76,7 +77,7 @@ def array_whose_function_failed_does_not_keep_a_released_mesh_from_coming_back()
         return block * np.load("scale.npy")
 
     np.save("scale.npy", 1.0)
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         sound = sk.asarray(DATA)
         mistake = sk.map_blocks(scaled, sound, dtype=float)
         mesh.release()
@@ -110,7 +111,9 @@ def persisted_array_keeps_the_copy_that_a_replay_made():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(worker.pid, signal.SIGKILL)
 
-    with sk.Mesh(2, store=f"file://{os.getcwd()}/store", on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(
+        2, store=begun(f"file://{os.getcwd()}/store"), on_failure="recover", audit=0
+    ) as mesh:
         x = sk.map_blocks(slowly, opened().rechunk(-1), dtype=float)
         for _ in range(2):  # From the second fault on, a replay makes checkpoints.
             x.persist(copy=False)
@@ -128,7 +131,7 @@ def persisted_array_keeps_the_copy_that_a_replay_made():
 
 
 def recovers_from_its_save(formula):
-    with sk.Mesh(2, machines=2, store="store") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         sk.save(y := formula(opened()), "result")
         shutil.rmtree("staged.zarr")
         assert np.array_equal(y.to_numpy(), formula(DATA[:500]))

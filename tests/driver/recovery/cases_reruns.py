@@ -630,6 +630,7 @@ def count_jobs():
 
 threading.Thread(target=count_jobs, daemon=True).start()
 options = dict(cluster="slurm", job=dict(time=1), on_failure="recover", audit=sys.argv[1])
+sk.init_store("store")
 with sk.Mesh(4, store=f"file://{os.getcwd()}/store", **options):
     x = sk.ones(4, placements=[sk.Shard(0)]).rechunk(1)
     try:

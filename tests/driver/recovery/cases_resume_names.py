@@ -14,6 +14,7 @@ from tests.support.scenes.drivers import (
     script,
     wait_for,
 )
+from tests.support.stores import begun
 
 
 def set_clock_back(folder, seconds):
@@ -50,6 +51,7 @@ def a_save_that_resume_skips_is_replaced_by_one_that_began_earlier():
     import skerry as sk
 
     job = """
+        sk.init_store("store")
         mesh = sk.Mesh(2, machines=2, store="store", resume=sys.argv[1] or None)
         sk.save(sk.full(100, 2), "result")
         mesh.release()  # It makes a checkpoint, which stays since the mesh is left open.
@@ -75,7 +77,7 @@ def a_save_that_resume_skips_is_replaced_by_one_that_began_earlier():
             assert second_run.wait() == 0
         Path("go").touch()
         waiting.wait()
-    with sk.Mesh(2, machines=2, store="store"):
+    with sk.Mesh(2, machines=2, store=begun("store")):
         assert int(sk.load("result")[0]) == 2, "the save that began first has won"
 
 
@@ -119,6 +121,7 @@ def two_scripts_that_start_together_both_hold_one_resume_name():
         say(f"ready-{sys.argv[1]}")
         wait_for(f"go-{sys.argv[1]}")
         try:
+            sk.init_store("store")
             mesh = sk.Mesh(1, store=f"file://{os.getcwd()}/store", resume="job")
         except sk.StoreError:
             print("refused", flush=True)
@@ -157,6 +160,7 @@ def a_driver_that_lost_its_resume_name_removes_its_heirs_checkpoint():
     name.
     """
     job = """
+        sk.init_store("store")
         with sk.Mesh(1, store=f"file://{os.getcwd()}/store", resume="job") as mesh:
             if sys.argv[1] == "old":
                 x = sk.arange(1000) * 2
@@ -213,7 +217,7 @@ def the_checkpoints_of_resume_leave_a_job_with_no_successors():
     def checkpoints():
         return set(Path("store").glob("machine-0/manifests/*"))
 
-    options = {"machines": 2, "store": "store", "on_failure": "recover"}
+    options = {"machines": 2, "store": begun("store"), "on_failure": "recover"}
     with sk.Mesh(2, resume="job" if TRIGGER else None, **options) as mesh:
         x = work(sk.random.default_rng(0).random((3200, 3200)), 35)  # too large for the driver
         if before := checkpoints():  # The worker dies a few seconds after the next one.
@@ -250,6 +254,7 @@ def a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint():
 
         driver = os.getpid()
         signal.signal(signal.SIGTERM, leave)
+        sk.init_store("store")
         with sk.Mesh(1, store=f"file://{os.getcwd()}/store", resume="job") as mesh:
             x = sk.arange(1000) * 2
             mesh.release()  # It makes a checkpoint at once.

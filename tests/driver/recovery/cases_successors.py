@@ -17,6 +17,7 @@ from tests.support.cases import TRIGGER, case, main
 from tests.support.processes import assert_all_end
 from tests.support.scenes.jobs import busy_for, by_the_table, store
 from tests.support.scenes.mishaps import noise
+from tests.support.stores import begun
 
 
 @case("promise")
@@ -200,7 +201,7 @@ def successor_reads_a_checkpoint_of_long_doubles():
     """recovery.md: a lost machine costs only its own share. The checkpoint holds 64-bit words, but
     `chunks.read_alone` takes them for the elements. So the successor crashes, and all restart."""
     data = noise(700, 500).astype(np.longdouble if TRIGGER else complex)
-    with sk.Mesh(2, machines=2, store="saves", resume="job", on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("saves"), resume="job", on_failure="recover") as mesh:
         x = (sk.asarray(data) / 4).persist()
         assert mesh.release()
         x.to_numpy()

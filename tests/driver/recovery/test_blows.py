@@ -21,6 +21,7 @@ from skerry.driver.recovery import intervals, policy
 from skerry.io.store.catalog import Catalog
 from skerry.system.watchdog import comes_true
 from tests.support import network
+from tests.support.stores import begun
 
 ROWS = (sk.Shard(0),)
 
@@ -126,7 +127,7 @@ def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough
             timer.join()
         return {name: bits(x) for name, x in sk.load("results").items()}, seconds
 
-    rng, options = np.random.default_rng(seed), {"store": tmp_path, "shard_above": 0}
+    rng, options = np.random.default_rng(seed), {"store": begun(tmp_path), "shard_above": 0}
     with recovering((2, 2), **options) as mesh:
         inputs = reanalysis.inputs(sk, (6, 3, 96, 120), seed)
         sk.save(inputs | {"observed": inputs["observed"][:4]}, "inputs")
@@ -142,7 +143,7 @@ def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough
 
 @both_ways_if_thorough
 def test_a_save_that_loses_a_machine_is_written_afresh(tmp_path):
-    with recovering(store=tmp_path) as mesh:
+    with recovering(store=begun(tmp_path)) as mesh:
         x, before = stir(start()), mesh.workers
         os.kill(before[2].pid, signal.SIGSTOP)
         threading.Timer(1, lose, (mesh, 2)).start()
@@ -225,7 +226,7 @@ def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals, successors)
 def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(intervals, "MEAN_UPTIME", 1.0)
     caplog.set_level("INFO", "skerry")
-    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         x, turns = sk.ones((1500, 1500), placements=ROWS), 0
         while "were checkpointed in" not in caplog.text:
             x, turns = sk.cumsum(x, axis=0) * 0 + x + 1, turns + 1
@@ -250,7 +251,7 @@ def test_checkpoints_come_no_oftener_than_their_cost_allows(tmp_path, monkeypatc
     made = []
     monkeypatch.setattr(intervals, "MEAN_UPTIME", 100.0)
     monkeypatch.setattr(policy._log, "info", note)
-    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         x = sk.ones((1500, 1500), placements=ROWS)
         while len(made) < 3:
             x = sk.cumsum(x, axis=0) * 0 + x + 1
@@ -281,7 +282,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
         return block + 1
 
     store = tmp_path / "store"
-    with sk.Mesh(1, store=f"file://{store}", on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(1, store=begun(f"file://{store}"), on_failure="recover", audit=0) as mesh:
         x, most = sk.zeros((800, 800)), 0
         for turn in range(30):
             x = sk.map_blocks(slow, x, dtype=x.dtype).persist(copy=False)
@@ -318,7 +319,11 @@ def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
 
     rng, prime = random.Random(seed), 1_000_003
     shape, machines = rng.choice([((4,), 4), ((2, 3), 3), ((2, 2), 2)])
-    options = {"store": tmp_path, "memory_limit": rng.choice([None, "6 MiB"]), "shard_above": 0}
+    options = {
+        "store": begun(tmp_path),
+        "memory_limit": rng.choice([None, "6 MiB"]),
+        "shard_above": 0,
+    }
     with recovering(shape, machines, deadline=4, **options) as mesh:
         x, want = (xp.reshape(xp.arange(990_000), (900, 1100)) * 7919 % prime for xp in (sk, np))
         blows = ThreadPoolExecutor(1).submit(strike, random.Random(seed))
@@ -336,7 +341,7 @@ def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
 
 @both_ways_if_thorough
 def test_a_loop_that_persists_a_function_keeps_only_its_last_copies(tmp_path):
-    with sk.Mesh(1, store=f"file://{tmp_path}"):
+    with sk.Mesh(1, store=begun(f"file://{tmp_path}")):
         x = sk.zeros((800, 800))
         for _ in range(8):
             x = sk.map_blocks(lambda block: block + 1, x, dtype=x.dtype).persist()
@@ -347,7 +352,7 @@ def test_a_loop_that_persists_a_function_keeps_only_its_last_copies(tmp_path):
 def test_old_checkpoints_go_however_slow_the_thread_that_unpins_is(tmp_path, monkeypatch):
     ended, unpin = threading.Event(), Catalog.unpin
     monkeypatch.setattr(Catalog, "unpin", lambda *given: ended.wait(100) and unpin(*given))
-    with sk.Mesh(1, store=tmp_path.as_uri(), on_failure="recover") as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri()), on_failure="recover") as mesh:
         x, counts = sk.zeros((800, 800)), []
         for _ in range(4):
             x = (x + 1).persist(copy=False)

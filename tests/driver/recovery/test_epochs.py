@@ -20,6 +20,7 @@ from tests.driver.recovery.test_successors import (
     paths,
     until,
 )
+from tests.support.stores import begun
 
 
 @pytest.fixture
@@ -39,7 +40,7 @@ def test_no_epoch_begins_at_a_save_that_another_mesh_has_replaced(
         begin(self, session)
 
     monkeypatch.setattr(baselines.Baselines, "_begin_epoch", begin_later)
-    with sk.Mesh(1, store=(store := f"file://{tmp_path}")):
+    with sk.Mesh(1, store=(begun(store := f"file://{tmp_path}"))):
         theirs = sk.ones(3)
         with recovering(2, 2, store=store) as mesh:
             sk.save(x := stir(start()), "x")
@@ -56,7 +57,7 @@ def test_a_save_begins_an_epoch_if_the_last_is_of_no_use(
 ):
     """That is so however slow the last attempt was."""
     monkeypatch.setattr(baselines, "SHARE", 1e-9)
-    with recovering(2, 2, store=tmp_path) as mesh:
+    with recovering(2, 2, store=begun(tmp_path)) as mesh:
         sk.save(x := stir(start()), "first")
         mesh.wait()
         x = stir(x)

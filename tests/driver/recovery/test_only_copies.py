@@ -8,6 +8,7 @@ import zarr
 import skerry as sk
 from skerry.driver.recovery import copies, lineage
 from tests.chaos.test_cancelling import cut_short, gated
+from tests.support.stores import begun
 
 DATA = np.arange(1_280_000.0).reshape(3200, 400)
 SHARD = DATA.nbytes // 2
@@ -92,7 +93,7 @@ def test_a_write_with_no_room_beside_it_is_refused_until_there_is_a_store(tmp_pa
         with pytest.raises(sk.PlanError, match=r"store=.*has not been written to"):
             x[0] = 1
         assert np.array_equal(x.to_numpy(), data)
-    with sk.Mesh(2, memory_limit="36 MiB", spill=False, store=tmp_path):
+    with sk.Mesh(2, memory_limit="36 MiB", spill=False, store=begun(tmp_path)):
         x = sk.asarray(data)
         x[0] = 1
         assert x.persist().min() == 1

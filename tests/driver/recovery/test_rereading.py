@@ -10,6 +10,7 @@ import zarr
 import skerry as sk
 from skerry.driver.data import transfers
 from skerry.driver.program.graph import Value
+from tests.support.stores import begun
 
 
 @pytest.mark.parametrize("kills", [False, True])
@@ -17,7 +18,7 @@ def test_a_file_whose_chunks_a_save_checkpointed_is_not_lost(tmp_path, kills):
     """The chunks are stored as they were decoded, while their redistribution is still pending."""
     data = np.random.default_rng(0).random((128, 128, 1, 37))
     zarr.create_array(tmp_path / "source", data=data, chunks=(128, 128, 1, 13))
-    options = {"store": f"file://{tmp_path}/store", "on_failure": "recover"}
+    options = {"store": begun(f"file://{tmp_path}/store"), "on_failure": "recover"}
     with sk.Mesh(2, memory_limit="4 MiB", **options) as mesh:
         x = sk.open_zarr(tmp_path / "source")
         y = (sk.broadcast_to(x[-1:], x.shape) - (x - 1)).copy()
@@ -34,7 +35,7 @@ def test_a_file_whose_chunks_a_save_checkpointed_is_not_lost(tmp_path, kills):
 def test_an_array_is_not_dropped_once_the_chunks_that_it_came_from_are_checkpointed(tmp_path):
     """A checkpoint holds the decoded chunks, so they may outlast their redistribution."""
     data = np.random.default_rng(0).random((64, 64))
-    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover", shard_above=0) as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), on_failure="recover", shard_above=0) as mesh:
         zarr.create_array(tmp_path / "source", data=data, chunks=(64, 16))
         program = mesh._program
         with program.lock:

@@ -21,6 +21,7 @@ from skerry.driver.recovery import policy
 from skerry.driver.recovery.resuming import claim, job, keys
 from skerry.system.watchdog import comes_true
 from tests.io.store.conftest import s3_server
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 NAME = "skerry-checkpoints/resume/job"
@@ -33,7 +34,7 @@ class Crash(Exception):
 @contextlib.contextmanager
 def unfinished(folder, shape=2, **options):
     """A run that checkpoints as its block ends, and then dies."""
-    options = {"store": folder / "store", "resume": "job"} | options
+    options = {"store": begun(folder / "store"), "resume": "job"} | options
     with contextlib.suppress(Crash), sk.Mesh(shape, **options) as mesh:
         yield mesh
         mesh.wait()
@@ -55,7 +56,7 @@ def checkpoint(mesh):
 
 
 def rerun(folder, shape=2, **options):
-    return sk.Mesh(shape, **{"store": folder / "store", "resume": "job"} | options)
+    return sk.Mesh(shape, **{"store": begun(folder / "store"), "resume": "job"} | options)
 
 
 def names(mesh):
@@ -83,7 +84,7 @@ def start(xp, rows=1000):
 )
 def test_a_rerun_computes_only_what_follows_the_checkpoint(tmp_path, request, options):
     if "store" in options:
-        options = {"store": request.getfixturevalue("bucket")}
+        options = {"store": begun(request.getfixturevalue("bucket"))}
     with unfinished(tmp_path, **options) as mesh:
         x, _ = cycles(sk, start(sk), 6, lambda x: (x.persist(), mesh.wait()))
         each = mesh.stats().bytes_moved // 6
@@ -201,7 +202,7 @@ def reads(folder, table, changed=(), **options):
 
 
 def test_each_ingredient_that_changes_is_computed_again_and_no_other(tmp_path):
-    with sk.Mesh(2, store=tmp_path / "store"):
+    with sk.Mesh(2, store=begun(tmp_path / "store")):
         truth = {
             (name, k): float(make(tmp_path, k).sum())
             for k in (2, 1)
@@ -349,7 +350,7 @@ def test_a_save_is_skipped_only_if_that_very_value_is_still_there(tmp_path, even
         first = mesh._store.find("x").folder
         assert int(sk.load("x")["a"].sum()) == 45
     if event == "saved over":
-        with sk.Mesh(1, store=tmp_path / "store"):
+        with sk.Mesh(1, store=begun(tmp_path / "store")):
             sk.save({"a": sk.arange(9)}, "x")
     elif event == "another begun":
         (tmp_path / "store/.skerry/leases" / f"{first[:-8]}ffffffff").touch()
@@ -526,6 +527,7 @@ SCRIPT = """
     import numpy as np
     import skerry as sk
 
+    sk.init_store(sys.argv[1])
     with sk.Mesh((2, 1), store="file://" + sys.argv[1], resume="job") as mesh:
         x = sk.random.default_rng(0).random((400, 300))
         for cycle in range(3):

@@ -14,6 +14,7 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.recovery import baselines, checkpoints, lineage, policy
 from skerry.io.store import places
 from skerry.system.watchdog import comes_true
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -45,7 +46,7 @@ def step(x, log, ranks=(0,)):
 def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, monkeypatch, on_failure):
     monkeypatch.setattr(baselines, "INTERVAL", np.inf)  # so that only the saves spare any work
     data, log, store = np.random.default_rng(0).random((900, 700)), tmp_path / "log", tmp_path / "s"
-    with sk.Mesh((3,), machines=3, store=store, on_failure=on_failure) as mesh:
+    with sk.Mesh((3,), machines=3, store=begun(store), on_failure=on_failure) as mesh:
         sk.save(sk.asarray(data), "state")
         x, history = sk.load("state"), []
         for cycle in range(6):
@@ -68,7 +69,7 @@ def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, monkey
 
 
 def test_a_successor_reads_a_save_that_was_replaced_while_no_epoch_could_begin(tmp_path):
-    with sk.Mesh(2, machines=2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         unsaved = sk.arange(9e6).persist()
         sk.save(sk.arange(1e6), "state")
         x = (sk.load("state") + 1).persist()
@@ -117,7 +118,7 @@ def test_a_long_loops_state_is_copied_though_it_is_not_small(monkeypatch):
 
 
 def test_a_source_that_was_replaced_is_still_there_for_a_recovery(tmp_path):
-    with sk.Mesh((2,), store=tmp_path) as mesh:
+    with sk.Mesh((2,), store=begun(tmp_path)) as mesh:
         computed = sk.sqrt(sk.arange(1e5))
         sk.save(computed, "computed")
         sk.save(sk.ones(10**5), "input")
@@ -142,7 +143,7 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
         return result
 
     original = getattr(saving, moment)
-    with sk.Mesh(1, store=tmp_path):
+    with sk.Mesh(1, store=begun(tmp_path)):
         theirs = sk.zeros(10**6)
         with sk.Mesh(2, store=tmp_path, on_failure="recover") as mesh:
             sk.save(sk.arange(1e6), "state")
@@ -157,7 +158,7 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
 def unwatched(monkeypatch, store, machines):
     """A mesh whose store is neither repaired nor looked at in the background."""
     monkeypatch.setattr(places.StandIns, "watch", lambda _: None)
-    return sk.Mesh(3, machines=machines, store=store, on_failure="recover")
+    return sk.Mesh(3, machines=machines, store=begun(store), on_failure="recover")
 
 
 @pytest.mark.parametrize("looks_in_vain", [0, 1])
@@ -195,7 +196,7 @@ def test_a_load_is_read_again_from_a_disk_that_was_away_at_first(tmp_path, monke
 
 
 def test_a_source_that_was_destroyed_is_refused(tmp_path):
-    with sk.Mesh((2,), store=tmp_path) as mesh:
+    with sk.Mesh((2,), store=begun(tmp_path)) as mesh:
         kept = sk.sqrt(sk.arange(1e5))
         sk.save(sk.ones(10**5), "input")
         x = sk.load("input") * 2
@@ -219,7 +220,7 @@ def test_a_machine_lost_within_a_save_over_the_jobs_own_source(tmp_path, monkeyp
         return write(*args)
 
     data = np.arange(7e5)
-    with sk.Mesh((3,), machines=3, store=tmp_path, on_failure="recover") as mesh:
+    with sk.Mesh((3,), machines=3, store=begun(tmp_path), on_failure="recover") as mesh:
         sk.save(sk.asarray(data), "a")
         sk.save(sk.asarray(-data), "b")
         a, b = sk.load("a"), sk.load("b")
@@ -245,7 +246,7 @@ def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
     monkeypatch.setattr(lineage, "MOST_NODES", 400)
     monkeypatch.setattr("skerry.driver.program.program.BATCH_LENGTH", 512)
     monkeypatch.setattr(checkpoints, "_SMALL", 0)
-    with sk.Mesh((2, 2), store=tmp_path, shard_above=0) as mesh:
+    with sk.Mesh((2, 2), store=begun(tmp_path), shard_above=0) as mesh:
         (arrays, bad), kept = job(mesh), mesh._program.checkpoints.lineage
         expected = [(x * x).to_numpy() for x in arrays]
         assert kept.length < 1000 and 0 < len(names(mesh)) < 8
@@ -261,7 +262,7 @@ def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
 def test_a_full_lineage_is_not_cut_to_a_save_that_may_be_replaced(tmp_path, monkeypatch):
     monkeypatch.setattr(checkpoints, "_SMALL", 0)
     monkeypatch.setattr(lineage, "MOST_NODES", 100)
-    with sk.Mesh(2, store=tmp_path, on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(tmp_path), on_failure="recover") as mesh:
         first = x = sk.arange(1e5) * 2
         mesh.wait()
         sk.save(first, "state")
@@ -276,7 +277,7 @@ def test_a_full_lineage_is_not_cut_to_a_save_that_may_be_replaced(tmp_path, monk
 def test_an_upload_too_large_for_the_lineage_is_checkpointed(tmp_path, monkeypatch):
     monkeypatch.setattr(lineage, "MOST_BYTES", 2**20)
     data = np.arange(1e6)
-    with sk.Mesh((2,), store=tmp_path) as mesh:
+    with sk.Mesh((2,), store=begun(tmp_path)) as mesh:
         x = sk.asarray(data)
         assert mesh._program.checkpoints.lineage.nbytes < 2**20
         lose(mesh)
@@ -285,7 +286,7 @@ def test_an_upload_too_large_for_the_lineage_is_checkpointed(tmp_path, monkeypat
 
 
 def test_a_released_mesh_depends_on_nothing_that_others_can_change(tmp_path):
-    with sk.Mesh((2,), store=tmp_path) as mesh:
+    with sk.Mesh((2,), store=begun(tmp_path)) as mesh:
         sk.save(sk.arange(1e6), "input")
         x = sk.load("input")
         y = x * x
@@ -343,7 +344,7 @@ def test_a_worker_lost_as_cancelled_work_is_fetched_again_is_recovered_from(monk
 
 def test_checkpoints_that_come_and_go_do_not_each_leave_a_record(tmp_path, monkeypatch):
     monkeypatch.setattr(checkpoints, "_SMALL", 0)
-    with sk.Mesh(2, store=tmp_path) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path)) as mesh:
         x = sk.arange(1000)
         for _ in range(12):
             x = x + 1

@@ -19,6 +19,7 @@ from skerry.io.store import saving
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
+from tests.support.stores import begun
 from tests.worker.test_fetching import diffused
 
 _calm = {}
@@ -156,7 +157,7 @@ def test_a_paused_worker_that_wakes_in_a_save_changes_nothing(
     tmp_path, monkeypatch, is_whole_machine
 ):
     monkeypatch.setattr(local._StandIns, "dismiss", lambda *_: None)  # as if out of reach
-    with recovering(store=tmp_path, deadline=5) as mesh:
+    with recovering(store=begun(tmp_path), deadline=5) as mesh:
         x, before = stir(start(), 2), mesh.workers
         old = machine_of(mesh, 2)[not is_whole_machine :]
         once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
@@ -177,7 +178,7 @@ def test_a_save_that_loses_a_machine_and_its_disk_has_two_copies(tmp_path, monke
         (tmp_path / "machine-3").touch()
         signal_all(old, signal.SIGKILL)
 
-    with recovering(store=tmp_path, deadline=25) as mesh:
+    with recovering(store=begun(tmp_path), deadline=25) as mesh:
         x, old, drafts = stir(start(), 2)[:, None] + sk.zeros((20, 1)), machine_of(mesh, 3), []
         once_sent(mesh, monkeypatch, "chunks", "write", lambda: signal_all(old, signal.SIGSTOP))
         (striker := threading.Thread(target=strike)).start()
@@ -196,7 +197,7 @@ def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough
     def results():
         return {name: bits(x) for name, x in sk.load("results").items()}
 
-    rng, options = np.random.default_rng(seed), {"store": tmp_path, "shard_above": 0}
+    rng, options = np.random.default_rng(seed), {"store": begun(tmp_path), "shard_above": 0}
     with recovering((2, 2), **options):
         inputs = reanalysis.inputs(sk, (6, 3, 96, 120), seed)
         sk.save(inputs | {"observed": inputs["observed"][:4]}, "inputs")
@@ -346,7 +347,7 @@ def test_logs_give_way_to_a_save(tmp_path, monkeypatch):
         until(lambda: not has_log())
         return real(*given)
 
-    with recovering(store=tmp_path) as mesh:
+    with recovering(store=begun(tmp_path)) as mesh:
         before = open_files()
         x = stir(start(), 8)
         until(has_log)
@@ -417,7 +418,7 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
     monkeypatch.setattr(baselines, "SHARE", np.inf)
     monkeypatch.setattr(checkpoints, "_SMALL", 2**15)
     monkeypatch.setattr(baselines, "_MOST_BYTES", 2**20 if how == "small" else 2**16)
-    with recovering(store=tmp_path) as mesh:
+    with recovering(store=begun(tmp_path)) as mesh:
         x = stir(start(), 2)
         partial, scalar = x.sum(0), x.max()
         want = float(scalar), x.to_numpy().sum(0)
@@ -439,7 +440,7 @@ def test_a_successor_begins_at_the_last_baseline(tmp_path, monkeypatch, how):
 def test_once_faults_are_frequent_every_save_begins_an_epoch(tmp_path, monkeypatch):
     monkeypatch.setattr(baselines, "SHARE", 1e-9)
     monkeypatch.setattr(baselines, "_MOST_BYTES", 2**16)
-    with recovering(store=tmp_path) as mesh:
+    with recovering(store=begun(tmp_path)) as mesh:
         x = start()
         for _ in range(2):
             mesh._supervisor.uptimes.note(1e6)
@@ -470,7 +471,7 @@ def test_a_load_that_is_under_way_does_not_pass_for_computing(tmp_path):
             gate.touch()
 
     gate = tmp_path / "gate"
-    with recovering(2, 2, store=tmp_path / "store", setup=hold_reads) as mesh:
+    with recovering(2, 2, store=begun(tmp_path / "store"), setup=hold_reads) as mesh:
         sk.save(start(), "x")
         with ThreadPoolExecutor(1) as pool:
             seen = pool.submit(open_once_seen)

@@ -14,6 +14,7 @@ from skerry.cluster.remote.slurm.commands import JobStatus
 from skerry.cluster.remote.slurm.job import SlurmJob
 from skerry.driver.recovery.time_limit import ShortBatches, TimeLimit
 from skerry.plan.steps import Report
+from tests.support.stores import begun
 
 DATA = np.arange(2e6).reshape(2000, 1000)
 
@@ -96,7 +97,7 @@ def test_short_batches_do_not_get_a_job_that_fits_refused(shards):
 def limited(tmp_path):
     """A mesh whose job has a time limit, and which is asked to move on between any two batches."""
     zarr.create_array(tmp_path / "in", data=DATA, chunks=(100, 1000))
-    with sk.Mesh(2, store=(tmp_path / "store").as_uri()) as mesh:
+    with sk.Mesh(2, store=begun((tmp_path / "store").as_uri())) as mesh:
         moves = []
 
         def between():

@@ -22,6 +22,7 @@ from skerry.io.formats.reading import reader_process, timeouts
 from skerry.net import connections
 from skerry.system.watchdog import comes_true
 from tests.support.processes import runs
+from tests.support.stores import begun
 
 
 @contextlib.contextmanager
@@ -131,7 +132,7 @@ def test_a_worker_whose_prints_nobody_reads_for_a_while_is_not_lost():
 
 @pytest.mark.measured
 def test_asking_a_silent_store_for_room_does_not_hide_a_dead_worker(tmp_path):
-    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         sk.save(sk.ones(3), "x")
         disks = [x for x in psutil.Process().children() if "store.disks" in " ".join(x.cmdline())]
         psutil.Process(mesh.workers[0].pid).kill()

@@ -35,6 +35,7 @@ from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 from tests.support.processes import wait_for_end
 from tests.support.servers import Server
+from tests.support.stores import begun
 
 SKERRY = {"chunked_array_type": "skerry"}
 DIMS = ("time", "x")
@@ -276,7 +277,7 @@ def a_write_in_place_is_finished_after_a_worker_dies():
     archive("ocean.zarr", 1, sst=(values := noise(600, 2000)))
     chunk = Path("ocean.zarr/sst/c/20/0")
     inode, store = chunk.stat().st_ino, Path("store").absolute().as_uri()
-    with sk.Mesh((2,), on_failure="recover", store=store) as mesh:
+    with sk.Mesh((2,), on_failure="recover", store=begun(store)) as mesh:
         worker = syscalls.pidfd_open(mesh.workers[0].pid)
         flipped = xr.open_zarr("ocean.zarr", **SKERRY).isel(time=slice(None, None, -1))
         killed = when(
@@ -767,7 +768,7 @@ def a_saved_array_is_recovered_from_its_save_and_not_from_its_file():
     values, store = noise(1000, 1000), Path("store").absolute().as_uri()
     for analysis in (lambda x: x + 0), (lambda x: x):
         archive("ocean.zarr", 100, sst=values)
-        with sk.Mesh((2,), on_failure="recover", store=store) as mesh:
+        with sk.Mesh((2,), on_failure="recover", store=begun(store)) as mesh:
             sst = analysis(sk.open_zarr("ocean.zarr", "sst"))
             sk.save(sst, "sst")
             shutil.rmtree("ocean.zarr")
@@ -1009,7 +1010,7 @@ def a_persisted_array_is_recovered_though_the_store_had_no_room():
     """And so it does on one whose store is full."""
     with (
         mock.patch("skerry.driver.data.saving.has_room", return_value=False),
-        sk.Mesh(2, store=f"file://{os.path.abspath('saves')}", on_failure="recover") as mesh,
+        sk.Mesh(2, store=begun(f"file://{os.path.abspath('saves')}"), on_failure="recover") as mesh,
     ):
         _outlasts_its_file_and_a_worker(mesh)
 

@@ -17,6 +17,7 @@ import skerry as sk
 from skerry import cli
 from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.remote_files import SKERRY
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -79,7 +80,7 @@ def saves_are_spared_though_a_zarr_array_was_once_put_in_their_folder():
     looks at `.skerry` or `machine-<k>`. Until f196fb12 it looked there in any case.
     """
     assert not cli.main(["store", "init", "run"])
-    with sk.Mesh(1, store="run"):
+    with sk.Mesh(1, store=begun("run")):
         sk.save(sk.ones(4), "thesis")
         if TRIGGER:
             zarr.create_array(store="run", data=np.ones(2))

@@ -14,6 +14,7 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, main
 from tests.support.processes import assert_all_end
 from tests.support.scenes.mishaps import noise
+from tests.support.stores import begun
 
 
 def _file(rows=1200, columns=1000):
@@ -73,7 +74,7 @@ def slice_that_was_checkpointed_before_it_was_persisted_may_be_written_to():
     """P57. Any save or release copies small arrays to the driver. `sources.keep` then gives False,
     as the slice needs no file already, so `persist` does not add it to `Family.persisted`."""
     data = _file()
-    with sk.Mesh(2, machines=2, store="saves"):
+    with sk.Mesh(2, machines=2, store=begun("saves")):
         x = sk.open_zarr("source")
         first = x[:100].persist(copy=False)
         if TRIGGER:
@@ -279,7 +280,7 @@ def array_whose_save_a_rerun_skipped_outlives_its_file():
     for is_last in (False, True) if TRIGGER else (True,):
         with (
             contextlib.suppress(SystemExit),
-            sk.Mesh(2, machines=2, store="saves", resume="job") as mesh,
+            sk.Mesh(2, machines=2, store=begun("saves"), resume="job") as mesh,
         ):
             sk.save(x := sk.open_zarr("source") * 2, "doubled")
             if is_last:
@@ -334,7 +335,7 @@ def slice_that_took_in_a_file_is_persisted_with_its_parent():
 def saved_arrays_that_do_not_fit_together_are_summed_in_a_rerun():
     """Each was fetched from its save, and gave way to the next, for ever."""
     data = _file(2400)
-    options = {"machines": 2, "store": "saves", "memory_limit": "30 MiB", "spill": False}
+    options = {"machines": 2, "store": begun("saves"), "memory_limit": "30 MiB", "spill": False}
     for is_last in (False, True) if TRIGGER else (True,):
         with contextlib.suppress(SystemExit), sk.Mesh(2, resume="job", **options) as mesh:
             arrays = []

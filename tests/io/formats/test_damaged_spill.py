@@ -20,6 +20,7 @@ from skerry.worker.spill import Spill
 from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
 from tests.io.formats.test_spill import status
+from tests.support.stores import begun
 from tests.support.workloads import noise, stop_the_pager
 
 N = 2**21
@@ -88,7 +89,7 @@ def damage_at(mesh, folder, moment):
 @pytest.fixture(scope="module")
 def crowded(tmp_path_factory):
     folder = tmp_path_factory.mktemp("damage")
-    options = {"spill": folder / "spill", "store": f"file://{folder}/store"}
+    options = {"spill": folder / "spill", "store": begun(f"file://{folder}/store")}
     with sk.Mesh(2, memory_limit="4 MiB", **options) as mesh:
         stop_the_pager(mesh)
         sk.to_zarr(x := noise(N, seed=1).persist(), folder / "x.zarr", chunks=(2**15,))

@@ -35,6 +35,7 @@ from skerry.io.formats.zarr.publish.staging import SyncedStore
 from skerry.io.formats.zarr.publish.transaction import MetadataLast
 from skerry.io.formats.zarr.publish.tree import buffer_of
 from tests.io.formats.test_replacing import files
+from tests.support.stores import begun
 
 SKERRY = {"chunked_array_type": "skerry"}
 MAPS = np.random.default_rng(0).uniform(10, 11, (24, 80, 90))
@@ -611,7 +612,7 @@ def test_overwrite_deletes_no_other_file(mesh, tmp_path):
 
 
 def test_a_saved_array_is_not_written_over(tmp_path):
-    with sk.Mesh(1, store=tmp_path.as_uri()):
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())):
         sk.save(sk.ones(3), "kept")
         with pytest.raises(ValueError, match="never changes"):
             sk.to_zarr(sk.zeros(3), tmp_path / "kept", "data", overwrite=True)

@@ -12,6 +12,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.shipping.capture import Captured
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -153,7 +154,7 @@ def test_a_store_in_memory_is_sent_once(sst):
 @pytest.mark.filterwarnings("ignore:this store is one folder")
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_write_does_not_take_the_place_of_a_store_of_saves(tmp_path, machines):
-    with sk.Mesh(2, machines=machines, store=tmp_path):
+    with sk.Mesh(2, machines=machines, store=begun(tmp_path)):
         sk.save(sk.arange(4), "thesis")
         with pytest.raises(ValueError, match="would delete them all"):
             xr.Dataset({"q": ("i", sk.zeros(3))}).to_zarr(tmp_path, mode="w")

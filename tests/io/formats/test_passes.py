@@ -12,6 +12,7 @@ import skerry as sk
 from skerry.io.formats.writing import publish_steps
 from skerry.system.watchdog import comes_true
 from skerry.units import GiB
+from tests.support.stores import begun
 
 SHAPE = (720, 96, 128)
 SIZE = 4 * 720 * 96 * 128
@@ -133,7 +134,7 @@ def test_time_series_chunks_are_streamed(tmp_path):
 
 @pytest.mark.filterwarnings("ignore:this store is one folder")
 def test_a_saved_array_larger_than_memory_is_streamed(tmp_path):
-    with sk.Mesh(2, store=tmp_path, memory_limit="60 MiB", spill=False) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path), memory_limit="60 MiB", spill=False) as mesh:
         sk.save(sk.arange(600.0)[:, None] + sk.zeros(2**16), "large")
         x = sk.load("large")
         assert float(x.mean()) == 299.5

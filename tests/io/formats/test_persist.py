@@ -14,6 +14,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.driver.recovery import copies
+from tests.support.stores import begun
 
 DATA = np.random.default_rng(0).random((12, 20, 30))
 REFUSAL = r"no copy .* store=.* x\.persist\(copy=False\)"
@@ -129,7 +130,7 @@ def test_and_its_parent_sees_that(mesh, tmp_path):
 @pytest.mark.parametrize("rows", [10, 1000], ids=["on the driver", "in the store"])
 def test_it_outlasts_its_file_and_a_worker(tmp_path, rows):
     data = np.random.default_rng(0).random((rows, 1000))
-    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun((tmp_path / "store").as_uri()), on_failure="recover") as mesh:
         x = opened(tmp_path / "x", data, (5, 1000))
         x, y = x.persist(), (x[::-1] + 1).persist()
         shutil.rmtree(tmp_path / "x")
@@ -147,7 +148,7 @@ def test_an_array_that_replaces_its_own_file_with_no_copy_keeps_its_workers(tmp_
 
 
 def test_a_release_keeps_a_loaded_array_whose_save_is_damaged(tmp_path):
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         sk.save(sk.ones((1000, 1000)), "x")
         x = sk.load("x").persist()
         next(tmp_path.glob(".skerry/versions/*/data/c*")).write_bytes(b"junk")
@@ -202,7 +203,7 @@ def test_a_dataset_may_replace_the_store_that_it_was_persisted_from(tmp_path):
 
 def test_it_refuses_before_reading_if_the_store_has_no_room_either(tmp_path, monkeypatch):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
-    with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
+    with sk.Mesh(1, store=begun((tmp_path / "store").as_uri())) as mesh:
         mesh._program.checkpoints._has_room = lambda nbytes: False
         with pytest.raises(sk.PlanError, match=REFUSAL):
             opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
@@ -214,7 +215,7 @@ def test_or_afterwards_if_the_store_fails_and_the_file_is_still_the_source(tmp_p
         raise sk.StoreError("the disk has filled")
 
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
-    with sk.Mesh(1, store=(tmp_path / "store").as_uri()) as mesh:
+    with sk.Mesh(1, store=begun((tmp_path / "store").as_uri())) as mesh:
         mesh._program.checkpoints._shelve = fail
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000))
         with pytest.raises(sk.PlanError, match=REFUSAL):
@@ -281,7 +282,7 @@ def test_and_so_does_one_whose_checkpoint_fails(tmp_path):
     def fail(value):
         raise sk.StoreError("the disk has filled")
 
-    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun((tmp_path / "store").as_uri()), on_failure="recover") as mesh:
         mesh._program.checkpoints._shelve = fail
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
         shutil.rmtree(tmp_path / "x")
@@ -316,7 +317,7 @@ def test_and_so_are_dates_and_names_that_another_engine_reads(mesh, tmp_path, en
 @pytest.mark.parametrize("then", ["nothing", "cancel", "kill", "release"])
 def test_a_file_that_has_gone_costs_a_recovery_only_its_own_arrays(tmp_path, then):
     data = np.random.default_rng(0).random((1000, 1000))
-    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun((tmp_path / "store").as_uri()), on_failure="recover") as mesh:
         sound = sk.asarray(data).cumsum(0)
         saved = opened(tmp_path / "kept", data, (100, 1000)).persist()
         first = (opened(tmp_path / "x", data, (100, 1000)) + saved).cumsum(1)
@@ -363,7 +364,7 @@ def test_but_first_it_tries(tmp_path, monkeypatch, place):
     else:
         monkeypatch.setattr("skerry.worker.spill.is_in_memory", lambda folder: True)
     store = (tmp_path / "store").as_uri() if has_store else None
-    with sk.Mesh(2, store=store, on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(store), on_failure="recover") as mesh:
         mesh._program.checkpoints._has_room = lambda nbytes: nbytes < 10**7
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
         shutil.rmtree(tmp_path / "x")
@@ -408,7 +409,7 @@ def test_a_release_while_the_store_is_away_does_not_give_up_the_copy_there(tmp_p
     def fail(value):
         raise sk.StoreError("the store is away")
 
-    with sk.Mesh(2, store=(tmp_path / "store").as_uri(), on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun((tmp_path / "store").as_uri()), on_failure="recover") as mesh:
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
         shutil.rmtree(tmp_path / "x")
         chunk = next(tmp_path.glob("store/.skerry/versions/*/data/c*"))

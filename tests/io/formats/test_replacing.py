@@ -18,6 +18,7 @@ from skerry.cli import main
 from skerry.io.formats.writing import folders
 from skerry.io.formats.zarr.publish import replacing, transaction, trees
 from skerry.system import linux
+from tests.support.stores import begun
 
 OLD, NEW = np.arange(48.0).reshape(8, 6), -np.arange(30)
 cloudpickle.register_pickle_by_value(sys.modules[__name__])  # workers lack `tests`
@@ -238,7 +239,7 @@ def test_a_store_is_written_where_locks_fail_with_the_kernels_own_code(mesh, tmp
 def test_a_folder_is_not_replaced_if_saves_lie_below_it(tmp_path, monkeypatch, below):
     monkeypatch.chdir(tmp_path)
     assert not main(["store", "init", f"run/{below}"])
-    with sk.Mesh(1, store=f"run/{below}"):
+    with sk.Mesh(1, store=begun(f"run/{below}")):
         sk.save(sk.ones(4), "thesis")
         with pytest.raises(ValueError, match="delete them all"):
             xr.Dataset({"t": ("x", sk.ones(4))}).to_zarr("run", mode="w")

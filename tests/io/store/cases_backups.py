@@ -27,6 +27,7 @@ from tests.support.scenes.mishaps import (
     script,
     until,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -164,7 +165,7 @@ def save_twice_around(copy):
 def backup_passes_its_check_once_both_lines_are_repeated():
     """saving.md, "Backing up", and P50. The first run copies a job's pin, and the job saves over
     that version before its chunks are reached. A reader of the copy itself must still count."""
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.asarray(noise(2000)), "state")
         held = sk.load("state")
         assert not store("verify", "./saves")[0]
@@ -192,7 +193,7 @@ def verify_tells_of_a_live_readers_loss_after_a_chmod():
     """P50. The store's own pin passed for one that had been copied."""
     if not birth_of("."):
         raise Skipped("it needs a file system that says when a file was made")
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.asarray(noise(2000)), "state")
         held = sk.load("state")
         chunk = next(Path("saves/state").resolve().glob("data/c*"))
@@ -220,7 +221,7 @@ def opening_a_backup_clears_away_its_only_whole_version():
     which versions are cleared away.
     """
     old, new = noise(2000, 500), noise(2000, 500, seed=1)
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.asarray(old), "state")
         subprocess.run(rsync("saves/", "backup/"), check=True)
         time.sleep(1.1)
@@ -254,7 +255,7 @@ def last_rsync_of_a_stopped_store_misses_a_commit():
     second. No page says to pass `--checksum`. The roster is rewritten in the same way.
     """
     copy = rsync("--delete", "saves/", "moved/")
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         last = save_twice_around(copy)
     subprocess.run(copy, check=True)
     with sk.Mesh(2, store="moved"):
@@ -284,7 +285,7 @@ def abandoned_save_lets_an_earlier_one_replace_a_later():
             saver.send_signal(signal.SIGCONT)
             saver.wait()
         assert not saver.returncode
-    with sk.Mesh(1, store="saves"):
+    with sk.Mesh(1, store=begun("saves")):
         assert (found := int(sk.load("state")["v0"][0, 0])) == 3, f"save {found} has won"
 
 
@@ -322,7 +323,7 @@ def verify_passes_a_header_by_which_zarr_reads_zeros():
     Cause: `is_header_of` in io/store/format/schema.py compares only the shape, the chunks and the
     dtype, and nothing else that decides what Zarr reads.
     """
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.asarray(saved := noise(600, 100)), "state")
     if TRIGGER:
         header = Path("saves/state/data/zarr.json")
@@ -346,9 +347,9 @@ def save_takes_over_the_link_of_a_store_within_its_folder():
     text for its own. It does so for every change to a link.
     """
     os.makedirs("lab/notes")
-    with sk.Mesh(2, store="lab/ann"):
+    with sk.Mesh(2, store=begun("lab/ann")):
         sk.save(sk.full(10, 1), "result")
-    with sk.Mesh(2, store="lab"), contextlib.suppress(sk.StoreError):
+    with sk.Mesh(2, store=begun("lab")), contextlib.suppress(sk.StoreError):
         sk.save(sk.full(10, 2), "ann/result" if TRIGGER else "bob/result")
     assert zarr.open_group("lab/ann/result", mode="r")["data"][0] == 1, "it is the outer store's"
 
@@ -387,7 +388,7 @@ def verify_passes_three_copies_with_two_manifests():
     Cause: `Lookup.record_risk` in io/store/lookup.py asks for the store's `copies`, which is 2, and
     not the version's. It does so for the record too.
     """
-    with sk.Mesh(3, machines=3, store="saves"):
+    with sk.Mesh(3, machines=3, store=begun("saves")):
         sk.save(sk.asarray(saved := noise(600, 100)), "state", copies=3)
     if TRIGGER:
         shutil.rmtree("saves/machine-2/manifests")
@@ -437,7 +438,7 @@ def array_from_a_read_only_store_goes_when_it_is_saved_over():
 
     Cause: `Holder.pin` in io/store/pins.py goes on with no pin, and the load stays lazy.
     """
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.asarray(old := noise(2000, 500)), "state")
     view = mounted("view", "--bind", "-o", "ro" if TRIGGER else "rw", "saves")
     with view, sk.Mesh(2, store="view"):

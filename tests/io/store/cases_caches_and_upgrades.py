@@ -21,6 +21,7 @@ from tests.support.scenes.stores import (
     saves,
     store,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -84,7 +85,7 @@ def last_save_of_444eece_loads_from_a_folder_that_was_once_served():
             assert saves(old, "x")
     for disk in disks * TRIGGER:
         os.rename(f"saves/{disk}/.node", disk)
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         assert saves(new, "x") and gives("x", new)
     for disk in disks * TRIGGER:
         os.rename(disk, f"saves/{disk}/.node")
@@ -104,7 +105,7 @@ def backup_that_passes_its_check_has_one_of_a_jobs_rolling_saves():
     Cause: the copy has step 1's removal and nothing of step 2, and no record says that it should.
     """
     at_home()
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         assert saves(noise(100), "grid") and saves(noise(100), "step-1")
         listed = sorted(Path("saves").rglob("*"))
         assert saves(noise(100), "step-2") and store("rm", "saves", "step-1") == (0, "")
@@ -128,7 +129,7 @@ def backup_that_passes_its_check_shows_other_programs_the_current_version():
     Cause: `_state_of_files` in tools/cli/store.py checks each `zarr.json`, but never the link.
     """
     at_home()
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(sk.full(4, 1.0), "x")
         link, x = os.readlink("saves/x"), sk.load("x")
         with sk.Mesh(1, store="saves"):

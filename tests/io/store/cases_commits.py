@@ -28,6 +28,7 @@ from tests.support.scenes.stores import (
     store,
     until,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -94,7 +95,7 @@ def link_leads_to_a_half_deleted_version_that_reads_as_zeros():
     """
     at_home()
     for _ in range(8 if TRIGGER else 2):
-        with sk.Mesh(2, store="saves"):
+        with sk.Mesh(2, store=begun("saves")):
             sk.save(state(1.0), "state")
         old = Path("saves/state").resolve()
         with script(SAVE_STATE, 2.0) as saver:
@@ -166,7 +167,7 @@ def save_commits_a_manifest_that_no_load_accepts():
     """
     at_home()
     lags = np.arange(5).astype(f"m8[{10**9 if TRIGGER else 10**8}ns]")
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save({"x": sk.ones(5)}, "state")
         with contextlib.suppress(TypeError, ValueError, sk.StoreError):
             sk.save({"x": sk.ones(5), "lags": sk.asarray(lags)}, "state")
@@ -205,7 +206,7 @@ def save_returns_though_rm_has_removed_it():
     `Catalog._is_replaced` and `records.commit` count a removal as a later save.
     """
     at_home()
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         sk.save(state(1.0), "state")
     with script(SAVE_STATE, 2.0) as saver:
         suspended_in_its_save(saver, "saves/.skerry")
@@ -228,7 +229,7 @@ def slow_saver_sets_the_link_back_for_a_moment():
     after.
     """
     at_home()
-    with sk.Mesh(2, store="saves"):
+    with sk.Mesh(2, store=begun("saves")):
         for _ in range(5 if TRIGGER else 1):
             sk.save(state(1.0), "state")
             old = Path("saves/state").resolve()
@@ -371,7 +372,7 @@ def more_memory_refuses_a_program_that_loads_a_save():
         sk.to_zarr(x[:, 220, 128:129], "out.zarr", overwrite=True)
 
     at_home()
-    with sk.Mesh(1, store="saves"):
+    with sk.Mesh(1, store=begun("saves")):
         assert saves(noise(24, 360, 180), "x")
     for limit in 21_000_000, 27_000_000 if TRIGGER else 40_000_000:
         with sk.Mesh(1, store="saves", memory_limit=limit, spill=False):

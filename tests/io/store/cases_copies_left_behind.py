@@ -23,6 +23,7 @@ from tests.support.scenes.stores import (
     store,
     until,
 )
+from tests.support.stores import begun
 
 
 def copy(source, target):
@@ -122,7 +123,7 @@ def open_mesh_notices_that_its_mount_has_left_a_copy():
     old, new, result = (noise(100, seed=k) for k in range(3))
     os.mkdir("data")
     assert not store("init", "data/saves")[0]
-    with sk.Mesh(1, store="data/saves"):
+    with sk.Mesh(1, store=begun("data/saves")):
         assert saves(old, "state")
     copy("data", "drive")
     if not TRIGGER:
@@ -155,7 +156,7 @@ def missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point():
     os.mkdir("data")
     with drive_at("data", "small") if TRIGGER else contextlib.nullcontext():
         assert not store("init", "data/saves")[0]
-        with sk.Mesh(1, store="data/saves"):
+        with sk.Mesh(1, store=begun("data/saves")):
             assert saves(old, "state")
         copy("data", "drive")
         with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
@@ -171,7 +172,7 @@ def copy_to_a_drive(old):
     at_home()
     os.makedirs("data", exist_ok=True)
     assert not store("init", "data/saves")[0]
-    with sk.Mesh(1, store="data/saves"):
+    with sk.Mesh(1, store=begun("data/saves")):
         assert saves(old, "state")
     copy("data", "drive")
 
@@ -183,7 +184,7 @@ def save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp():
     with contextlib.ExitStack() as mount:
         mount.enter_context(drive_at("data", "drive"))
         Draft.begin = lambda *x, begin=Draft.begin: (TRIGGER and mount.close(), begin(*x))
-        with sk.Mesh(1, store="data/saves", deadline=5):
+        with sk.Mesh(1, store=begun("data/saves"), deadline=5):
             is_saved = saves(new := noise(100, seed=1), "state")
     with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
         assert gives("state", new if is_saved else noise(100))
@@ -194,7 +195,7 @@ def drive_that_a_store_has_left_is_refused_in_the_new_ones_place():
     """Neither is ever mounted over the other. A restore on the new one must still be taken."""
     with drive_at("data", "small"):
         copy_to_a_drive(old := noise(100))
-    with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
+    with drive_at("data", "drive"), sk.Mesh(1, store=begun("data/saves")):
         assert saves(new := noise(100, seed=1), "state")
     with drive_at("data", "small" if TRIGGER else "drive"), sk.Mesh(1, store="data/saves"):
         assert not gives("state", old)

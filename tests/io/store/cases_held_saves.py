@@ -9,6 +9,7 @@ import time
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.stores import begun
 
 PORT = int(os.environ.get("FIRST_PORT", 23000))
 
@@ -39,7 +40,7 @@ def held_save_replaces_a_returned_one_that_began_under_a_second_later():
 with sk.Mesh(1, store="s"):
     sk.save(x := sk.full(9, 1), "x"); print(flush=True); input(); print(flush=True)
     sk.save(x, "x")"""
-    with sk.Mesh(1, store="s"):
+    with sk.Mesh(1, store=begun("s")):
         sk.save(two := sk.full(9, 2), "x")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with subprocess.Popen([sys.executable, "-B", "-c", code], **pipes) as first:
@@ -93,7 +94,7 @@ from skerry.io.store.disks import arrivals
 Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
 with sk.Mesh(1, store="s"):
     sk.save(sk.full(9, 1), "x")"""
-    with sk.Mesh(1, store="s"):
+    with sk.Mesh(1, store=begun("s")):
         sk.save(sk.full(9, 0), "x")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         with subprocess.Popen([sys.executable, "-B", "-c", code], **pipes) as first:

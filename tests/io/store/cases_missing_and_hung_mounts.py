@@ -25,6 +25,7 @@ from tests.support.scenes.stores import (
     store,
     until,
 )
+from tests.support.stores import begun
 
 
 @case("lost", seconds=240)
@@ -44,7 +45,7 @@ def missing_mount_is_noticed_though_the_store_was_copied_from_under_it():
     old, new, result = (noise(100, seed=k) for k in range(3))
     os.mkdir("data")
     assert not store("init", "data/saves")[0]
-    with sk.Mesh(1, store="data/saves"):
+    with sk.Mesh(1, store=begun("data/saves")):
         assert saves(old, "state")
     subprocess.run(["cp", "-a", "data", "drive"], check=True)
     if not TRIGGER:
@@ -78,7 +79,7 @@ def half_restored_store_is_refused_though_its_roster_is_yet_to_come():
     """
     at_home()
     names = [f"run-{k}" for k in range(4)]
-    with sk.Mesh(1, store="backup"):
+    with sk.Mesh(1, store=begun("backup")):
         assert all(saves(np.ones(10), name) for name in names)
     *entries, roster = sorted(Path("backup/.skerry/records").iterdir())
     os.makedirs("saves/.skerry/records")

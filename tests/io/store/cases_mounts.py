@@ -31,6 +31,7 @@ from tests.support.scenes.stores import (
     until,
     voters,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -167,7 +168,7 @@ def refused_save_uses_up_the_room_that_rm_needs():
     """
     at_home()
     with small_drive("drive"):
-        with sk.Mesh(2, store="drive/saves"):
+        with sk.Mesh(2, store=begun("drive/saves")):
             assert saves(noise(300_000), "step-1")
             fill("drive")
             if TRIGGER:
@@ -265,7 +266,7 @@ def served_disks_opened_as_a_folder_give_the_older_version():
     """
     at_home()
     old, new = noise(100), noise(100, seed=1)
-    with sk.Mesh(2, machines=2, store="saves"):
+    with sk.Mesh(2, machines=2, store=begun("saves")):
         assert saves(old, "x")
     with Servers(["machine-0", "machine-1"]) as servers:
         servers.drives = {disk: [f"saves/{disk}"] for disk in servers.listed}
@@ -359,7 +360,7 @@ def server_that_restarts_without_slurms_controller_forgets_its_rack():
 def hidden_save(stand_in, home):
     """Save, save again while `stand_in` is in the drive's place, and load with the drive back."""
     first, second = noise(100), noise(100, seed=1)
-    with drive_at("scratch", "drive"), sk.Mesh(1, store="scratch/saves"):
+    with drive_at("scratch", "drive"), sk.Mesh(1, store=begun("scratch/saves")):
         assert saves(first, "x")
     os.environ["HOME"] = os.path.abspath(home)
     with stand_in, sk.Mesh(1, store="scratch/saves"):
@@ -382,7 +383,6 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
     hidden_save(contextlib.nullcontext(), "container-home" if TRIGGER else "home")
 
 
-@known_bug
 @case("lost", seconds=60)
 def save_under_a_mount_point_that_only_its_saver_may_enter():
     """The same, where the bare mount point looks like a folder that `mkdtemp` has made."""
@@ -427,7 +427,7 @@ def job_that_starts_during_a_restore_is_told_that_nothing_is_saved():
     """
     at_home()
     old, new = noise(100), noise(100, seed=1)
-    with sk.Mesh(1, store="saves"):
+    with sk.Mesh(1, store=begun("saves")):
         assert saves(old, "progress")
     subprocess.run(["tar", "cf", "backup.tar", "saves"], check=True)
     shutil.rmtree("saves")
@@ -502,7 +502,7 @@ def disk_of_a_copy_brings_the_copys_removal_with_it():
     """
     at_home()
     x = noise(200_000)
-    with sk.Mesh(3, machines=3, store="saves"):
+    with sk.Mesh(3, machines=3, store=begun("saves")):
         assert saves(x, "thesis")
     shutil.copytree("saves", "backup")
     if TRIGGER:

@@ -27,6 +27,7 @@ from tests.support.scenes.stores import (
     store,
     until,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -39,7 +40,7 @@ def disk_of_a_copy_is_refused_by_a_store_that_has_been_renamed():
     gives up. It does not see that they came from different places.
     """
     at_home()
-    with sk.Mesh(2, machines=2, store="saves"):
+    with sk.Mesh(2, machines=2, store=begun("saves")):
         assert saves(noise(10), "thesis")
     shutil.copytree("saves", "backup")
     assert not store("rm", "./backup", "thesis")[0]
@@ -57,7 +58,7 @@ def save_under_a_missing_mount_is_refused_though_the_job_has_written_a_file_ther
     Cause: `mounts.check_new` suspected only a folder that is empty at the first save.
     """
     at_home()
-    with drive_at("scratch", "drive"), sk.Mesh(1, store="scratch/saves"):
+    with drive_at("scratch", "drive"), sk.Mesh(1, store=begun("scratch/saves")):
         assert saves(first := noise(9), "x")
     os.mkdir("container-home")
     os.environ["HOME"] = os.path.abspath("container-home")
@@ -78,7 +79,7 @@ def half_restored_store_is_refused_though_a_first_save_was_once_killed():
     running during the backup, leaves an uncounted entry, which `lacking` takes for the missing one.
     """
     at_home()
-    with sk.Mesh(1, store="s"):
+    with sk.Mesh(1, store=begun("s")):
         assert saves(noise(10), "state")
     (record,) = Path("s/.skerry/records").glob("[0-9a-f]*")
     code = """import skerry as sk
@@ -129,7 +130,7 @@ def load_from_a_read_only_store_leaves_the_spill_disk_to_work_that_needs_it():
     Cause: `load` in driver/data/saving.py computes whatever it cannot pin, and may spill it.
     """
     at_home()
-    with sk.Mesh(1, store="s"):
+    with sk.Mesh(1, store=begun("s")):
         sk.save(sk.full((2000, 4000), 2.0), "x")
     with (
         read_only("s"),

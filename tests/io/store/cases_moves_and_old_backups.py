@@ -34,6 +34,7 @@ from tests.support.scenes.stores import (
     until,
     voters,
 )
+from tests.support.stores import begun
 
 
 @known_bug
@@ -48,7 +49,7 @@ def store_is_taken_again_after_its_backup_was_checked_at_the_same_path():
     io/store/mounts.py takes the store for a drive that was left.
     """
     at_home()
-    with drive_at("view", "saves"), sk.Mesh(1, store="view"):
+    with drive_at("view", "saves"), sk.Mesh(1, store=begun("view")):
         assert saves(noise(100), "x")
     copy("saves", "backup")
     with drive_at("view", "saves"), sk.Mesh(1, store="view"):
@@ -73,7 +74,7 @@ def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
     if ctypes.CDLL(None).unshare(0x04000000):
         raise Skipped("it needs a host name of its own")
     socket.sethostname("n1")
-    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+    with drive_at("data", "old"), sk.Mesh(1, store=begun("data/saves")):
         assert saves(noise(100), "x")
     copy("old", "new")
     with drive_at("data", "new"), sk.Mesh(1, store="data/saves"):
@@ -88,7 +89,7 @@ def check_a_move_that_is_used_on(hosts):
     if ctypes.CDLL(None).unshare(0x04000000):
         raise Skipped("it needs a host name of its own")
     socket.sethostname("n1")
-    with drive_at("data", "old"), sk.Mesh(1, store="data/saves"):
+    with drive_at("data", "old"), sk.Mesh(1, store=begun("data/saves")):
         assert saves(noise(100), "x")
     copy("old", "new")
     for host in hosts:
@@ -393,7 +394,7 @@ def machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back():
 
     def use(host, drive):
         socket.sethostname(host)
-        with drive_at("data", drive), sk.Mesh(1, store="data/saves"):
+        with drive_at("data", drive), sk.Mesh(1, store=begun("data/saves")):
             sk.save(sk.ones(9), "x")
 
     at_home()
@@ -416,7 +417,7 @@ def stand_in_disk_is_not_refilled_under_a_mount_that_has_gone():
     at_home()
     with drive_at("saves/machine-0", "drive-0"), drive_at("saves/machine-1", "drive-1"):
         assert not store("init", "./saves", "--machines=2")[0]
-        with sk.Mesh(2, store="saves", machines=2, deadline=3):
+        with sk.Mesh(2, store=begun("saves"), machines=2, deadline=3):
             assert saves(noise(300, 300), "thesis")
             for k in range(2 * TRIGGER):
                 as_root("umount", "-l", f"saves/machine-{k}")

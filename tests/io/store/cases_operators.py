@@ -25,6 +25,7 @@ from tests.support.scenes.stores import (
     store,
     voters,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -41,7 +42,7 @@ def fill(folder):
 
 
 def damage_every_copy_and_repair(where, disks):
-    with sk.Mesh(2, store=where):
+    with sk.Mesh(2, store=begun(where)):
         sk.save(sk.asarray(noise(200, 200)), "x")
     for disk in disks if TRIGGER else ():
         for file in chunk_files(disk):

@@ -28,6 +28,7 @@ from tests.support.scenes.stores import (
     until,
     voters,
 )
+from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
 
@@ -232,7 +233,7 @@ def verify_passes_a_removal_that_only_one_disk_has():
     Cause: `_show` in tools/cli/store.py looks only at the records of names that have arrays.
     """
     at_home()
-    with sk.Mesh(2, machines=2, store="saves"):
+    with sk.Mesh(2, machines=2, store=begun("saves")):
         assert saves(noise(10), "kept") and saves(noise(10), "withdrawn")
     shutil.copytree("saves/machine-1", "backup")
     assert not store("rm", "./saves", "withdrawn")[0]

@@ -21,6 +21,7 @@ from skerry.io.store.standalone import Standalone
 from tests.io.store.cases_store import Servers, command, field, load, own_secret, save
 from tests.support import clusters
 from tests.support.cases import case, main
+from tests.support.stores import begun
 
 
 def lose_rosters(folder, count):
@@ -244,7 +245,7 @@ def two_waiting_saves_raise_if_a_third_was_saved_and_removed():
                 (folder / f"{value}.reached").touch()
             return block
 
-        with sk.Mesh(1, store=store) as mesh:
+        with sk.Mesh(1, store=begun(store)) as mesh:
             x = sk.full((1000, 1000), value, device=mesh)
             x = sk.apply_gufunc(slow, "(i)->(i)", x, output_dtypes=float)
             diagnostic = x.max(axis=1)  # noqa: F841

@@ -7,13 +7,14 @@ from pathlib import Path
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.scenes.stores import chunk_files, noise, store, until
+from tests.support.stores import begun
 
 
 @known_bug
 @case("promise")
 def version_that_nobody_reads_is_not_called_lost():
     """P50. One disk has kept a pin that was let go, and another goes back to when it had it."""
-    with sk.Mesh(6, machines=3, store="saves"):
+    with sk.Mesh(6, machines=3, store=begun("saves")):
         sk.save(sk.asarray(noise(1800, 780)), "state")
         held = sk.load("state")
         subprocess.run(["cp", "-a", "saves", "backup"], check=True)

@@ -25,6 +25,7 @@ from skerry.io.store import pins
 from skerry.net import rpc
 from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports, init_store
+from tests.support.stores import begun
 
 warnings.filterwarnings("ignore", "this store is one folder")
 SKERRY = sys.executable, "-m", "skerry"
@@ -35,7 +36,7 @@ def field(seed, shape=(600, 700)):
 
 
 def save(name, data, store, machines=1):
-    with sk.Mesh(4, machines=machines, store=store, shard_above=0):
+    with sk.Mesh(4, machines=machines, store=begun(store), shard_above=0):
         sk.save(sk.asarray(data), name)
 
 
@@ -161,7 +162,7 @@ def two_meshes_that_open_a_new_folder_share_one_store():
     """Two meshes that are open on an empty folder never make two kinds of store in it."""
     newest = None
     with contextlib.suppress(sk.StoreError, ValueError):
-        with sk.Mesh(2, store="store") as one, sk.Mesh(2, machines=2, store="store") as two:
+        with sk.Mesh(2, store=begun("store")) as one, sk.Mesh(2, machines=2, store="store") as two:
             for mesh, value in (one, 1.0), (two, 2.0):
                 sk.save(sk.full(5, value, device=mesh), "x")
                 newest = value
@@ -245,6 +246,7 @@ os.open, os.mkdir = folding(os.open), folding(os.mkdir)
 """
 SAVE_OF_TWO_CASES = """
 import sys, skerry as sk
+sk.init_store("store")
 with sk.Mesh(2, machines=2, store="store", shard_above=0):
     sk.save(sk.ones(3), "state")
     try:
@@ -394,7 +396,10 @@ def link_shows_the_current_version_after_two_saves():
     """`<store>/<name>` leads to the current version, though an earlier saver sets its link last."""
     import zarr
 
-    with sk.Mesh(1, store="store"), subprocess.Popen([sys.executable, "-c", SLOW_TO_LINK]) as first:
+    with (
+        sk.Mesh(1, store=begun("store")),
+        subprocess.Popen([sys.executable, "-c", SLOW_TO_LINK]) as first,
+    ):
         assert until(Path("committed").exists, 60)
         reader = sk.load("x")
         sk.save(sk.full(5, 2.0), "x")
@@ -581,7 +586,7 @@ def load_that_met_a_throttled_bucket_outlives_its_name():
             os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{int(s3.stdout.readline())}"
             os.environ.update(AWS_ACCESS_KEY_ID="x", AWS_SECRET_ACCESS_KEY="x", AWS_REGION="x")
             save("x", values, store)
-            with sk.Mesh(1, store=store, memory_limit=16 * 2**20):
+            with sk.Mesh(1, store=begun(store), memory_limit=16 * 2**20):
                 Path("throttled").touch()
                 loaded = sk.load("x")
                 Path("throttled").unlink()
@@ -620,6 +625,7 @@ def slowly(row, folder=os.getcwd()):
     while (row == 7).any() and not os.path.exists(f"{folder}/go"):
         time.sleep(0.05)
     return row
+sk.init_store("store")
 with sk.Mesh(1, store="store", on_failure="recover") as mesh:
     print(mesh.workers[0].pid, flush=True)
     sk.save(sk.apply_gufunc(slowly, "(i)->(i)", sk.full((2, 9), 7.0), output_dtypes=float), "x")
@@ -645,7 +651,7 @@ def save_that_began_later_wins_though_the_earlier_one_recovers():
 def names_and_keys_may_be_numpys_strings():
     """Names and keys may be of any subclass of `str`, on every kind of store."""
     keys = np.array(["control", "warm"])
-    with sk.Mesh(2, machines=2, store="store"):
+    with sk.Mesh(2, machines=2, store=begun("store")):
         sk.save({key: sk.ones(3) for key in keys}, "runs")
         sk.save(sk.ones(3), keys[0])
         assert list(sk.load("runs")) == list(keys)
@@ -896,7 +902,7 @@ def one_of_a_pair_loads_if_the_other_crashes_as_they_take_in_a_full_disk():
 def record_on_a_bad_sector_hides_no_other_name_in_a_folder():
     save("x", field(0), url := Path("store").absolute().as_uri())
     spoil_the_record_in("store/.skerry")
-    with sk.Mesh(1, store=url):
+    with sk.Mesh(1, store=begun(url)):
         sk.save(sk.ones(3), "sound")
     customise(BAD_SECTORS)
     assert "sound" in command("ls", url).stdout
@@ -982,7 +988,7 @@ def unmounted_store_is_not_taken_for_a_new_one():
         with contextlib.ExitStack() as stack:
             with mounted():
                 os.makedirs("scratch/ann/notes", exist_ok=True)
-                mesh = stack.enter_context(sk.Mesh(2, machines=machines, store=store))
+                mesh = stack.enter_context(sk.Mesh(2, machines=machines, store=begun(store)))
                 sk.save(sk.asarray(field(0)), "x")
                 unread = sk.load("x")
             mesh._store.deadline = 0.5
@@ -1125,7 +1131,7 @@ def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
             sum(range(1000))
         return block
 
-    with sk.Mesh(1, store=store) as later, sk.Mesh(1, store=store):
+    with sk.Mesh(1, store=begun(store)) as later, sk.Mesh(1, store=store):
         sk.save(small := sk.full(3, 2.0, device=later), "result")
         hold.touch()
         x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)

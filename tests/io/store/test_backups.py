@@ -13,6 +13,7 @@ from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, version_folders
 from tests.io.store.test_crashes import load, save, store_at
 from tests.support.collecting import ROOT
+from tests.support.stores import begun
 
 
 def mend(store, deep=False):
@@ -51,7 +52,7 @@ def test_a_bad_spare_copy_is_reported_and_removed(tmp_path, is_cut_short):
 
 
 def test_repair_fails_for_damage_that_it_cannot_mend(tmp_path):
-    save(open_store(tmp_path), 1)
+    save(open_store(begun(tmp_path)), 1)
     (chunk := chunk_files(tmp_path)[0]).write_bytes(bytes(chunk.stat().st_size))
     assert main(["store", "repair", str(tmp_path)]) == 1 and chunk.exists()
 
@@ -62,7 +63,7 @@ def test_the_manual_backs_up_and_restores(tmp_path, monkeypatch):
     commands = [x.split("#")[0].split() for x in re.findall(r"^    (.+)", section, re.MULTILINE)]
     monkeypatch.chdir(tmp_path)
     os.mkdir("backups")
-    save(open_store("saves"), 1)
+    save(open_store(begun("saves")), 1)
     for steps in commands[:2], commands[2:]:
         for program, *words in steps:
             assert not (main(words) if program == "skerry" else subprocess.call([program, *words]))

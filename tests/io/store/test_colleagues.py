@@ -13,6 +13,7 @@ import skerry as sk
 from skerry.io.store.disks.volume import Folder
 from skerry.node.config import claim
 from tests.io.store.support import chunk_files, eventually
+from tests.support.stores import begun
 
 ANN, BOB, CAROL, LAB = 62200, 62201, 62202, 62210
 VERSION = f"{'a' * 32}-{'0' * 16}-{'0' * 8}"
@@ -46,7 +47,7 @@ def test_a_link_of_anothers_on_the_way_does_not_lead_into_a_closed_folder(tmp_pa
     refused = pytest.raises(
         (sk.StoreError, PermissionError), match="another person's symbolic link"
     )
-    with refused, sk.Mesh(1, store=(project / planted).as_uri()):
+    with refused, sk.Mesh(1, store=begun((project / planted).as_uri())):
         sk.save(sk.ones(3), "x")
     assert not os.listdir(home)
 
@@ -55,7 +56,7 @@ def test_a_colleagues_link_to_the_groups_folder_is_followed(tmp_path):
     (make(tmp_path / "saves", 0o775, group=LAB) / "README").touch()  # It is no bare mount point.
     (link := tmp_path / "current").symlink_to("saves")
     give(link, BOB)
-    with sk.Mesh(1, store=link.as_uri()):
+    with sk.Mesh(1, store=begun(link.as_uri())):
         sk.save(sk.ones(3), "x")
         assert int(sk.load("x").sum()) == 3 and (link / "x/data").is_dir()
 
@@ -123,7 +124,7 @@ def test_removing_spares_a_folder_that_an_access_list_closes_to_the_group(tmp_pa
 
 def test_no_name_puts_a_link_among_a_persons_own_files(tmp_path):
     """`store repair` makes the links of everybody's names. Those from before sharing still move."""
-    with sk.Mesh(1, store=tmp_path.as_uri()):
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())):
         sk.save(sk.ones(3), "run/a")
         tmp_path.chmod(0o777)
         (script := make(tmp_path / "code", 0o700) / "analyse.py").touch()
@@ -194,7 +195,7 @@ def test_what_root_makes_in_a_persons_store_is_that_persons(tmp_path):
 def test_a_stand_in_disk_that_is_made_again_is_as_closed_as_the_others(tmp_path):
     usual = os.umask(0o077)
     try:
-        with sk.Mesh(2, machines=2, store=tmp_path):
+        with sk.Mesh(2, machines=2, store=begun(tmp_path)):
             sk.save(sk.ones(3), "x")
         shutil.rmtree(tmp_path / "machine-1")
         os.umask(0o022)
@@ -228,7 +229,7 @@ def test_every_dtype_is_saved_and_a_removed_save_leaves_nothing(tmp_path):
     codes = "?" + np.typecodes["AllInteger"] + "efdFD"
     arrays = {f"a {k}": np.ones((2,) * (k % 3), code) for k, code in enumerate(codes)}
     arrays["swapped"] = np.ones(3, ">f8")
-    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
         sk.save({label: sk.asarray(x) for label, x in arrays.items()}, "x")
         saved = mesh._store.find("x").arrays
         assert [x.dtype for x in saved.values()] == [x.dtype.name for x in arrays.values()]
@@ -238,6 +239,6 @@ def test_every_dtype_is_saved_and_a_removed_save_leaves_nothing(tmp_path):
 
 def test_junk_in_the_place_of_a_names_link_does_not_fail_its_save(tmp_path):
     (make(tmp_path / "x", 0o777) / "zarr.json").write_text("[" * 10**4)
-    with sk.Mesh(1, store=tmp_path.as_uri()):
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())):
         sk.save(sk.ones(3), "x")
         assert int(sk.load("x").sum()) == 3

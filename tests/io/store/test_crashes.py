@@ -19,6 +19,7 @@ from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
 from tests.io.store.support import chunk_files, eventually, version_folders
+from tests.support.stores import begun
 
 LAYOUT = Layout.replicated((1,), (5,))
 
@@ -180,6 +181,7 @@ SAVER = """
 import itertools, os, signal, sys
 import skerry as sk
 from skerry.io.store.saving import Draft
+sk.init_store(sys.argv[1])
 with sk.Mesh(3, machines=3, store=sys.argv[1], shard_above=0):
     sk.save(sk.full((301, 703), 1), "x")
     Draft.finish = lambda _: os.kill(os.getpid(), signal.SIGKILL)
@@ -192,6 +194,6 @@ def test_what_a_killed_driver_left_is_cleaned_up(tmp_path):
     assert len(version_folders(tmp_path)) == 2
     for lease in tmp_path.glob("*/leases/*"):
         os.utime(lease, (0, 0))  # as if a long time had passed
-    with sk.Mesh(2, store=tmp_path):
+    with sk.Mesh(2, store=begun(tmp_path)):
         eventually(lambda: len(version_folders(tmp_path)) == 1)
         assert np.all(sk.load("x").to_numpy() == 1)

@@ -9,13 +9,14 @@ from skerry.io.store.format import cuts
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.versions import Version
 from skerry.layout import Layout
+from tests.support.stores import begun
 
 DATA = np.arange(2400.0).reshape(20, 12, 10)
 
 
 @pytest.mark.parametrize("change", [lambda x: x[3:, :-5], lambda x: x.reshape(240, 10)])
 def test_cuts_come_back_with_their_placements_and_on_their_mesh(tmp_path, change):
-    with sk.Mesh((2, 2), store=tmp_path.as_uri()):
+    with sk.Mesh((2, 2), store=begun(tmp_path.as_uri())):
         x = change(sk.asarray(DATA, placements=(sk.Shard(0), sk.Shard(1))))
         sk.save(x, "x")
         loaded = sk.load("x", placements=x.placements)
@@ -27,7 +28,7 @@ def test_cuts_come_back_with_their_placements_and_on_their_mesh(tmp_path, change
 
 def test_a_record_of_format_1_may_have_its_cuts_in_a_ninth_field(tmp_path):
     """Commit e7555b1 wrote them so."""
-    with sk.Mesh(2, store=tmp_path.as_uri(), shard_above=0) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri()), shard_above=0) as mesh:
         sk.save(sk.asarray(DATA)[3:], "x")
         saved = (version := mesh._store.find("x")).arrays[None]
     record = {"name": "x", "version": version.folder[33:], "arrays": [[None, list(saved)]]}
@@ -55,7 +56,7 @@ def test_a_few_large_rows_are_saved_where_they_lie(tmp_path, machines):
     """Equal blocks would have two rows each, and leave the last worker none."""
     data = np.random.default_rng(0).random((3, 6, 180_001))
     with sk.Mesh(
-        4, machines=machines, store=tmp_path if machines > 1 else tmp_path.as_uri()
+        4, machines=machines, store=begun(tmp_path if machines > 1 else tmp_path.as_uri())
     ) as mesh:
         x = sk.asarray(data, placements=[sk.Shard(1)]).persist()
         moved = mesh.stats().bytes_moved

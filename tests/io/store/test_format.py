@@ -28,12 +28,13 @@ from skerry.tools.cli import store as commands
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_identity import mend, save_as
 from tests.io.store.test_standalone import SECRET, servers  # noqa: F401
+from tests.support.stores import begun
 
 HARMS = {"missing": lambda path: path.unlink(), "damaged": lambda path: path.write_bytes(b"{}")}
 
 
 def test_a_record_is_small_however_many_arrays_it_has(tmp_path):
-    with sk.Mesh(2, store=tmp_path.as_uri()):
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())):
         sk.save(dict.fromkeys(map(str, range(200)), sk.ones(3)), "x")
         assert len(sk.load("x")) == 200
     assert (tmp_path / ".skerry/records" / key_of("x")).stat().st_size < 500
@@ -75,7 +76,7 @@ def test_one_sound_copy_of_a_manifest_loads_and_mends_the_others(tmp_path, harm)
 
 @pytest.mark.parametrize("harm", HARMS.values(), ids=HARMS)
 def test_a_save_with_no_manifest_is_reported_and_can_be_saved_over(tmp_path, capsys, harm):
-    save(store := open_store(tmp_path), 1)
+    save(store := open_store(begun(tmp_path)), 1)
     harm(*tmp_path.glob(".skerry/manifests/*/0"))
     with pytest.raises(sk.StoreError, match="manifest is missing or damaged"):
         load(store)
@@ -141,7 +142,7 @@ def test_a_version_that_goes_as_it_is_being_found_gives_way_to_the_next(tmp_path
         save(store, 2)
         return catalog.open(version)
 
-    save(store := open_store(tmp_path), 1)
+    save(store := open_store(begun(tmp_path)), 1)
     monkeypatch.setattr(Catalog, "open", overtaken)
     assert load(store) == 2
     monkeypatch.setattr(Catalog, "open", overtaken)
@@ -150,7 +151,7 @@ def test_a_version_that_goes_as_it_is_being_found_gives_way_to_the_next(tmp_path
 
 @pytest.mark.parametrize("novelty", ["format", "feature"])
 def test_a_save_of_a_later_release_is_refused_and_kept(tmp_path, capsys, novelty):
-    save(store := open_store(tmp_path), 1)
+    save(store := open_store(begun(tmp_path)), 1)
     (path,), documents = tmp_path.glob(".skerry/manifests/*/0"), Folder(tmp_path / ".skerry")
     entry = (documents := StoredDocuments(documents)).get(key_of("x"))
     path.write_text(json.dumps(json.loads(path.read_text()) | {"features": ["parity"], "k": 4}))

@@ -23,6 +23,7 @@ from skerry.tools.cli import main
 from tests.io.store.conftest import s3_server
 from tests.io.store.support import chunk_files, field, same_bits
 from tests.support.faults import paused
+from tests.support.stores import begun
 
 
 def swap_two_chunks(folder):
@@ -34,7 +35,7 @@ def swap_two_chunks(folder):
 
 
 def test_swapped_chunks_are_never_taken_for_each_other(tmp_path):
-    with sk.Mesh(2, machines=2, store=tmp_path, shard_above=0):
+    with sk.Mesh(2, machines=2, store=begun(tmp_path), shard_above=0):
         sk.save(sk.asarray(field(0)), "x")
         swap_two_chunks(tmp_path / "machine-0")
         assert main(["store", "verify", str(tmp_path)]) == 1
@@ -69,7 +70,7 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
 
     monkeypatch.setattr(Draft, "begin", begin_and_stick)
     store = in_memory if machines > 1 else f"file://{in_memory}"
-    with sk.Mesh(3, machines=machines, store=store, shard_above=0, deadline=5):
+    with sk.Mesh(3, machines=machines, store=begun(store), shard_above=0, deadline=5):
         began, x = time.monotonic(), sk.asarray(field(0))
         if machines == 1:
             with pytest.raises(sk.StoreError, match="stuck"):
@@ -82,7 +83,7 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
 
 def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, monkeypatch):
     monkeypatch.setattr("skerry.io.store.disks.stalls.HUNG_AFTER", 5)
-    with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(1, store=begun(f"file://{tmp_path}")) as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # or its scrubber would hang too
         record = tmp_path / ".skerry" / "records" / key_of("x")
@@ -94,7 +95,7 @@ def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, m
 
 @pytest.mark.parametrize("call", [sk.load, lambda name: sk.save(sk.ones(3), name)])
 def test_a_crash_is_reported_while_the_driver_waits_for_a_hung_file(tmp_path, call):
-    with sk.Mesh(2, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}")) as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()
         record = tmp_path / ".skerry" / "records" / key_of("x")
@@ -110,7 +111,7 @@ def test_a_crash_is_reported_while_the_driver_waits_for_a_hung_file(tmp_path, ca
 
 def test_ctrl_c_is_not_lost_if_the_mesh_fails_while_a_save_clears_up(tmp_path, monkeypatch):
     call = Fleet.call
-    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         x, victims = sk.ones(10), [mesh.workers[1].pid]
         finish = Draft.finish
 
@@ -136,7 +137,7 @@ def test_ctrl_c_is_not_lost_if_the_mesh_fails_while_a_save_clears_up(tmp_path, m
 def test_a_commit_is_seen_through_though_the_mesh_fails(tmp_path, monkeypatch):
     """It removes the version that `x` came from, so a recovery must know of the new one."""
     call = Fleet.call
-    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         sk.save(sk.ones(10**6), "x")
         x, victims = sk.load("x") + 1, [mesh.workers[1].pid]
 
@@ -164,7 +165,7 @@ def test_a_crash_ends_a_long_copy_though_each_of_its_calls_is_quick():
 
 def test_a_load_that_is_always_saved_over_gives_up(tmp_path, monkeypatch):
     store, find = f"file://{tmp_path}", Catalog.find
-    with sk.Mesh(1, store=store) as reader, sk.Mesh(1, store=store):
+    with sk.Mesh(1, store=begun(store)) as reader, sk.Mesh(1, store=store):
         x = sk.ones(3)
 
         def find_then_save(catalog, name):
@@ -242,7 +243,7 @@ def test_a_store_that_falls_silent_as_a_save_takes_its_lease_gives_our_error(tmp
         return ask(fleet, disks, method, *arguments)
 
     ask = Fleet.ask
-    with sk.Mesh(1, store=tmp_path.as_uri()):
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())):
         monkeypatch.setattr(Fleet, "ask", timing_out)
         with pytest.raises(sk.StoreError):
             sk.save(sk.ones(3), "x")
@@ -273,7 +274,7 @@ def test_the_waits_of_many_loads_for_a_silent_bucket_do_not_add_up(monkeypatch):
 
 @pytest.mark.long
 def test_the_waits_of_many_loads_for_silent_disks_do_not_add_up(tmp_path):
-    with sk.Mesh(3, machines=3, store=tmp_path, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path), shard_above=0) as mesh:
         servers = [server.pid for server in mesh._store._servers.values()]
         mesh._store.disk_of = lambda _: None  # as when the store's machines run no workers
         wait_for_many_loads(mesh, servers)
@@ -284,7 +285,7 @@ def test_no_worker_waits_for_a_silent_disk_to_time_out(tmp_path, monkeypatch):
     """One worker needs that disk for the first array, and two for the second."""
     arrays = {"four chunks": field(0, (4, 40_000)), "more": field(1, (800, 4000))}
     pin = Store.pin
-    with sk.Mesh(4, machines=4, store=tmp_path):
+    with sk.Mesh(4, machines=4, store=begun(tmp_path)):
         sk.save({k: sk.asarray(x, placements=(sk.Shard(0),)) for k, x in arrays.items()}, "x")
     with sk.Mesh(8, store=tmp_path) as mesh:
         mesh._store._scrubber.stop()  # it would call too
@@ -317,7 +318,7 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
         sk.save(sk.ones(5), "x")
         return found
 
-    with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
+    with sk.Mesh(1, store=begun(f"file://{tmp_path}")) as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # its scrubber lists versions too
         monkeypatch.setattr(Catalog, "versions", list_then_save)
@@ -327,7 +328,7 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
 
 def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_path, monkeypatch):
     """In a write to a frozen file system, a process outlives SIGKILL. Only root can freeze one."""
-    mesh = sk.Mesh(2, machines=2, store=tmp_path)
+    mesh = sk.Mesh(2, machines=2, store=begun(tmp_path))
     mesh._store._scrubber.stop()  # or closing would first give it ten seconds
     stuck, sound = mesh._store._servers.values()
     os.kill(stuck.pid, signal.SIGSTOP)
@@ -345,7 +346,7 @@ def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_pa
 
 
 def test_a_save_does_not_wait_long_for_a_disk_whose_lock_a_stopped_process_holds(tmp_path):
-    with sk.Mesh(3, machines=3, store=tmp_path):
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)):
         sk.save(sk.arange(5), "x")
         with pytest.raises(Conflict), Folder(tmp_path / "machine-1").locked():
             began = time.monotonic()
@@ -361,7 +362,7 @@ def hang(path):
 
 
 def test_a_load_that_meets_one_hung_chunk_raises_in_time(tmp_path):
-    with sk.Mesh(2, store=tmp_path.as_uri(), shard_above=0):
+    with sk.Mesh(2, store=begun(tmp_path.as_uri()), shard_above=0):
         sk.save(sk.asarray(field(0)), "x")
         sk.save(sk.asarray(field(1)), "y")
         hang(min((tmp_path / "x/data").glob("c.*")))
@@ -381,7 +382,7 @@ def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch
         killed.append(time.monotonic())
         commit(*arguments)
 
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # or its scrubber would hang too
         monkeypatch.setattr(Catalog, "_commit", harm_and_commit)
@@ -392,7 +393,7 @@ def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch
 
 def test_a_lease_that_a_saver_left_after_its_commit_is_removed(tmp_path):
     data = field(0)
-    with sk.Mesh(3, machines=3, store=tmp_path):
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)):
         sk.save(sk.asarray(data), "x")
     version = next(tmp_path.glob("*/versions/*"))
     (lease := version.parents[1] / "leases" / version.name).touch()
@@ -414,7 +415,7 @@ def test_a_death_is_reported_while_an_old_checkpoints_record_hangs(tmp_path, mon
     remove, killed = Store.remove, []
     monkeypatch.setattr("skerry.driver.recovery.checkpoints._SMALL", 0)
     monkeypatch.setattr(Store, "remove", harm_and_remove)
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         mesh._store._scrubber.stop()  # or it would hang too
         x = sk.arange(1000)
         with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):

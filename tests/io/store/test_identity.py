@@ -27,6 +27,7 @@ from tests.io.store import test_crashes
 from tests.io.store.support import version_folders
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.stores import begun
 
 
 def cluster(root, disks):
@@ -357,19 +358,20 @@ def test_a_save_begins_no_store_in_a_folder_whose_parent_is_missing(tmp_path):
     save(store, 1)
 
 
-@pytest.mark.parametrize("machines", [1, 2])
 @pytest.mark.parametrize("is_advice_followed", [False, True])
-def test_a_checkpoint_does_not_make_a_mistyped_folder_say_that_nothing_is_saved(
-    tmp_path, machines, is_advice_followed
+def test_a_checkpoint_does_not_make_a_mistyped_bucket_say_that_nothing_is_saved(
+    tmp_path, s3, monkeypatch, is_advice_followed
 ):
-    with sk.Mesh(2, machines=machines, store=tmp_path / "lbb") as mesh:
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    with sk.Mesh(2, store=(url := f"s3://ocean/lbb-{is_advice_followed}")) as mesh:
         sk.to_zarr(sk.ones((2000, 2000)), tmp_path / "forcing")
         forcing = sk.open_zarr(tmp_path / "forcing").persist()
-        assert list(tmp_path.glob("lbb/*/versions/*"))
+        assert mesh._store.identity
         with pytest.raises(sk.StoreError, match="there is no store"):
             sk.load("progress")
         if is_advice_followed:
-            follow_the_advice_of(partial(load, store_at(tmp_path / "lbb", idle=True)))
+            follow_the_advice_of(partial(load, store_at(url)))
         else:
             save(mesh._store, 1)
         with pytest.raises(FileNotFoundError):
@@ -379,7 +381,7 @@ def test_a_checkpoint_does_not_make_a_mistyped_folder_say_that_nothing_is_saved(
 
 def test_what_a_save_left_under_a_mount_point_is_no_store(tmp_path):
     """Its driver was killed while the file system was away, and the job is run again."""
-    save(store_at(tmp_path / "mounted"), 1)
+    save(store_at(begun(tmp_path / "mounted")), 1)
     shutil.copytree(tmp_path / "mounted/.skerry/versions", tmp_path / "lab/.skerry/versions")
     before = files_in(tmp_path)
     for action in partial(load, name="progress"), partial(save, number=2):
@@ -409,7 +411,8 @@ def test_no_save_commits_until_every_worker_has_read_the_identity(tmp_path):
             chunks.write(worker, [np.ones(5)], disks, order[1])
             yield worker.reply
 
-    store, spec = store_at(tmp_path / "lab"), Spec(Layout.replicated((2,), (5,)), np.dtype(float))
+    store = store_at(begun(tmp_path / "lab"))
+    spec = Spec(Layout.replicated((2,), (5,)), np.dtype(float))
     for _ in range(2):
         with pytest.raises(sk.StoreError, match="a store that all its machines share"):
             store.save("x", {None: spec}, {}, write)
@@ -420,7 +423,7 @@ def test_a_dry_run_loads_from_a_folder_and_makes_no_roster(tmp_path):
     with sk.Mesh(2, store=tmp_path, dry_run=True), pytest.raises(sk.StoreError, match="no store"):
         sk.load("x")
     assert not os.listdir(tmp_path)
-    save(store_at(tmp_path), 1)
+    save(store_at(begun(tmp_path)), 1)
     (tmp_path / ".skerry/records/roster").unlink()
     before = files_in(tmp_path)
     with sk.Mesh(2, store=tmp_path, dry_run=True):
@@ -515,7 +518,7 @@ def test_a_disk_that_was_replaced_for_a_while_is_only_out_of_date(tmp_path):
     assert load(cluster(tmp_path, "AB")) == 2
 
 
-@pytest.mark.parametrize(("mode", "below"), [(0o2770, ""), (0o1777, "saves"), (0o755, "a/b")])
+@pytest.mark.parametrize(("mode", "below"), [(0o2770, ""), (0o700, "saves"), (0o755, "a/b")])
 def test_a_mesh_says_as_it_opens_that_its_store_must_be_begun(tmp_path, caplog, mode, below):
     (point := tmp_path / "scratch").mkdir()
     point.chmod(mode)
@@ -526,8 +529,7 @@ def test_a_mesh_says_as_it_opens_that_its_store_must_be_begun(tmp_path, caplog, 
         assert not os.listdir(point) and main(["store", "init", where]) == 0
         sk.save(sk.ones(3), "x")
     caplog.clear()
-    for place in where, (tmp_path / "new").as_uri():
-        sk.Mesh(1, store=place).close()
+    sk.Mesh(1, store=where).close()
     assert "will be refused" not in caplog.text
 
 

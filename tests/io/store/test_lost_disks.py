@@ -25,6 +25,7 @@ from tests.io.store.support import (
     version_folders,
 )
 from tests.support.lab import run_in_lab
+from tests.support.stores import begun
 
 
 @pytest.fixture(scope="module")
@@ -33,7 +34,7 @@ def histories(tmp_path_factory):
     found = {}
     for machines in (2, 3):
         old, new = (tmp_path_factory.mktemp(age) / "store" for age in ("old", "new"))
-        with sk.Mesh(3, machines=machines, store=new, shard_above=0):
+        with sk.Mesh(3, machines=machines, store=begun(new), shard_above=0):
             sk.save(sk.asarray(field(0)), "x")
             sk.save(sk.ones(3), "gone")
             shutil.copytree(new, old)
@@ -127,7 +128,7 @@ def test_beyond_one_failure_it_refuses(histories, workers, tmp_path, machines, h
 def test_lost_copies_are_made_again_without_asking(histories, tmp_path, machines):
     root = shutil.copytree(histories[3][1], tmp_path / "store")
     shutil.rmtree(root / "machine-2")
-    with sk.Mesh(machines, machines=machines, store=root):
+    with sk.Mesh(machines, machines=machines, store=begun(root)):
         eventually(lambda: is_whole(root))
     shutil.rmtree(root / "machine-0")
     with sk.Mesh(1, store=root):
@@ -237,7 +238,7 @@ def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histo
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
 
     root = shutil.copytree(histories[3][1], tmp_path / "store")
-    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(root), shard_above=0) as mesh:
         for seed, most in enumerate((100_000, 0)):  # room for records alone, and then for nothing
             limit(1, most)
             sk.save(sk.asarray(field(seed)), "x")
@@ -262,7 +263,7 @@ def empty_a_full_store():
 
     os.mkdir("disk")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", "disk"], check=True)
-    with sk.Mesh(2, store=f"file://{os.getcwd()}/disk/store"):
+    with sk.Mesh(2, store=begun(f"file://{os.getcwd()}/disk/store")):
         for seed, name in enumerate("abc"):
             sk.save(sk.asarray(field(seed)), name)
         for name in "ab":
@@ -287,7 +288,7 @@ def test_two_drivers_saving_one_name_never_mix(tmp_path):
     errors = []
     with contextlib.ExitStack() as stack:
         meshes = [
-            stack.enter_context(sk.Mesh(shape, machines=3, store=tmp_path, shard_above=0))
+            stack.enter_context(sk.Mesh(shape, machines=3, store=begun(tmp_path), shard_above=0))
             for shape in (3, (2, 2))
         ]
         threads = [threading.Thread(target=work, args=job) for job in zip(meshes, (100, 200))]
@@ -309,7 +310,7 @@ def test_a_disk_that_fails_during_a_save_only_costs_time(histories, tmp_path, mo
         getattr(Draft, stage)(*arguments)
 
     root = shutil.copytree(histories[3][1], tmp_path / "store")
-    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(root), shard_above=0) as mesh:
         monkeypatch.setattr(Draft, stage, once)
         sk.save(sk.asarray(field(2)), "x")
         assert same_bits(sk.load("x"), field(2)) and is_whole(root)
@@ -331,7 +332,7 @@ def fall_silent_after(monkeypatch, last):
 def test_an_only_disk_that_falls_silent_raises_no_error_of_the_protocols(
     tmp_path, monkeypatch, capsys
 ):
-    with sk.Mesh(1, store=f"file://{tmp_path}"):
+    with sk.Mesh(1, store=begun(f"file://{tmp_path}")):
         fall_silent_after(monkeypatch, "accept")
         sk.save(sk.asarray(field(0)), "x")  # it is committed, and only clearing up is left
         assert same_bits(sk.load("x"), field(0))
@@ -350,7 +351,7 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
             sound, chunks.in_parallel = chunks.in_parallel, fail_once
         return np.zeros(1)
 
-    with sk.Mesh(2, store=f"file://{tmp_path}", shard_above=0, deadline=2):
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), shard_above=0, deadline=2):
         sk.save(sk.asarray(field(0)), "x")
         sk.local_map(run_out_of_threads, placements=(sk.Replicate(),))
         with pytest.raises(sk.StoreError, match="start new thread"):
@@ -362,7 +363,7 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
 @pytest.mark.parametrize("away", [3, 2])
 def test_what_met_absent_disks_can_be_read_once_they_are_back(tmp_path, away, limit):
     data = field(0, (1200, 1500))
-    with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)) as mesh:
         sk.save(sk.asarray(data), "x")
     with sk.Mesh(2, store=tmp_path, memory_limit=limit) as mesh:
         store = mesh._store

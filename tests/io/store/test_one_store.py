@@ -18,12 +18,13 @@ from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
 
 def test_a_cluster_loads_saves_and_repairs_a_folder_of_stand_ins(tmp_path):
-    with contextlib.closing(open_store(tmp_path, 2)) as store:
+    with contextlib.closing(open_store(begun(tmp_path), 2)) as store:
         save(store, 1)
     store = open_store(tmp_path, local=False)
     assert load(store) == 1
@@ -42,6 +43,7 @@ def test_a_mesh_that_chose_the_other_kind_does_not_say_that_nothing_is_saved(tmp
         )
         with pytest.raises(sk.StoreError, match="there is no store"):
             load(second)
+        first.begin()
         save(first, 1)
         with pytest.raises(sk.StoreError, match="Open the mesh again"):
             load(second)
@@ -49,11 +51,11 @@ def test_a_mesh_that_chose_the_other_kind_does_not_say_that_nothing_is_saved(tmp
 
 @pytest.mark.parametrize("machines", [(1, 2), (2, 1)])
 def test_nor_does_one_whose_store_was_deleted_and_made_again_as_the_other(tmp_path, machines):
-    with contextlib.closing(open_store(root := tmp_path / "store", machines[0])) as notebook:
+    with contextlib.closing(open_store(begun(root := tmp_path / "store"), machines[0])) as notebook:
         save(notebook, 1)
         assert load(notebook) == 1
         shutil.rmtree(root)
-        with contextlib.closing(open_store(root, machines[1])) as script:
+        with contextlib.closing(open_store(begun(root), machines[1])) as script:
             save(script, 2)
         with pytest.raises(sk.StoreError, match="Open the mesh again"):
             load(notebook)
@@ -94,7 +96,7 @@ def test_stand_ins_that_are_made_during_a_look_are_seen(tmp_path, monkeypatch):
 
 def test_a_folder_with_both_kinds_or_with_a_part_of_one_is_refused(tmp_path):
     for machines in 1, 2:
-        with contextlib.closing(open_store(tmp_path / str(machines), machines)) as store:
+        with contextlib.closing(open_store(begun(tmp_path / str(machines)), machines)) as store:
             save(store, machines)
     for part in "1/.skerry", "2/machine-0":
         with pytest.raises(sk.StoreError, match="only a part"):
@@ -106,7 +108,7 @@ def test_a_folder_with_both_kinds_or_with_a_part_of_one_is_refused(tmp_path):
 
 def test_disks_of_two_stores_are_named_by_store(tmp_path):
     for folder in "1", "2":
-        with contextlib.closing(open_store(tmp_path / folder, 2)) as store:
+        with contextlib.closing(open_store(begun(tmp_path / folder), 2)) as store:
             save(store, 1)
     (tmp_path / "2/machine-0").rename(tmp_path / "1/machine-2")
     with pytest.raises(sk.StoreError, match=r"stores \(machine-0, machine-1; machine-2\)"):
@@ -114,7 +116,7 @@ def test_disks_of_two_stores_are_named_by_store(tmp_path):
 
 
 def test_a_folders_url_and_its_path_name_one_store(tmp_path):
-    with sk.Mesh(1, store=tmp_path / "my saves"):
+    with sk.Mesh(1, store=begun(tmp_path / "my saves")):
         sk.save({"records": sk.ones(3), "x": sk.asarray(field(0))}, "machine-1")
     with sk.Mesh(1, store=(tmp_path / "my saves").as_uri()):
         assert same_bits(sk.load("machine-1")["x"], field(0))
@@ -148,7 +150,10 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
         return block
 
     store = f"file://{tmp_path}/store"
-    with sk.Mesh(1, store=store) as later, sk.Mesh(2, store=store, on_failure="recover") as mesh:
+    with (
+        sk.Mesh(1, store=begun(store)) as later,
+        sk.Mesh(2, store=store, on_failure="recover") as mesh,
+    ):
         x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)
         if wait == "a recovery":
             mesh.wait()
@@ -171,7 +176,7 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
 
 
 def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
-    with contextlib.closing(open_store(tmp_path)) as store:
+    with contextlib.closing(open_store(begun(tmp_path))) as store:
         save(store, 1)
         (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
         record.write_bytes(damaged := record.read_bytes()[:-1])
@@ -182,7 +187,7 @@ def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
 
 
 def test_a_refused_save_does_not_hide_a_missing_record(tmp_path):
-    with sk.Mesh(1, store=tmp_path):
+    with sk.Mesh(1, store=begun(tmp_path)):
         sk.save(sk.ones(3), "x")
         (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
         record.unlink()
@@ -211,7 +216,7 @@ def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tm
         return block
 
     store = f"file://{tmp_path}/store"
-    with sk.Mesh(2, store=store), ThreadPoolExecutor() as threads:
+    with sk.Mesh(2, store=begun(store)), ThreadPoolExecutor() as threads:
         sk.save(sk.zeros(3), "result")
         hold.touch()
         x = sk.apply_gufunc(slow, "(i)->(i)", sk.full((1000, 1000), 1.5), output_dtypes=float)

@@ -18,6 +18,7 @@ from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.tools.cli import main
 from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
+from tests.support.stores import begun
 
 
 def test_a_stranger_can_neither_read_nor_destroy_a_save():
@@ -114,7 +115,7 @@ def test_no_link_in_a_groups_folder_leads_out_of_it(tmp_path, monkeypatch, trap)
     store.chmod(0o777)
     (home := tmp_path / "home").mkdir(0o700)
     assert main(["store", "init", str(store)]) == 0
-    with sk.Mesh(1, store=store.as_uri()):
+    with sk.Mesh(1, store=begun(store.as_uri())):
         sk.save(sk.ones(3), "run/a")
         (version,) = os.listdir(store / ".skerry/versions")
         for name in ("thesis", version):
@@ -170,7 +171,7 @@ def follow_only_ones_own_link():
 
 def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
     code = f"""
-        with sk.Mesh(1, store={tmp_path.as_uri()!r}):
+        with sk.Mesh(1, store={begun(tmp_path.as_uri())!r}):
             import select
             sk.save(x := sk.ones(9), "theirs")
             print()
@@ -181,7 +182,7 @@ def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
     writers = tmp_path / ".skerry" / "writers"
     with subprocess.Popen([sys.executable, *script(code)], **PIPES) as other:
         other.stdout.readline()
-        with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+        with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
             mesh._store.close()  # its scrubber takes the lock too
             while True:
                 time.sleep(random.uniform(0, 0.01))

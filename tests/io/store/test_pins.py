@@ -21,6 +21,7 @@ from skerry.tools.cli import main
 from skerry.worker.context import Worker
 from tests.io.store.support import SHAPE, chunk_files, eventually, field, same_bits, version_folders
 from tests.support.lab import PIPES, run_in_lab, script
+from tests.support.stores import begun
 
 WHOLE = whole(SHAPE)
 
@@ -39,7 +40,7 @@ def tidy(store):
 @pytest.mark.parametrize("machines", [1, 3])
 def test_a_pin_outlasts_saving_over_and_removal_and_then_frees_the_room(tmp_path, machines):
     where = tmp_path if machines > 1 else tmp_path.as_uri()
-    with sk.Mesh(3, machines=machines, store=where, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=machines, store=begun(where), shard_above=0) as mesh:
         store = mesh._store
         store._scrubber.stop()  # the release itself must free the room
         sk.save(sk.asarray(field(0)), "x")
@@ -58,7 +59,7 @@ def test_a_pin_outlasts_saving_over_and_removal_and_then_frees_the_room(tmp_path
 
 
 def test_a_source_finds_the_disks_that_answer_by_itself(tmp_path):
-    with sk.Mesh(3, machines=3, store=tmp_path, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path), shard_above=0) as mesh:
         store = mesh._store
         store._scrubber.stop()  # it would start the servers again
         sk.save(sk.asarray(field(0)), "x")
@@ -81,7 +82,7 @@ def test_a_pin_lasts_while_its_driver_is_suspended_and_lapses_when_it_dies(tmp_p
         print()
         input()
         """
-    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
         sk.save(sk.ones(3), "x")
         with subprocess.Popen([sys.executable, *script(code)], **PIPES) as reader:
             try:
@@ -100,7 +101,7 @@ def test_a_pin_lasts_while_its_driver_is_suspended_and_lapses_when_it_dies(tmp_p
 def test_a_pin_from_another_machine_lasts_for_as_long_as_it_is_renewed(tmp_path, monkeypatch):
     monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
     monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 0.1)
-    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
         mesh._store.close()
         sk.save(sk.ones(3), "x")
         pin = mesh._store.pin("x")
@@ -124,7 +125,7 @@ def test_a_pin_from_a_silent_machine_is_kept_and_shown_until_somebody_says_other
 ):
     monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
     monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
-    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
         sk.save(sk.asarray(field(0)), "x")
         pin = mesh._store.pin("x")
         os.utime(tmp_path / ".skerry/pins" / pin.name, (time.time() - 3 * 24 * 3600,) * 2)
@@ -140,7 +141,7 @@ def test_a_pin_from_a_silent_machine_is_kept_and_shown_until_somebody_says_other
 def test_the_pins_of_a_driver_that_is_killed_go_with_no_help(tmp_path):
     """Other machines cannot tell that it is dead, and would keep them for a week."""
     code = f"""
-        sk.Mesh(1, store={tmp_path.as_uri()!r})
+        sk.Mesh(1, store={begun(tmp_path.as_uri())!r})
         sk.save(sk.ones(3), "x")
         x = sk.load("x")
         print()
@@ -155,7 +156,7 @@ def test_the_pins_of_a_driver_that_is_killed_go_with_no_help(tmp_path):
 @pytest.mark.parametrize("ending", ["release", "close"])
 def test_a_pin_that_reaches_a_disk_after_its_end_is_removed(tmp_path, ending):
     """As when Ctrl-C leaves the request on its way, or an old disk comes back."""
-    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         sk.save(sk.ones(3), "x")
         kept, other = mesh._store.pin("x"), open_store(tmp_path, idle=True).pin("x")
         late = tmp_path / "machine-1/pins" / pin_name(kept.version.folder, "0" * 8, "ann")
@@ -174,7 +175,7 @@ def test_a_checkpoint_that_ctrl_c_hides_is_removed(tmp_path, monkeypatch):
         raise KeyboardInterrupt
 
     commit = Catalog._commit
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         x = sk.arange(1e6) + 1
         for next_release in (mesh.release, bool):  # with none, the mesh's closing must do it
             with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
@@ -189,7 +190,7 @@ def test_a_checkpoint_that_ctrl_c_hides_is_removed(tmp_path, monkeypatch):
 
 
 def test_a_version_that_only_a_pin_keeps_outlasts_every_disk_in_turn(tmp_path):
-    with sk.Mesh(3, machines=3, store=tmp_path, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path), shard_above=0) as mesh:
         store = mesh._store
         store._scrubber.stop()
         sk.save(sk.asarray(field(0)), "x")
@@ -207,7 +208,7 @@ def test_a_version_that_only_a_pin_keeps_outlasts_every_disk_in_turn(tmp_path):
 
 def test_a_sum_over_many_versions_of_a_name_keeps_few_of_them(tmp_path):
     shape = (1100, 1000)
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         total = sk.zeros(shape)
         for k in range(12):
             sk.save(sk.full(shape, float(k)), "member")
@@ -228,7 +229,7 @@ def test_a_load_from_a_full_disk_is_pinned_or_refused():
 def load_from_a_full_disk():
     os.mkdir("store")
     subprocess.run(["mount", "-t", "tmpfs", "-osize=8m,nr_inodes=100", "none", "store"], check=True)
-    with sk.Mesh(1, store=Path("store").absolute().as_uri()) as mesh:
+    with sk.Mesh(1, store=begun(Path("store").absolute().as_uri())) as mesh:
         mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0)), "x")
         with pytest.raises(OSError, match="No space"):
@@ -249,7 +250,7 @@ def test_saves_can_be_removed_from_a_disk_that_is_out_of_inodes():
 def remove_without_inodes():
     os.mkdir("store")
     subprocess.run(["mount", "-t", "tmpfs", "-osize=8m,nr_inodes=100", "none", "store"], check=True)
-    with sk.Mesh(1, store=Path("store").absolute().as_uri()):
+    with sk.Mesh(1, store=begun(Path("store").absolute().as_uri())):
         for name in "xy":
             sk.save(sk.ones(3), name)
     for name in "xy":
@@ -257,7 +258,7 @@ def remove_without_inodes():
             for k in range(100):
                 Path(f"store/{name}-{k}").touch()
         if name == "y":  # A new name's record must not take what was put by.
-            with sk.Mesh(1, store="store"), pytest.raises(sk.StoreError, match="No space"):
+            with sk.Mesh(1, store=begun("store")), pytest.raises(sk.StoreError, match="No space"):
                 sk.save(sk.ones(3), "new")
         remove = [sys.executable, "-m", "skerry", "store", "rm", "store", name]
         subprocess.run(remove, check=True, timeout=60)
@@ -272,9 +273,9 @@ def read_without_writing():
     for folder in ("store", "view"):
         os.mkdir(folder)
     subprocess.run(["mount", "--bind", "-o", "ro", "store", "view"], check=True)
-    with sk.Mesh(1, store=f"file://{os.getcwd()}/store"):
+    with sk.Mesh(1, store=begun(f"file://{os.getcwd()}/store")):
         sk.save(sk.asarray(field(0)), "x")
-        pin = open_store("view").pin("x")
+        pin = open_store(begun("view")).pin("x")
         assert np.array_equal(read(pin.source(None, {})), field(0))
         sk.save(sk.asarray(field(1)), "x")
         with pytest.raises(sk.StoreError, match="replaced or removed"):
@@ -282,7 +283,7 @@ def read_without_writing():
 
 
 def test_a_crowd_of_ranks_is_sent_a_small_array_and_asks_no_disk_for_it(tmp_path):
-    with sk.Mesh(2, store=tmp_path.as_uri(), shard_above=0) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri()), shard_above=0) as mesh:
         sk.save({"small": sk.asarray(field(0, (200, 300))), "large": sk.asarray(field(1))}, "x")
         pin, crowd = mesh._store.pin("x"), dict.fromkeys(range(512), 0)
         small, large = pin.source("small", crowd), pin.source("large", crowd)

@@ -24,6 +24,7 @@ from tests.io.store.test_identity import mend
 from tests.io.store.test_standalone import servers  # noqa: F401
 from tests.support.lab import run_in_lab
 from tests.support.slurm import Slurm
+from tests.support.stores import begun
 
 
 def racks_of(*sizes):
@@ -162,7 +163,7 @@ def test_copies_that_a_store_cannot_keep_are_refused(tmp_path, disks, copies):
 
 
 def test_three_copies_need_three_machines_and_a_refusal_loses_nothing(tmp_path):
-    with sk.Mesh(2, machines=2, store=tmp_path):
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)):
         sk.save(sk.ones(3), "x", copies=np.int64(2))
         with pytest.raises(sk.StoreError, match="three copies need three machines"):
             sk.save(sk.zeros(3), "x", copies=3)

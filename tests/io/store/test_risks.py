@@ -21,12 +21,13 @@ from skerry.tools.cli import main
 from tests.io.store.cases_store import Servers
 from tests.io.store.support import chunk_files, eventually, field, same_bits
 from tests.io.store.test_crashes import load, save, store_at
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
 
 def saved_in(root, machines):
-    with contextlib.closing(open_store(root, machines)) as store:
+    with contextlib.closing(open_store(begun(root), machines)) as store:
         save(store, 1)
 
 
@@ -76,7 +77,7 @@ def test_a_save_whose_record_has_been_deleted_is_not_taken_for_one_never_made(tm
     saved_in(tmp_path, 1)
     (tmp_path / ".skerry/records" / key_of("x")).unlink()
     with pytest.raises(sk.StoreError, match="record is missing"):
-        load(open_store(tmp_path))
+        load(open_store(begun(tmp_path)))
     assert main(["store", "repair", str(tmp_path)]) == 1 and chunk_files(tmp_path)
     assert "x\t?\t?\tLOST: its record is missing" in capsys.readouterr().out
     save(open_store(tmp_path), 2)
@@ -133,7 +134,7 @@ def test_copies_that_share_a_machine_are_reported_and_moved_apart(own_surroundin
         servers.start("a")
         assert main(["store", "repair", url]) == 0
         servers.lose("ab")
-        with sk.Mesh(2, store=url):
+        with sk.Mesh(2, store=begun(url)):
             assert same_bits(sk.load("x"), field(0))
 
 
@@ -182,7 +183,7 @@ def test_a_save_that_was_never_finished_or_was_removed_is_simply_not_there(tmp_p
 
 
 def test_an_open_mesh_mends_a_link_that_a_dead_driver_left(tmp_path):
-    store = open_store(tmp_path)
+    store = open_store(begun(tmp_path))
     save(store, 1)
     store.publish = lambda name, folder: None
     save(store, 2)
@@ -225,7 +226,7 @@ def test_the_daily_reading_does_not_hold_up_the_repair_of_a_lost_disk(tmp_path, 
     saved_in(tmp_path, 2)
     monkeypatch.setattr(repair, "_SCRUB_INTERVAL", 0.0)
     monkeypatch.setattr(repair, "inspect", slowly)
-    with contextlib.closing(open_store(tmp_path, 2)) as store:
+    with contextlib.closing(open_store(begun(tmp_path), 2)) as store:
         store.watch()
         try:
             assert is_reading.wait(60)
@@ -237,7 +238,7 @@ def test_the_daily_reading_does_not_hold_up_the_repair_of_a_lost_disk(tmp_path, 
 
 def test_the_daily_reading_needs_no_process_to_last_a_day(tmp_path):
     def watch_until(condition):
-        with contextlib.closing(open_store(tmp_path, 2)) as store:
+        with contextlib.closing(open_store(begun(tmp_path), 2)) as store:
             store.watch()
             eventually(condition, 30)
 
@@ -280,7 +281,7 @@ def test_a_stand_ins_server_that_dies_as_a_save_begins_is_started_again(tmp_path
             server.wait()
         return view(catalog)
 
-    with contextlib.closing(open_store(tmp_path, 2)) as store:
+    with contextlib.closing(open_store(begun(tmp_path), 2)) as store:
         view, doomed = Catalog.view, [store._servers["machine-1"]]
         monkeypatch.setattr(Catalog, "view", kill_and_view)
         save(store, 1)

@@ -22,6 +22,7 @@ from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.io.store.support import field, same_bits
 from tests.support.lab import script
+from tests.support.stores import begun
 
 PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], repeat=2))
 
@@ -30,7 +31,7 @@ PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], 
 def pair(tmp_path_factory):
     """Two meshes of different shapes and machine counts, on one store."""
     root = tmp_path_factory.mktemp("store")
-    first = sk.Mesh((2, 2), machines=4, store=root, shard_above=0)
+    first = sk.Mesh((2, 2), machines=4, store=begun(root), shard_above=0)
     second = sk.Mesh((3, 1), machines=2, store=root, shard_above=0)  # before the disks exist
     yield first, second
     first.close()
@@ -47,7 +48,7 @@ def test_every_placement_saves_and_loads_into_every_other(pair):
 
 
 def test_a_lost_chunk_leaves_no_neighbour_waiting_for_its_edge(tmp_path):
-    with sk.Mesh((2, 2), store=f"file://{tmp_path}", shard_above=0) as mesh:
+    with sk.Mesh((2, 2), store=begun(f"file://{tmp_path}"), shard_above=0) as mesh:
         sk.save(sk.asarray(field(9)), "x")
         before = mesh.stats().bytes_moved
         assert same_bits(sk.load("x"), field(9))
@@ -123,7 +124,12 @@ def test_a_version_restores_into_any_layout_until_it_is_replaced(pair):
 def test_a_dry_run_loads_records_and_counts_a_save(tmp_path):
     def job(dry_run):
         with sk.Mesh(
-            (2, 2), machines=2, store=tmp_path, shard_above=0, dry_run=dry_run, past_writes=dry_run
+            (2, 2),
+            machines=2,
+            store=begun(tmp_path),
+            shard_above=0,
+            dry_run=dry_run,
+            past_writes=dry_run,
         ) as mesh:
             sk.save(sk.full((301, 703), float(dry_run)), "x")
             return sk.load("x").shape, mesh.stats().bytes_moved
@@ -134,7 +140,7 @@ def test_a_dry_run_loads_records_and_counts_a_save(tmp_path):
 
 
 def test_one_folder_warns_once_and_other_programs_open_it(tmp_path):
-    with sk.Mesh((2, 1), store=tmp_path), warnings.catch_warnings(record=True) as caught:
+    with sk.Mesh((2, 1), store=begun(tmp_path)), warnings.catch_warnings(record=True) as caught:
         warnings.simplefilter("always")
         sk.save(sk.zeros(3), "run/fields")
         sk.save({"t": sk.asarray(field(7)), "n": sk.arange(5)}, "run/fields")
@@ -144,7 +150,7 @@ def test_one_folder_warns_once_and_other_programs_open_it(tmp_path):
     dataset = xarray.open_zarr(tmp_path / "run/fields", consolidated=False, chunks=None)
     assert np.array_equal(dataset.t, field(7)) and list(dataset.n) == [0, 1, 2, 3, 4]
     assert sorted(x.name for x in (tmp_path / "run/fields").iterdir()) == ["n", "t", "zarr.json"]
-    with sk.Mesh(2, machines=2, store=f"file://{tmp_path}"), warnings.catch_warnings():
+    with sk.Mesh(2, machines=2, store=begun(f"file://{tmp_path}")), warnings.catch_warnings():
         warnings.simplefilter("error")
         sk.save(sk.load("run/fields")["t"], "copy")
     assert np.array_equal(zarr.open_array(tmp_path / "copy/data", mode="r")[:], field(7))
@@ -155,7 +161,7 @@ def test_a_save_that_is_overtaken_leaves_the_link_to_the_one_that_won(tmp_path, 
 
     def save_again_first(draft):
         monkeypatch.undo()
-        with sk.Mesh(1, store=store):
+        with sk.Mesh(1, store=begun(store)):
             sk.save(sk.arange(7), "x")
         finish(draft)
 
@@ -182,7 +188,7 @@ def test_s3(s3, monkeypatch, capsys):
     for variable, value in s3.items():
         monkeypatch.setenv(variable, value)
     url = "s3://ocean/lab"
-    with sk.Mesh((2, 1), machines=2, store=url):
+    with sk.Mesh((2, 1), machines=2, store=begun(url)):
         sk.save(sk.zeros(3), "run/fields")
         sk.save({"t": sk.asarray(field(8))}, "run/fields")
         assert same_bits(sk.load("run/fields", placements=(sk.Shard(1),) * 2)["t"], field(8))
@@ -216,7 +222,7 @@ def test_blocks_are_whole_chunks_and_near_the_shards_in_size(data):
 
 def test_workers_save_and_load_without_importing_zarr(tmp_path):
     code = f"""
-        with sk.Mesh(1, store={tmp_path.as_uri()!r}):
+        with sk.Mesh(1, store={begun(tmp_path.as_uri())!r}):
             sk.save(sk.ones(3), "x")
             has_zarr = lambda _, x: x * ("zarr" in __import__("sys").modules)
             print(int(sk.local_map(has_zarr, sk.load("x"), placements=(sk.Replicate(),)).sum()))
@@ -244,7 +250,7 @@ def test_a_reshaped_array_is_saved_in_slabs(pair, monkeypatch, shape, placements
 
 
 def test_a_save_after_a_reshape_takes_about_one_shard(tmp_path):
-    with sk.Mesh((2, 2), store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh((2, 2), store=begun(tmp_path.as_uri())) as mesh:
         x = (sk.random.default_rng(0).random((64, 600, 600)).reshape(64, -1) + 1).persist()
         sk.save(x, "x")
         assert not x._get().layout.plain and mesh.stats().bytes_moved > x.nbytes / 4
@@ -253,7 +259,9 @@ def test_a_save_after_a_reshape_takes_about_one_shard(tmp_path):
 
 def test_a_dry_run_loads_from_the_chunks_that_it_would_have_saved(tmp_path):
     def moved(dry_run):
-        with sk.Mesh(2, store=tmp_path.as_uri(), dry_run=dry_run, past_writes=dry_run) as mesh:
+        with sk.Mesh(
+            2, store=begun(tmp_path.as_uri()), dry_run=dry_run, past_writes=dry_run
+        ) as mesh:
             sk.save(sk.ones((61, 61, 13, 40)), "x")
             before = mesh.stats().bytes_moved
             sk.load("x", placements=[sk.Shard(3)]).persist()
@@ -264,7 +272,7 @@ def test_a_dry_run_loads_from_the_chunks_that_it_would_have_saved(tmp_path):
 
 def test_reading_a_load_that_is_over_the_limit_does_not_decode_it_for_every_tile(tmp_path):
     data = np.random.default_rng(0).random((3000, 1001))
-    with sk.Mesh(2, store=tmp_path.as_uri(), memory_limit=6 << 20) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri()), memory_limit=6 << 20) as mesh:
         sk.save(sk.asarray(data), "x")
         assert same_bits(sk.load("x", placements=[sk.Replicate()]), data)
         assert mesh.stats().bytes_read < 5 * data.nbytes

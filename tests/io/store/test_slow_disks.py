@@ -27,6 +27,7 @@ from skerry.layout import Layout, Spec
 from skerry.worker import memory
 from tests.io.store.support import chunk_files, field, is_whole, same_bits, version_folders
 from tests.support.lab import run_in_lab, script
+from tests.support.stores import begun
 
 LARGE = (1200, 1500)  # 14 MB
 
@@ -47,7 +48,7 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
 
     drafts = []
     (tmp_path / "machine-2").mkdir()
-    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()  # the save itself must make two copies
         server = mesh._store._servers["machine-2"]
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
@@ -76,7 +77,7 @@ def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, m
         return np.full_like(block, memory.usage.held)
 
     (tmp_path / "machine-2").mkdir()
-    with sk.Mesh(2, machines=2, store=tmp_path, setup=gc.disable) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path), setup=gc.disable) as mesh:
         server = mesh._store._servers["machine-2"]
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
         monkeypatch.setattr(Draft, "finish", lose_and_finish)
@@ -87,7 +88,7 @@ def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, m
 
 def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):
     """Opening a pipe blocks, and a disk that is waited for is given up only after `HUNG_AFTER`."""
-    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         for path in (pipes := chunk_files(tmp_path / "machine-0")):
@@ -107,7 +108,7 @@ def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, mon
         shutil.rmtree(tmp_path / "machine-1" / "versions")
         finish(draft)
 
-    with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()
         monkeypatch.setattr(Draft, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)), "x")
@@ -132,7 +133,7 @@ def test_background_repair_takes_few_chunks_at_once_while_a_job_runs(
                 running.remove(disk)
 
     call, running, most = Fleet.call, [], []
-    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         shutil.rmtree(tmp_path / "machine-1/versions")
@@ -156,7 +157,7 @@ def test_a_save_goes_around_a_full_disk():
 
 def save_beside_a_full_disk():
     root = small_disks(40, 8, 40)
-    with sk.Mesh(3, machines=3, store=root) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(root)) as mesh:
         mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         with contextlib.suppress(OSError):
@@ -176,7 +177,7 @@ def test_a_save_that_cannot_fit_is_refused_before_it_writes():
 def save_too_much():
     """There is room for two copies in all, but only if one disk took both of some chunks."""
     root = small_disks(40, 6, 6)
-    with sk.Mesh(3, machines=3, store=root):
+    with sk.Mesh(3, machines=3, store=begun(root)):
         sk.save(sk.arange(5), "x")
         Draft.begin = None
         with pytest.raises(sk.StoreError, match=r"No space. It needs 27\.\d MiB.* Nothing was"):
@@ -193,7 +194,7 @@ def test_a_large_save_does_not_wait_for_the_old_version_to_go(tmp_path, monkeypa
     call, has_returned = Fleet.call, threading.Event()
     monkeypatch.setattr("skerry.io.store.places._REMOVED_LATER", 2**20)
     monkeypatch.setattr(Fleet, "call", held_up)
-    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+    with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         mesh._store._scrubber.stop()
         for seed in range(2):
             sk.save(sk.asarray(field(seed)), "x")
@@ -211,12 +212,12 @@ def save_after_an_abandoned_draft():
     code = f"""
         from skerry.io.store.saving import Draft
         Draft.finish = lambda _: os.kill(os.getpid(), 9)
-        with sk.Mesh(2, machines=2, store={str(root)!r}):
+        with sk.Mesh(2, machines=2, store={str(begun(root))!r}):
             sk.save(sk.random.default_rng(0).integers(-2**63, 2**63 - 1, {LARGE}), "abandoned")
         """
     assert subprocess.run([sys.executable, *script(code)]).returncode == -signal.SIGKILL
     assert shutil.disk_usage(root / "machine-0").free < field(0, LARGE).nbytes
-    with sk.Mesh(2, machines=2, store=root):
+    with sk.Mesh(2, machines=2, store=begun(root)):
         sk.save(sk.asarray(field(0, LARGE)), "x")
         assert same_bits(sk.load("x"), field(0, LARGE)) and is_whole(root)
 

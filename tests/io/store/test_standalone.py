@@ -31,6 +31,7 @@ from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, eventually, field, same_bits
 from tests.support.lab import ALICE, BOB, CLI, NODE, STRANGER, Lab, run_in_lab, script
 from tests.support.slurm import Notebook, Slurm
+from tests.support.stores import begun
 
 SECRET = "0123456789abcdef" * 4
 GRID = (np.arange(301 * 703) % 251).reshape(301, 703).astype(float)
@@ -440,7 +441,7 @@ def assert_has_old_arrays():
 def test_a_store_from_before_names_had_owners_loads_and_takes_saves(tmp_path, kind):
     old_stores(tmp_path)
     shutil.rmtree(tmp_path / "disks/machine-0")
-    with sk.Mesh(3, store=tmp_path / kind):
+    with sk.Mesh(3, store=begun(tmp_path / kind)):
         assert_has_old_arrays()
         sk.save(sk.load("run/grid") + 1, "run/grid")
         assert same_bits(sk.load("run/grid"), GRID + 1)
@@ -859,7 +860,7 @@ def test_servers_with_the_old_list_lead_to_those_that_have_been_added(servers):
     servers.stop(0)
     servers.start(0)
     assert main(["store", "repair", servers.url_of(0)]) == 0
-    with sk.Mesh(2, store=servers.url_of(1, 2)):
+    with sk.Mesh(2, store=begun(servers.url_of(1, 2))):
         assert same_bits(sk.load("x"), field(0))
         sk.save(sk.ones(3), "y")
 

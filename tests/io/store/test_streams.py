@@ -23,6 +23,7 @@ from skerry.io.store.homes import Homes
 from skerry.layout import Layout, Spec
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
+from tests.support.stores import begun
 
 # One half compresses and the other does not. It makes two files, of several pieces each.
 DATA = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, (14, 400, 381))
@@ -236,7 +237,7 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
         for name, value in request.getfixturevalue("s3").items():
             monkeypatch.setenv(name, value)
         where = "s3://ocean/streams"
-    with sk.Mesh(2, machines=2, store=where) as mesh:
+    with sk.Mesh(2, machines=2, store=begun(where)) as mesh:
         sk.save(sk.asarray(data, placements=[sk.Shard(1)]), "x")
         assert same_bits(sk.load("x")[3, 200:209, 5:9], data[3, 200:209, 5:9])
         assert mesh.stats().bytes_read <= 2 * 2**20

@@ -23,6 +23,7 @@ from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, field, same_bits, version_folders
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -31,7 +32,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 def test_a_store_that_is_moved_aside_is_waited_for_and_not_begun_again(tmp_path, moved):
     (tmp_path / "lab/notes").mkdir(parents=True)
     (tmp_path / "link").symlink_to("lab")
-    save(store := open_store(tmp_path / "link/saves"), 1)
+    save(store := open_store(begun(tmp_path / "link/saves")), 1)
     (tmp_path / moved).rename(tmp_path / f"{moved}.away")
     store.deadline = 0.2
     for attempt in load, lambda store: save(store, 2):
@@ -55,7 +56,7 @@ def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
         Draft.begin(*arguments)
 
     (tmp_path / "lab/notes").mkdir(parents=True)
-    with contextlib.closing(open_store(tmp_path / "lab/saves", machines)) as store:
+    with contextlib.closing(open_store(begun(tmp_path / "lab/saves"), machines)) as store:
         save(store, 1)
         store.deadline = 0.2
         monkeypatch.setattr(Draft, "begin", rename_and_begin)
@@ -82,7 +83,7 @@ def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monk
         (tmp_path / "real").rename(root)
         raise Awaited
 
-    save(store := open_store(root := tmp_path / "saves"), 1)
+    save(store := open_store(begun(root := tmp_path / "saves")), 1)
     begin = Draft.begin
     monkeypatch.setattr(Draft, "begin", unmount_and_begin)
     save(store, 2)
@@ -91,14 +92,14 @@ def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monk
 
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_store_that_is_deleted_is_begun_again_only_by_a_new_mesh(tmp_path, machines):
-    with contextlib.closing(open_store(root := tmp_path / "saves", machines)) as store:
+    with contextlib.closing(open_store(begun(root := tmp_path / "saves"), machines)) as store:
         save(store, 1)
         shutil.rmtree(root)
         store.deadline = 0.2
         for attempt in load, lambda store: save(store, 2):
             with pytest.raises(sk.StoreError, match="open the mesh again"):
                 attempt(store)
-        with contextlib.closing(open_store(root, machines)) as other:
+        with contextlib.closing(open_store(begun(root), machines)) as other:
             save(other, 3)
             assert load(other) == 3
         with pytest.raises(sk.StoreError, match="no longer at"):
@@ -122,7 +123,7 @@ def test_a_purge_of_old_files_spares_all_that_a_new_save_needs(tmp_path, machine
     def files():
         return [path for path in tmp_path.rglob("*") if path.is_file()]
 
-    with contextlib.closing(open_store(tmp_path, machines)) as store:
+    with contextlib.closing(open_store(begun(tmp_path), machines)) as store:
         save(store, 1)
         for path in files():
             os.utime(path, (time.time() - 40 * 86400,) * 2)
@@ -135,7 +136,7 @@ def test_a_purge_of_old_files_spares_all_that_a_new_save_needs(tmp_path, machine
 
 @pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, 9)])
 def test_a_plain_folder_outlives_its_roster(tmp_path, harm, caplog):
-    save(store := open_store(tmp_path), 1)
+    save(store := open_store(begun(tmp_path)), 1)
     harm(tmp_path / ".skerry/records/roster")
     assert load(open_store(tmp_path)) == 1 and "made again" in caplog.text
     harm(tmp_path / ".skerry/records/roster")
@@ -147,12 +148,12 @@ def test_verify_fails_for_a_url_that_has_no_store(tmp_path, capsys):
     url = (tmp_path / "my saves").as_uri()
     assert main(["store", "verify", url]) == 1
     assert "there is no store at" in capsys.readouterr().err
-    save(open_store(url), 1)
+    save(open_store(begun(url)), 1)
     assert main(["store", "verify", url]) == 0
 
 
 def test_an_open_mesh_does_not_write_into_a_store_that_is_being_deleted(tmp_path):
-    save(store := open_store(tmp_path), 1)
+    save(store := open_store(begun(tmp_path)), 1)
     shutil.rmtree(records := tmp_path / ".skerry/records")
     with pytest.raises(sk.StoreError, match="skerry store repair"), store.catalog() as catalog:
         repair.repair(catalog, deep=False)
@@ -160,7 +161,7 @@ def test_an_open_mesh_does_not_write_into_a_store_that_is_being_deleted(tmp_path
 
 
 def test_a_save_whose_record_went_with_the_roster_is_not_taken_for_one_never_made(tmp_path):
-    save(open_store(tmp_path), 1)
+    save(open_store(begun(tmp_path)), 1)
     shutil.rmtree(tmp_path / ".skerry/records")
     with pytest.raises(sk.StoreError, match="record is missing"):
         load(open_store(tmp_path))
@@ -224,7 +225,7 @@ def test_a_chunk_that_cannot_be_read_is_not_called_lost(tmp_path, monkeypatch, c
             raise OSError(code, os.strerror(code))
         return read(folder, key, into)
 
-    save(open_store(tmp_path), 1)
+    save(open_store(begun(tmp_path)), 1)
     read = Folder.read
     monkeypatch.setattr(Folder, "read", failing)
     assert main(["store", "verify", str(tmp_path)]) == 1
@@ -240,7 +241,7 @@ def test_verify_explains_a_store_that_falls_silent_as_its_chunks_are_listed(
             raise TimeoutError("the disk is stuck")
         return sizes(folder, key)
 
-    save(open_store(tmp_path), 1)
+    save(open_store(begun(tmp_path)), 1)
     sizes = Folder.sizes
     monkeypatch.setattr(Folder, "sizes", silent)
     assert main(["store", "verify", str(tmp_path)]) == 1
@@ -248,7 +249,7 @@ def test_verify_explains_a_store_that_falls_silent_as_its_chunks_are_listed(
 
 
 def test_a_removed_name_leaves_no_folder_in_the_way_of_a_shorter_one(tmp_path):
-    with sk.Mesh(1, store=tmp_path) as mesh:
+    with sk.Mesh(1, store=begun(tmp_path)) as mesh:
         for name in ("run/a/b", "kept/a", "kept/b"):
             sk.save(sk.ones(3), name)
         mesh._store.remove("run/a/b")
@@ -258,7 +259,7 @@ def test_a_removed_name_leaves_no_folder_in_the_way_of_a_shorter_one(tmp_path):
 
 
 def test_an_array_is_read_anew_after_an_error_that_passes(tmp_path):
-    with sk.Mesh(2, store=tmp_path, shard_above=0):
+    with sk.Mesh(2, store=begun(tmp_path), shard_above=0):
         sk.save(sk.asarray(field(0)), "x")
         x, chunk = sk.load("x"), chunk_files(tmp_path)[0]
         chunk.rename(tmp_path / "aside")
@@ -277,7 +278,7 @@ def test_repair_does_not_set_back_a_link_that_a_job_has_moved(tmp_path, monkeypa
         job.remove("x") if is_removed else save(job, 2)
         store.publish(name, folder)
 
-    save(job := open_store(tmp_path), 1)
+    save(job := open_store(begun(tmp_path)), 1)
     monkeypatch.setattr(Shared, "publish", overtaken)
     assert main(["store", "repair", str(tmp_path)]) == 0
     if is_removed:
@@ -292,7 +293,7 @@ def test_verify_ends_beside_a_job_that_saves_faster(tmp_path, monkeypatch, capsy
         save(job, next(numbers))
         return inspect(*arguments, **options)
 
-    save(job := open_store(tmp_path), 0)
+    save(job := open_store(begun(tmp_path)), 0)
     inspect, numbers = repair.inspect, iter(range(1, 10))
     monkeypatch.setattr(repair, "inspect", overtaken)
     if not takes_pins:
@@ -307,7 +308,7 @@ def test_verify_ends_beside_a_job_that_saves_faster(tmp_path, monkeypatch, capsy
 @pytest.mark.parametrize("file", ["zarr.json", "b/zarr.json"])
 @pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, 9)])
 def test_lost_zarr_metadata_fails_verify_until_it_is_repaired(tmp_path, capsys, file, harm):
-    save(open_store(tmp_path), 1)
+    save(open_store(begun(tmp_path)), 1)
     sound = (path := tmp_path / "x" / file).read_bytes()
     harm(path)
     assert main(["store", "verify", str(tmp_path)]) == 1
@@ -316,7 +317,7 @@ def test_lost_zarr_metadata_fails_verify_until_it_is_repaired(tmp_path, capsys, 
 
 
 def test_the_metadata_of_odd_arrays_is_found_sound(tmp_path):
-    with sk.Mesh(2, store=tmp_path):
+    with sk.Mesh(2, store=begun(tmp_path)):
         odd = {"none": sk.ones((0, 3)), "é/x": sk.asarray(True), "z": sk.ones(3, dtype="complex64")}
         sk.save(odd | {"half": sk.ones(3, dtype="float16")}, "x")
     assert main(["store", "verify", str(tmp_path)]) == 0
@@ -327,7 +328,7 @@ def test_no_store_is_begun_below_a_listed_mount_that_is_missing(tmp_path, monkey
     (table := tmp_path / "fstab").write_text(f"a / ext4\n# b {tmp_path} nfs\nc {point} nfs\n")
     monkeypatch.setattr("skerry.io.store.mounts._TABLE", table)
     with pytest.raises(sk.StoreError, match="scratch is not mounted"):
-        save(open_store(point / "saves"), 1)
+        sk.init_store(point / "saves")
     assert not list(point.iterdir())
-    save(store := open_store(tmp_path / "saves"), 1)
+    save(store := open_store(begun(tmp_path / "saves")), 1)
     assert load(store) == 1

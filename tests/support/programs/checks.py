@@ -16,6 +16,7 @@ from tests.support.programs.conditions import Between, assert_unmoved, condition
 from tests.support.programs.running import Bits, check, run
 from tests.support.programs.staged import examine_staged, generate_staged
 from tests.support.programs.writing import Program, generate
+from tests.support.stores import begun
 
 # It is given a mesh that runs each operation on its own, and one that fuses and recovers by itself.
 Check = Callable[[sk.Mesh, sk.Mesh, Program], object]
@@ -34,8 +35,8 @@ def twins(shape: tuple[int, ...], fuses_across: bool = True) -> Iterator[tuple[s
     mesh = partial(sk.Mesh, shape, memory_limit="1 GiB")  # The campaign's cap must fit spill too.
     with (
         tempfile.TemporaryDirectory() as folder,
-        mesh(machines=first, fuse=False, store=f"file://{folder}/first") as plain,
-        mesh(store=f"file://{folder}/second", **options) as fused,
+        mesh(machines=first, fuse=False, store=begun(f"file://{folder}/first")) as plain,
+        mesh(store=begun(f"file://{folder}/second"), **options) as fused,
     ):
         # New workers would each import this after every kill.
         fused._launcher.preload += (loops.__name__,)

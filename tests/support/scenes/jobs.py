@@ -4,9 +4,11 @@ import os
 import time
 from pathlib import Path
 
+from tests.support.stores import begun
+
 
 def store():
-    return f"file://{os.path.abspath('store')}"
+    return begun(f"file://{os.path.abspath('store')}")
 
 
 def busy_for(seconds):

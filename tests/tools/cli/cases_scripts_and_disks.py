@@ -27,6 +27,7 @@ from tests.support.scenes.stores import (
     store,
     voters,
 )
+from tests.support.stores import begun
 
 
 def run_job(text):
@@ -446,7 +447,7 @@ def half_restored_store_still_refuses_a_missing_name_after_another_is_saved():
     disks/documents.py marked it as an original, after which `lacking` gives 0.
     """
     at_home()
-    with sk.Mesh(1, store="saves"):
+    with sk.Mesh(1, store=begun("saves")):
         assert saves(noise(9), "state")
         others = set(Path("saves").rglob("*"))
         assert saves(noise(9), "thesis")
