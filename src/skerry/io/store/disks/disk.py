@@ -25,7 +25,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from skerry.io.store.disks import arrivals
 from skerry.io.store.disks.documents import READERS, RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
@@ -74,7 +73,7 @@ class Disk:
         if is_private and isinstance(self._volume, Folders):
             self._volume.note_at_start()
         self._documents = StoredDocuments(self._volume, is_private)
-        self._voter = Voter(self._documents, arrivals.noted)
+        self._voter = Voter(self._documents)
         self._at = ""
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
@@ -117,7 +116,7 @@ class Disk:
         if is_new:  # In a copy, an entry that was not counted could stand for one that is missing.
             with self._after_a_commit():
                 atomically(self._volume, self._rewrite_seat)
-        return reply | arrivals.ages(reply) if method == "reserve" and reply != MOVED else reply
+        return reply
 
     def _is_uncounted(self, key: str) -> bool:
         with contextlib.suppress(Refused):

@@ -65,7 +65,7 @@ class Guard:
                 return self._entries(roster)
             case ["get", str(path), str(ticket), *_]:
                 self._need(self._may_read(path.partition("/")[0], ticket))
-            case ["reserve", _, str(key), str(stamp)]:
+            case ["reserve", _, str(key), str(stamp), *_]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
             case ["accept", roster, str(key), str(stamp), dict(record)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))

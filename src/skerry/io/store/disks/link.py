@@ -13,7 +13,7 @@ from skerry.net.quotas import Limits
 from skerry.system.watchdog import attempts
 from skerry.units import MiB
 
-PROTOCOL = 5  # Each request begins with it, as in "5/seat". Those of protocol 1 had no number.
+PROTOCOL = 6  # Each request begins with it, as in "6/seat". Those of protocol 1 had no number.
 _UNREACHABLE = errno.EHOSTUNREACH, errno.EHOSTDOWN, errno.ENETUNREACH, errno.ENETDOWN
 _KEPT = 3  # idle connections to one disk
 MANY = 2000  # small requests that may go as one

@@ -1,8 +1,9 @@
 """One disk's side of the protocol. Each method runs under the disk's lock, and syncs its writes."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
+from skerry.io.store.protocol.order import Seen
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 
 SEAT = "roster"
@@ -22,10 +23,6 @@ BLANK_ENTRY: Document = {
     "stamp": "",
     "record": None,
 }
-TIMES = "times"  # An entry may have these too. They are one disk's own, and are never copied.
-# In a record that its own save offers: the seconds from its beginning until it asked for its stamp,
-# and until it had it. They go only into the times, as earlier releases refuse a record's new field.
-WAITED = "waited"
 _ITS_OWN = {"places", "company", "met_from"}  # A seat keeps these through a change of roster.
 
 
@@ -56,11 +53,8 @@ class Voter:
     WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "resign"})
     WRITES |= {"note_place", "note_company"}
 
-    def __init__(
-        self, documents: Documents, times: Callable[[Document, Document], Document] = lambda *_: {}
-    ) -> None:
-        """`times` is given an entry and the changes to it."""
-        self._documents, self._times = documents, times
+    def __init__(self, documents: Documents) -> None:
+        self._documents = documents
 
     def answer(self, method: str, *arguments: Any) -> Any:
         try:
@@ -93,7 +87,11 @@ class Voter:
                 reply["damaged"].append(key)
         return reply
 
-    def reserve(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
+    def reserve(
+        self, roster: Sequence[Any], key: str, stamp: str, seen: Sequence[Any] = ()
+    ) -> Document:
+        if seen and Seen(*seen).lacks(self._intact(key) or BLANK_ENTRY):
+            return self._merge(roster, key)
         return self._merge(roster, key, reserved=stamp)
 
     def promise(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
@@ -103,8 +101,7 @@ class Voter:
     def accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Document:
         if stamp < (self._intact(key) or BLANK_ENTRY)["promised"]:
             return self._merge(roster, key)
-        kept = {field: value for field, value in record.items() if field != WAITED}
-        return self._merge(roster, key, stamp=stamp, record=kept, waited=record.get(WAITED))
+        return self._merge(roster, key, stamp=stamp, record=record)
 
     def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
         seat, asked = self.seat(), Roster.of(roster)
@@ -129,8 +126,7 @@ class Voter:
             for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
                 known = [x for x in (old, entries.get(key)) if x]
-                own = {"store": new.label} | self._times(old or BLANK_ENTRY, {})
-                if known and (both := merged(known) | own) != old:
+                if known and (both := merged(known) | {"store": new.label}) != old:
                     self._put(key, both)
             kept = {field: seat[field] for field in seat.keys() & _ITS_OWN}
             self._put(SEAT, BLANK_SEAT | kept | {"roster": new, "caught_up": True})
@@ -184,7 +180,7 @@ class Voter:
             raise _Moved
         # Written even if unchanged: whoever wrote it may have died before it was synced.
         old = self._intact(key) or BLANK_ENTRY
-        entry = merged([old, BLANK_ENTRY | changes]) | self._times(old, changes)
+        entry = merged([old, BLANK_ENTRY | changes])
         return self._put(key, entry | {"store": Roster.of(roster).label})
 
     def _entry(self, key: str) -> Document:
@@ -242,7 +238,7 @@ def merged(entries: Iterable[Document]) -> Document:
     entries = list(entries)
     newest = max(entries, key=lambda entry: entry["stamp"])
     marks = {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
-    return {field: x for field, x in newest.items() if field != TIMES} | marks
+    return newest | marks
 
 
 def merged_by_key(tables: Iterable[Mapping[str, Document]]) -> dict[str, Document]:
