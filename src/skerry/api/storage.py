@@ -16,6 +16,7 @@ from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
 from skerry.io.store.cluster import store_at
+from skerry.io.store.knowledge import Call
 from skerry.layout import Layout
 
 
@@ -39,7 +40,11 @@ def init_store(path: str | os.PathLike[str]) -> None:
 
 
 def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None) -> None:
-    """Save an array, or a dict of arrays as one unit, in place of whatever had this name.
+    """Save an array, or a dict of arrays as one unit, in place of what had this name.
+
+    It replaces a version that was there when the mesh opened, or that the mesh has saved or loaded.
+    If another script has saved the name since, it raises `StoreError`, and keeps the arrays under a
+    name that the error gives.
 
     When it returns, the data is synced to disk, on two machines if the store is their own disks.
     If it does not return, `load` gives the old version or the new one, whole.
@@ -58,26 +63,23 @@ def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None
     given: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
     arrays = {_plain(label): _bare(array) for label, array in given.items()}
     times = {label: dtype for label, array in arrays.items() if (dtype := time_dtype(array))}
-    place = saving.Place()
-    try:
-        if (program := program_among(items)) and isinstance(name, str):
-            place.keep(program, _plain(name))  # before the lock, which a recovery holds
-        _save(
-            {label: ticks_of(array) for label, array in arrays.items()}, name, times, place, copies
-        )
-    finally:
-        place.settle()
+    program, call = program_among(items), None
+    if program and isinstance(name, str) and (store := program.owner._store):
+        call = store.call(_plain(name))  # before the lock, which a recovery holds
+    _save({label: ticks_of(array) for label, array in arrays.items()}, name, times, call, copies)
 
 
 @operation
 def _save(
-    arrays: dict[Any, Any], name: str, times: saving.Times, place: saving.Place, copies: int | None
+    arrays: dict[Any, Any], name: str, times: saving.Times, call: Call | None, copies: int | None
 ) -> None:
     values = {label: value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
     program, name = running(), _plain(name)
-    save = partial(saving.save, program, name, values, times, place, copies)
+    if not (values and call) and (store := program.owner._store):  # No array has named the mesh.
+        call = store.call(name)
+    save = partial(saving.save, program, name, values, times, call, copies)
     if program.job and not dry_run.here():
         program.job.save(name, values, (times, copies), save)
     else:

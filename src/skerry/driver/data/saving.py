@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import queue
 import time
 import warnings
 import weakref
@@ -24,12 +23,13 @@ from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import NotSavedError, PlanError, StoreError
 from skerry.io.store import chunks, reading
+from skerry.io.store.disks.keys import split_version
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
 from skerry.io.store.format.manifest import Saved
+from skerry.io.store.knowledge import Call
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
-from skerry.io.store.protocol.order import Start
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
@@ -38,7 +38,6 @@ from skerry.layout.tiles import extent, intersect
 from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
-from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK
 from skerry.units import MiB
 from skerry.worker.chunked import Read
@@ -49,7 +48,6 @@ Times = Mapping[Label, np.dtype]  # of the values that are the ticks of dates or
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
 _MOST_BLOCKS = 256  # that a shard may span, and still be worth finding a home for
-_FOR_A_PLACE = 0.5  # seconds that a save waits for its place in line, before it goes on meanwhile
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 _UNPINNED_SHARE = 0.25  # of a worker's free memory, which a load with no pin may fill at once
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
@@ -87,46 +85,12 @@ class _Stored(Source):
     place: tuple[Version, Label, Layout]  # with the layout in which the shards are its boxes
 
 
-class Place:
-    """A save's place among others of its name. A recovery, a queue or earlier work may hold it up
-    for hours before it reaches the store, and one that begins meanwhile must still win."""
-
-    def __init__(self) -> None:
-        self._start, self._stamp, self._is_pending = Start.now(), "", False
-        self._ended = queue.SimpleQueue[bool]()  # Ctrl-C could leave an event's lock held.
-
-    def keep(self, program: Program, name: str) -> None:
-        """Take one at once, in the background."""
-
-        def take(store: Store) -> None:
-            self._stamp = store.take_place(name, self._start)
-            self._ended.put(True)
-
-        is_real = program.checkpoints and not program.closed and not dry_run.here()
-        # A stamp of its own would hide any other that has been taken since the last run's save.
-        may_be_skipped = program.job and program.job.may_skip_save(name)
-        if is_real and not may_be_skipped and (store := program.owner._store):
-            in_background(take, store)
-            self._is_pending = True
-
-    def settle(self) -> None:
-        """Let that end, but wait only briefly, or the waits for a silent disk would add up."""
-        if self._is_pending:
-            self._is_pending = False
-            with contextlib.suppress(queue.Empty):
-                self._ended.get(timeout=_FOR_A_PLACE)
-
-    def stamp(self) -> str | Start:
-        """Until the store has answered, there is only the moment at which the save began."""
-        return self._stamp or self._start
-
-
 def save(
     program: Program,
     name: str,
     values: Mapping[Label, Value],
     times: Times,
-    place: Place,
+    call: Call | None,
     copies: int | None = None,
 ) -> Version | None:
     """It returns the version that it has committed, unless it is a dry run."""
@@ -157,8 +121,7 @@ def save(
     stamps, committed = list[str](), list[Version]()
 
     def attempt(pinned: bool) -> list[Source]:
-        place.settle()
-        version = _commit(program, name, values, stamps, place.stamp, times, copies)
+        version = _commit(program, name, values, stamps, call, times, copies)
         committed.append(version)
         pin = pin_if_current(program, version) if pinned else None
         places = ((version, label, x.layout) for label, x in values.items())
@@ -259,7 +222,7 @@ def _commit(
     name: str,
     values: Mapping[Label, Value],
     stamps: list[str] | None = None,
-    place: Callable[[], str | Start] = str,
+    call: Call | None = None,
     times: Times | None = None,
     copies: int | None = None,
 ) -> Version:
@@ -273,7 +236,7 @@ def _commit(
     specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store, check = store_of(program), _check(program)
-        how = _machines(program), write, check, [] if stamps is None else stamps, place, copies
+        how = _machines(program), write, check, [] if stamps is None else stamps, call, copies
         try:
             return store.save(name, specs, *how)
         except StoreError as error:
@@ -330,6 +293,7 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value
             return None, {x: store.source(version, x, machines, check) for x in version.arrays}
         program.owner._cleanup.arm()
         pin = store.pin(name, check)
+        store.knowledge.note_version(*split_version(pin.version.folder))
         program.checkpoints.note_replaced(store.pins.replaced())
         _go_to_chunks(program, pin.version, choose)
         hold(program, pin.version, pin)

@@ -21,7 +21,6 @@ from skerry.io.store.disks.volume import FULL
 from skerry.io.store.owners import Person
 from skerry.io.store.protocol import company, membership, records, salvaging
 from skerry.io.store.protocol.membership import View
-from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.succession import check_seats
 from skerry.io.store.protocol.terms import (
     Awaited,
@@ -70,8 +69,6 @@ class Access:
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
         self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
-        # This gives the stamp that it took as it began, or else that moment, if either is known.
-        self.place: Callable[[], str | Start] = str
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES

@@ -55,6 +55,13 @@ class Lookup(Retention):
         names = filter(None, ((entry["record"] or {}).get("name") for entry in entries))
         return all(str(name).startswith(f"{CHECKPOINTS}/") for name in names)
 
+    def entries_by_key(self) -> dict[str, list[Document]]:
+        """Every name's entries. A bucket in which no store has been begun has none."""
+        with contextlib.suppress(NoQuorum):
+            if not self.view().roster.epoch:
+                return {}
+        return self._read("list the store", records.entries_by_key)
+
     def find(self, name: str) -> Version:
         def current() -> Version:
             resolved, record = self._resolve(doing, name)

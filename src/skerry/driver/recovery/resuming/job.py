@@ -136,10 +136,7 @@ class Job:
                 self._read_back(value, saving.stored(version, label, value.layout, None, name))
         else:
             folder = version.folder.encode() if (version := save()) else b""
-        self._reads[key], self._reads[_key_of_name(name)] = folder, b""
-
-    def may_skip_save(self, name: str) -> bool:
-        return _key_of_name(name) in self._earlier.reads
+        self._reads[key] = folder
 
     def _read_back(self, value: Value, source: Source) -> None:
         """A real save leaves its array on the workers if there is room, and its files may go."""
@@ -366,10 +363,6 @@ def _in_store(pin: Pin, node: Node) -> Source:
     )
     source.fetch = partial(checkpoints.restored, source.fetch, node.spec)
     return source
-
-
-def _key_of_name(name: str) -> bytes:
-    return keys.joined(ascii(name).encode(), b"saved")
 
 
 def _is_given(node: Node) -> bool:

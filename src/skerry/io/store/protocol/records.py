@@ -6,11 +6,11 @@ is *settled*, on a majority, no version with a lower stamp can ever be current, 
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from skerry.io.store.protocol import succession
-from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.protocol.order import REMOVAL, Seen, Unseen
 from skerry.io.store.protocol.terms import (
     Document,
     NoQuorum,
@@ -24,8 +24,6 @@ from skerry.io.store.protocol.terms import (
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
-_LIFT = 1000  # counts, which are nanoseconds to a clock
-_TIMINGS = 3  # rounds, before a save gives up learning its place
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
 
@@ -53,62 +51,59 @@ class Barred(NoQuorum):
     this stamp, and yet it may become current."""
 
 
-def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
-    """A stamp above that of every earlier save, finished or not. The clock only saves a round."""
-    return (yield from reserve_from(roster, key, Start(stamp(clock, nonce), float)))
+def reserve(
+    roster: Roster, key: str, clock: int, nonce: str, seen: Seen | None = None
+) -> Procedure[str]:
+    """A stamp above that of every earlier save, finished or not. The clock only saves a round.
+
+    Raises `Unseen` if any such save is not among those that have been `seen`.
+    """
+
+    def raised(bar: str) -> str:
+        return stamp(counter_of(bar) + 1, nonce)
+
+    return (yield from reserve_from(roster, key, stamp(clock, nonce), raised, seen))
 
 
-def reserve_from(roster: Roster, key: str, start: Start) -> Procedure[str]:
-    """The same for a save that began a while ago, and stays below any that has begun since."""
-    taken = start.stamp
-    if highest := (yield from _to_outrank(roster, key, start)):
-        taken = stamp(counter_of(highest) + 1, taken.partition("-")[2])
-        replies = yield from ask(roster.members, "reserve", roster, key, taken)
-        _need(len(replies), roster.to_write, roster)
-    return taken
+def reserve_from(
+    roster: Roster, key: str, first: str, raised: Callable[[str], str], seen: Seen | None
+) -> Procedure[str]:
+    """The same with given stamps: `first`, or else one that is `raised` above another's. If that
+    gives none, the save stays below."""
+    known = merged((yield from _take(roster, key, first, seen)))
+    highest = max(known["reserved"], known["promised"], known["stamp"])
+    if not (second := highest > first and raised(highest)):
+        return first
+    yield from _take(roster, key, second, seen)
+    return second
 
 
-def _to_outrank(roster: Roster, key: str, start: Start) -> Procedure[str]:
-    """The stamp that a save must pass, if any. The slower a round, the less its ages tell."""
-    for _ in range(_TIMINGS):
-        asked = start.waited()
-        known = merged(entries := (yield from _take(roster, key, start.stamp)))
-        highest = max(known["reserved"], known["promised"], known["stamp"])
-        if start.may_pass_a_later(entries, roster.to_write, asked):
-            continue
-        with contextlib.suppress(Unordered):
-            stays = highest <= start.stamp or start.stays_below(entries, roster.to_write, asked)
-            return "" if stays else highest
-    raise Unordered
-
-
-def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str) -> Procedure[str]:
-    """A stamp for another attempt at the save that took `earlier`. Raises `Unordered`.
+def reserve_again(
+    roster: Roster, key: str, earlier: str, clock: int, nonce: str, seen: Seen | None = None
+) -> Procedure[str]:
+    """A stamp for another attempt at the save that took `earlier`. Raises `Unseen`.
 
     It is the very next stamp, so a save that began in between still wins. But if one that began
-    later has been abandoned, no record so low can ever be taken. This one is then lifted a little
-    way above that, unless it would pass a third. Should the abandoned one wake, it can tell a
-    lifted stamp, and passes it again.
+    later has been abandoned, no record so low can ever be taken. This one then begins anew. Unless
+    it is told what has been `seen`, it may pass the abandoned save, and no other.
     """
-    if not (taken := next_after(earlier)):
-        return (yield from reserve(roster, key, clock, nonce))
-    known = merged((yield from _take(roster, key, taken)))
-    version, bar = (known["record"] or NOTHING)["version"], max(known["promised"], known["stamp"])
-    if (counter := counter_of(taken) + _LIFT) in map(counter_of, (known["reserved"], version)):
-        counter += 1
-    elif version > taken or bar < taken:
-        return taken
-    elif bar < known["reserved"] < stamp(counter_of(bar) + _LIFT + 1, ""):
-        raise Unordered
-    else:
-        counter = counter_of(bar) + _LIFT
-    yield from _take(roster, key, taken := stamp(counter, nonce))
-    return taken
+    if taken := next_after(earlier):
+        known = merged((yield from _take(roster, key, taken)))
+        bar = max(known["promised"], known["stamp"])
+        if (known["record"] or NOTHING)["version"] > taken or bar < taken:
+            return taken
+        seen = seen or Seen(bar, own=nonce)
+    return (yield from reserve(roster, key, clock, nonce, seen))
 
 
-def _take(roster: Roster, key: str, taken: str) -> Procedure[list[Document]]:
-    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+def _take(
+    roster: Roster, key: str, taken: str, seen: Seen | None = None
+) -> Procedure[list[Document]]:
+    condition = [seen] if seen else []
+    replies = yield from ask(roster.members, "reserve", roster, key, taken, *condition)
     _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    if seen and any(map(seen.lacks, replies.values())):  # The others may be out of date.
+        raise Unseen(list(replies.values()))
     return list(replies.values())
 
 
@@ -119,7 +114,7 @@ def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure
     Two removals may take the same stamp, but they have no chunks to mix up.
     """
     known = merged((yield from _read(roster, key)).values())
-    taken = stamp(counter_of(max(known["promised"], known["stamp"], *begun)) + 1, "0" * 8)
+    taken = stamp(counter_of(max(known["promised"], known["stamp"], *begun)) + 1, REMOVAL)
     replies = yield from ask(roster.members, "reserve", roster, key, taken)
     _need(len(replies), roster.to_write, roster)
     return taken
@@ -184,6 +179,14 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
     unread = {k: why for reply in replies.values() for k, why in reply.get("unread", {}).items()}
     ruined = damaged.keys() - entries.keys()
     return Census(entries, uneven, ruined, doubtful, unread, frozenset(replies))
+
+
+def entries_by_key(roster: Roster) -> Procedure[dict[str, list[Document]]]:
+    """Every name's entries, as each member that answers has them."""
+    replies = yield from ask(roster.members, "entries", roster)
+    yield from _check_read(roster, replies)
+    tables = [reply["entries"] for reply in replies.values()]
+    return {key: [x[key] for x in tables if key in x] for key in set[str]().union(*tables)}
 
 
 def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
