@@ -7,6 +7,7 @@
     kinds      whether a folder is plain or holds stand-in disks
     catalog    names and versions, on top of `lookup`, `retention` and `access`
     saving     a whole save, for which `homes` chooses disks; `pins` holds what is being read
+    knowledge  which saves a mesh has seen, and so may replace
     site       machines, racks and groups; `recollection` is what a driver remembers of them
     versions   what one save wrote, and the copies of its manifest
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks

@@ -261,6 +261,13 @@ class Lookup(Retention):
                 self.unreadable[key] = getattr(error, "why", "its record makes no sense")
         return sorted(versions, key=lambda version: (version.name, version.folder))
 
+    def is_behind(self, key: str, stamp: str) -> bool:
+        """Whether the store is sure that a key's version is earlier than this one."""
+        with contextlib.suppress(StoreError):  # One damaged record must not stop other names.
+            latest = self._read("reach the store", partial(records.look_up, key=key))
+            return bool(latest.record["version"] < stamp)
+        return False
+
     def _has_met_damage(self) -> bool:
         return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
 
@@ -318,6 +325,8 @@ class Lookup(Retention):
         name = self.person.parse(text)
         committed = self.store.committed.get(name.key, "")  # first, as another thread may be saving
         record = self._record(doing, name)
+        if not self.is_dry_run:  # whose sandbox may show the folder through an overlay
+            self.store.need_current(self, doing, name.key)
         is_behind = record["version"] < committed
         if name == (text, self.person.name):
             name, record = self._own_or_common(doing, name, record)

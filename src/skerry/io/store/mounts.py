@@ -1,4 +1,4 @@
-"""Which mount each folder store was on, when this person last used it.
+"""Which mount each folder store was on when this person last used it, and what it had then.
 
 Where a mount is missing, an old copy of the store or another store may be in its place. Only a note
 on another file system can tell. Each is a small file at home.
@@ -7,21 +7,22 @@ on another file system can tell. Each is a small file at home.
 import contextlib
 import errno
 import hashlib
+import itertools
 import json
 import os
 import random
+import shutil
 import socket
-from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.system.linux import birth_of, has_lasting_inodes, mount_of
 
+LATEST = "latest"  # the note of the last change to any name
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
-_MOST_SIGHTINGS = 16  # in one note, and as many more of machines that have seen a change
 
 
 class Sighting(NamedTuple):
@@ -81,26 +82,11 @@ def guard(folder: str) -> Callable[[], None]:
     return check
 
 
-def _has_gone_back(root: str, noted: list[Any], is_a_disk: bool) -> bool:
-    """Whether another drive has come to light at the same point, or one that the store had left
-    is there again. A disk may be put back, since the others bring it up to date."""
-    if not (seen := [Sighting(*x) for x in noted]):
-        return False
+def _is_uncovered(root: str, noted: list[Any]) -> bool:
+    """Whether another drive has come to light at the same point, since this machine last looked."""
     now = Sighting.of(root)
-    latest = {x.host: x for x in seen}.get(now.host, now)
-    is_uncovered = now.is_apart_from(latest) and now.depth < latest.depth
-    return is_uncovered or (not is_a_disk and _was_left(now, seen))
-
-
-def _was_left(now: Sighting, seen: list[Sighting]) -> bool:
-    """Only a machine that has been here can tell, as two may know one folder by unlike marks."""
-    witnesses, latest = set[str](), now
-    for sighting in seen:
-        if sighting.host in witnesses:
-            latest = sighting
-        elif (sighting.folder, sighting.drive) == (now.folder, now.drive):
-            witnesses.add(sighting.host)
-    return now.is_apart_from(latest)
+    latest = {x[0]: Sighting(*x) for x in noted}.get(now.host, now)
+    return now.is_apart_from(latest) and now.depth < latest.depth
 
 
 def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
@@ -120,7 +106,7 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
         is_a_copy = known == identity and inode and inode != [os.stat(root).st_ino]
         is_beneath = is_a_copy and Path(now[0]) in Path(before[0]).parents
         is_in_place = (known, before[:1]) == (identity, now[:1])
-        if is_beneath or (is_in_place and _has_gone_back(root, noted[3:], bool(host))):
+        if is_beneath or (is_in_place and _is_uncovered(root, noted[3:])):
             raise StoreError(
                 f"{path} was last used on a mount at {before[0]}, which is missing. What is there "
                 f"now is a copy, and may be out of date. Mount it. If you have moved it on "
@@ -163,6 +149,44 @@ def noted_at(root: str, host: str) -> float:
     return 0.0
 
 
+class Stamps:
+    """The version of each name that this person last saved or loaded in a folder, and on which
+    drive. Stamps only rise, so another drive that has a lower one has an old copy of the store.
+    On the same drive, a lower one is a backup that somebody has restored."""
+
+    def __init__(self, root: str, identity: str) -> None:
+        self._identity, self._folders = identity, list(map(_stamps_for, _names_of(root)))
+        self._drive = os.urandom(8).hex()  # unlike any other, if drives cannot be told apart
+        if has_lasting_inodes(root):
+            self._drive = f"{fingerprint(_mount_point(root))} {os.path.realpath(root)}"
+
+    def note(self, key: str, stamp: str, files: Iterable[str]) -> None:
+        """Each of the `files` is the key or `LATEST`."""
+        text = json.dumps([self._identity, self._drive, key, stamp])
+        for folder, name in itertools.product(self._folders, files):
+            _put(folder / name, text)
+
+    def from_other_drives(self, key: str) -> set[tuple[str, str]]:
+        """The keys and stamps that were noted there for this key, and for the latest save."""
+        found = set()
+        for folder, name in itertools.product(self._folders, (key, LATEST)):
+            with contextlib.suppress(OSError, ValueError):
+                identity, drive, noted_key, stamp = json.loads((folder / name).read_text())
+                if identity == self._identity and drive != self._drive:
+                    found.add((noted_key, stamp))
+        return found
+
+
+def forget_stamps(root: str) -> None:
+    for path in _names_of(root):
+        shutil.rmtree(_stamps_for(path), ignore_errors=True)
+
+
+def _stamps_for(root: str) -> Path:
+    note = _note_for(root)
+    return note.parent.with_name("stamps") / note.name
+
+
 def _names_of(root: str) -> list[str]:
     """A link may lead to it, as ~/scratch often does, or may itself be on the missing mount."""
     return sorted({root, os.path.realpath(root)})
@@ -171,28 +195,20 @@ def _names_of(root: str) -> list[str]:
 def _write_note(root: str, identity: str, note: Path) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
-        head, now, seen = [root, identity, *_mount(root)], Sighting.of(root), []
-        with contextlib.suppress(OSError, ValueError):
-            old = json.loads(note.read_text())
-            seen = [Sighting(*x) for x in old[5:] if old[:3] == head[:3]]
-        if [x for x in seen if x.host == now.host][-1:] != [now]:
-            seen.append(now)
-        text = json.dumps([*head, os.stat(root).st_ino, *_trimmed(seen)])
+        text = json.dumps([root, identity, *_mount(root), os.stat(root).st_ino, Sighting.of(root)])
         if note.exists() and note.read_text() == text:
             return
-        note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _put(note, text)
         others = list(note.parent.iterdir())
-        (draft := note.with_suffix(f".{os.urandom(4).hex()}")).write_text(text)
-        draft.replace(note)
         for other in random.SystemRandom().sample(others, min(len(others), _CLEARED)):
             _clear_if_deleted(other)
 
 
-def _trimmed(seen: list[Sighting]) -> list[Sighting]:
-    """Machines that have seen only one folder must not crowd out those that saw it move."""
-    counts = Counter(x.host for x in seen)
-    earlier = [x for x in seen[:-_MOST_SIGHTINGS] if counts[x.host] > 1]
-    return earlier[-_MOST_SIGHTINGS:] + seen[-_MOST_SIGHTINGS:]
+def _put(note: Path, text: str) -> None:
+    note.parent.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    note.parent.mkdir(mode=0o700, exist_ok=True)
+    (draft := note.with_suffix(f".{os.urandom(4).hex()}")).write_text(text)
+    draft.replace(note)
 
 
 def _clear_if_deleted(note: Path) -> None:
@@ -201,6 +217,7 @@ def _clear_if_deleted(note: Path) -> None:
         # Any other mount is not looked at, as it may be missing, or hung.
         if mount in ("/", "/tmp") and _mount_point(root) == mount and not os.path.exists(root):
             note.unlink()
+            shutil.rmtree(_stamps_for(root))
 
 
 def _note_for(root: str) -> Path:

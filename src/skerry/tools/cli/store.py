@@ -137,6 +137,7 @@ def init(store: Store, catalog: Catalog, names: list[str]) -> None:
     if names:
         raise click.UsageError("give one store, and no names")
     print(f"{'began a' if catalog.begin() else 'there is already a'} store at {store.where}")
+    store.forget_versions()
     _warn_of_racks(catalog)
 
 
