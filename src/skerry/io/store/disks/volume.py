@@ -316,10 +316,10 @@ class Folder(Tree):
     def _link(self, key: str, target: str | None, among: str, draft_key: str) -> None:
         *names, name = map(beneath.check_name, key.split("/"))
         way = self._descending(names, makes=bool(target), for_links=True)
-        ours = "../" * len(names) + f"{among}/"  # A store within this one climbs less far.
+        ours = "../" * len(names) + f"{among}/"  # Other stores' links climb more or less.
         with self._entry(draft_key) as (drafts, draft), way as folder:
             with contextlib.suppress(*[FileNotFoundError] * bool(target)):
-                if ours not in os.readlink(name, dir_fd=folder):
+                if not os.readlink(name, dir_fd=folder).startswith(ours):
                     return
             try:
                 if target:
