@@ -31,13 +31,12 @@ from functools import cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.protocol import company, manifests, membership, records, salvaging
-from skerry.io.store.protocol.order import BEGAN, Start, Unordered
+from skerry.io.store.protocol.order import Unseen
 from skerry.io.store.protocol.terms import (
     Busy,
     NoQuorum,
     Roster,
     Round,
-    counter_of,
     next_after,
     stamp,
 )
@@ -63,7 +62,6 @@ class Scenario(NamedTuple):
     rivals: str = ""  # the members of a later store, which may have been the first one's before
     purged: bool = False  # the only disk forgets nothing but its roster
     unseated: str = ""  # the disks that have lost their roster at the start
-    timed: str = ""  # the event whose age shows that a save is new: "began", "heard" or "took"
 
 
 class History(NamedTuple):
@@ -99,24 +97,6 @@ def saver(roster: Roster | str, nonce: str) -> Actor:
         version = yield from records.reserve(own, KEY, 0, nonce)
         yield "written", version
         found = yield from records.commit(own, KEY, {"version": version, "arrays": []})
-        yield "returned", found
-
-    return act
-
-
-def latecomer(roster: Roster, clock: int, nonce: str, reads: bool = False) -> Actor:
-    """It began a second ago, and so may stay below a save that has reached the disks since."""
-
-    def act() -> Generator[Any, Any, None]:
-        start = Start(stamp(clock, nonce), lambda: 1)
-        if reads:
-            found = yield from records.look_up(roster, KEY)
-            # Its requests must show what it has found; see `_canonical`.
-            version = found.record["version"]
-            start = Start(stamp(clock, f"{nonce}{counter_of(version)}"), lambda: 1, version)
-        version = yield from records.reserve_from(roster, KEY, start)
-        yield "written", version
-        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
         yield "returned", found
 
     return act
@@ -320,8 +300,6 @@ def _messages(
         after, answer = _deliver(state.disks[index], request.method, _text(request.arguments))
         if not index and request.method in scenario.refused:
             after, answer = state.disks[0], None
-        if scenario.timed and request.method == "reserve" and answer:
-            answer = _with_ages(answer, process.earlier, scenario.timed)
         outcomes = [("", after, answer, None)]
         if answer is not None and not process.lost and state.forgot in (None, disk):
             outcomes += [
@@ -345,17 +323,6 @@ def _messages(
                     processes=_with(state.processes, who, moved),
                 ),
             )
-
-
-@cache
-def _with_ages(answer: str, earlier: frozenset[str], event: str) -> str:
-    """The worst that a disk can truly say: every save is new, unless it had already ended."""
-    entry, old = json.loads(answer), set(map(counter_of, earlier))
-    counters = {counter_of(entry["reserved"]), counter_of(entry["stamp"])}
-    heard = [(x, 2 if x in old else int(event == "took")) for x in sorted(counters)]
-    took = [(x := counter_of(entry["stamp"]), 2 * (x in old))] * (event == "took")
-    began = dict.fromkeys(BEGAN * (event == "began"), heard)
-    return _text(entry | began | {"heard": heard, "took": took})
 
 
 def _noted(state: State, who: int, event: str, subject: Any) -> State:
@@ -610,7 +577,7 @@ def _next(actor: Actor, past: tuple[str, ...]) -> Any:
         request = next(procedure)
         for replies in past:
             request = procedure.send(json.loads(replies))
-    except (StopIteration, NoQuorum, records.Overtaken, Unordered):
+    except (StopIteration, NoQuorum, records.Overtaken, Unseen):
         return None
     return request
 

@@ -5,7 +5,6 @@ import itertools
 import pytest
 
 from skerry.io.store.protocol import company, manifests, records
-from skerry.io.store.protocol.order import Start
 from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
 from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
 from tests.io.store import model
@@ -26,13 +25,6 @@ def retrying(disks, other, **options):
     roster = model.roster_of(disks)
     second = saver(roster, "1") if other == "save" else cleaner(roster, stamp(2, "9"))
     return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
-
-
-def coming_late(disks, timed="heard", **options):
-    """The first saver's clock is ahead."""
-    roster = model.roster_of(disks)
-    actors = model.latecomer(roster, 9, "9"), model.latecomer(roster, 5, "1")
-    return Scenario(disks, disks, actors, timed=timed, **options)
 
 
 def lifting(disks):
@@ -91,10 +83,6 @@ SMALL = {
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
-    "a late save after a crash, on 3": lambda: coming_late("ABC", in_turn=True),
-    "a late save and another at once, on 2": lambda: coming_late("AB"),
-    "a late save and one that it cannot time, on 2": lambda: coming_late("AB", "took"),
-    "a late save and one that says when it began, on 2": lambda: coming_late("AB", "began"),
     "a save and its cleaner, on 2": lambda: cleaning("AB"),
     "a second attempt and a later save, on 2": lambda: retrying(
         "AB", "save", in_turn=True, snapshots=True
@@ -238,24 +226,6 @@ def test_it_catches_collecting_too_eagerly(monkeypatch):
     monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
     with pytest.raises(Violation):
         explore(cleaning("AB"))
-
-
-def test_it_catches_a_late_save_that_trusts_the_clocks(monkeypatch):
-    monkeypatch.setattr(Start, "stays_below", lambda *_: True)
-    with pytest.raises(Violation, match="outdated"):
-        explore(coming_late("AB", in_turn=True))
-
-
-def test_a_late_save_to_an_only_disk_goes_by_what_it_has_read(monkeypatch):
-    roster = model.roster_of("A")
-    actors = tuple(model.latecomer(roster, clock, "1", reads=True) for clock in (9, 5))
-    scenario = Scenario("A", "A", actors, always_loads=False, purged=True)
-    assert explore(scenario) > 100
-    model.forget()
-    real = Start.stays_below
-    monkeypatch.setattr(Start, "stays_below", lambda x, *rest: real(x._replace(found=""), *rest))
-    with pytest.raises(Violation, match="outdated"):
-        explore(scenario)
 
 
 def test_it_catches_a_barred_save_that_writes_no_new_chunks():
