@@ -31,7 +31,7 @@ class Knowledge:
         """Note that a save is being called now."""
         with self._lock:
             seen = self._seen_of(key)
-            first = self._stamp_above(max([seen.version, *seen.begun]))
+            first = self._stamp_above(seen.highest)
             self._latest[key] = call = Call(self, key, seen, first)
             return call
 

@@ -22,6 +22,10 @@ class Seen(NamedTuple):
     begun: Sequence[str] = ()
     own: str = REMOVAL  # The nonces of the mesh's own stamps begin with this.
 
+    @property
+    def highest(self) -> str:
+        return max([self.version, *self.begun])
+
     def lacks(self, entry: Document) -> bool:
         """Return whether one disk's entry shows a save that is not among these."""
         return any(

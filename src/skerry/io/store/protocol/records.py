@@ -62,14 +62,16 @@ def reserve(
     def raised(bar: str) -> str:
         return stamp(counter_of(bar) + 1, nonce)
 
-    return (yield from reserve_from(roster, key, stamp(clock, nonce), raised, seen))
+    first = max(stamp(clock, nonce), raised(seen.highest) if seen else "")
+    return (yield from reserve_from(roster, key, first, raised, seen))
 
 
 def reserve_from(
     roster: Roster, key: str, first: str, raised: Callable[[str], str], seen: Seen | None
 ) -> Procedure[str]:
     """The same with given stamps: `first`, or else one that is `raised` above another's. If that
-    gives none, the save stays below."""
+    gives none, the save stays below. `first` must be above all that has been `seen`, as the disks
+    that answer may not show it."""
     known = merged((yield from _take(roster, key, first, seen)))
     highest = max(known["reserved"], known["promised"], known["stamp"])
     if not (second := highest > first and raised(highest)):
