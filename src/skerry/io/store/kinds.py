@@ -86,7 +86,7 @@ def make_plain(root: str) -> None:
 
 
 def make_stand_ins(root: str, names: Collection[str]) -> None:
-    if check(root, Kind.STAND_INS) and stand_ins(root):
+    if check(root, Kind.STAND_INS) and set(names) <= set(stand_ins(root)):
         return
     Folder(root).make_folder("")
     with contextlib.suppress(FileExistsError):
