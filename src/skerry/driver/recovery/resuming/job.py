@@ -168,12 +168,10 @@ class Job:
             held = fleet.ask(catalog.view().roster.members, "versions").values()
             begun = (split_version(x) for folders in held for x in folders)
             is_in_doubt = fleet.errors or any(k == key and at > stamp for k, at in begun)
-            if (
-                version.folder == folder
-                and not is_in_doubt
-                and last_reserved(catalog, key) <= stamp
-            ):
-                return None if inspect(catalog, version, deep=True).short else version
+            if version.folder == folder and not is_in_doubt:
+                is_whole = not inspect(catalog, version, deep=True).short
+                if is_whole and catalog.reaffirm(key, stamp, last_reserved(catalog, key)):
+                    return version
         return None
 
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
