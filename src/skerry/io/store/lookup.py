@@ -39,6 +39,7 @@ from skerry.io.store.versions import (
     read_manifest,
     read_manifests,
 )
+from skerry.system.threads import attended
 
 _log = logging.getLogger("skerry")
 
@@ -261,12 +262,20 @@ class Lookup(Retention):
                 self.unreadable[key] = getattr(error, "why", "its record makes no sense")
         return sorted(versions, key=lambda version: (version.name, version.folder))
 
-    def is_behind(self, key: str, stamp: str) -> bool:
-        """Whether the store is sure that a key's version is earlier than this one."""
-        with contextlib.suppress(StoreError):  # One damaged record must not stop other names.
-            latest = self._read("reach the store", partial(records.look_up, key=key))
-            return bool(latest.record["version"] < stamp)
-        return False
+    def _refuse_old_copy(self, doing: str, key: str) -> None:
+        if self.is_dry_run or not (notes := self.store.notes):
+            return
+        for noted, stamp in attended(partial(set, notes.from_other_drives(key)), self.fleet.check):
+            try:
+                latest = self._read(doing, partial(records.look_up, key=noted))
+            except StoreError:  # One damaged record must not stop other names.
+                continue
+            if latest.record["version"] < stamp:
+                raise StoreError(
+                    f"cannot {doing}: {self.store.where} lacks a save that you have used there on "
+                    f"another drive, so it is an old copy. Mount the right drive. If you have gone "
+                    f"back on purpose, {self.store.how_to_begin()}"
+                )
 
     def _has_met_damage(self) -> bool:
         return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
@@ -325,8 +334,7 @@ class Lookup(Retention):
         name = self.person.parse(text)
         committed = self.store.committed.get(name.key, "")  # first, as another thread may be saving
         record = self._record(doing, name)
-        if not self.is_dry_run:  # whose sandbox may show the folder through an overlay
-            self.store.need_current(self, doing, name.key)
+        self._refuse_old_copy(doing, name.key)
         is_behind = record["version"] < committed
         if name == (text, self.person.name):
             name, record = self._own_or_common(doing, name, record)

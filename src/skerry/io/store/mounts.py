@@ -13,11 +13,13 @@ import os
 import random
 import shutil
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.system.linux import birth_of, has_lasting_inodes, mount_of
 
 LATEST = "latest"  # the note of the last change to any name
@@ -149,7 +151,7 @@ def noted_at(root: str, host: str) -> float:
     return 0.0
 
 
-class Stamps:
+class VersionNotes:
     """The version of each name that this person last saved or loaded in a folder, and on which
     drive. Stamps only rise, so another drive that has a lower one has an old copy of the store.
     On the same drive, a lower one is a backup that somebody has restored."""
@@ -163,23 +165,31 @@ class Stamps:
     def note(self, key: str, stamp: str, files: Iterable[str]) -> None:
         """Each of the `files` is the key or `LATEST`."""
         text = json.dumps([self._identity, self._drive, key, stamp])
-        for folder, name in itertools.product(self._folders, files):
-            _put(folder / name, text)
+        with self._at_home():
+            for folder, name in itertools.product(self._folders, files):
+                unless_hung(partial(_put, folder / name, text))
 
-    def from_other_drives(self, key: str) -> set[tuple[str, str]]:
+    def from_other_drives(self, key: str) -> Iterator[tuple[str, str]]:
         """The keys and stamps that were noted there for this key, and for the latest save."""
-        found = set()
         for folder, name in itertools.product(self._folders, (key, LATEST)):
-            with contextlib.suppress(OSError, ValueError):
-                identity, drive, noted_key, stamp = json.loads((folder / name).read_text())
+            with self._at_home():
+                identity, drive, *version = json.loads(unless_hung((folder / name).read_text))
                 if identity == self._identity and drive != self._drive:
-                    found.add((noted_key, stamp))
-        return found
+                    yield tuple(version)
+            if not self._folders:
+                return
 
+    def forget(self) -> None:
+        for folder in self._folders:
+            shutil.rmtree(folder, ignore_errors=True)
 
-def forget_stamps(root: str) -> None:
-    for path in _names_of(root):
-        shutil.rmtree(_stamps_for(path), ignore_errors=True)
+    @contextlib.contextmanager
+    def _at_home(self) -> Iterator[None]:
+        """A home that is read-only is no reason to refuse. One that hangs is not asked again."""
+        try:
+            yield
+        except (OSError, ValueError) as error:
+            self._folders = [] if isinstance(error, TimeoutError) else self._folders
 
 
 def _stamps_for(root: str) -> Path:

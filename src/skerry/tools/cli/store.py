@@ -137,7 +137,8 @@ def init(store: Store, catalog: Catalog, names: list[str]) -> None:
     if names:
         raise click.UsageError("give one store, and no names")
     print(f"{'began a' if catalog.begin() else 'there is already a'} store at {store.where}")
-    store.forget_versions()
+    if store.notes:  # This copy of the store is the one to use.
+        store.notes.forget()
     _warn_of_racks(catalog)
 
 

@@ -53,9 +53,9 @@ class Claim:
     def take(self, check: Check) -> bool:
         """Raises if the name is held. Returns whether it has a checkpoint."""
         with self._store.catalog(check, patient=True) as catalog:
-            catalog.take_place(self.name)  # This begins a new store, and refuses another's name.
+            catalog.take_place(self.name)  # This may begin a store, and refuses another's name.
             self._outwait_holders(catalog, check)
-            self.stamps = [*filter(None, [catalog.take_place(self.name)])]
+            self.stamps = [catalog.take_place(self.name)]
             return catalog.current_folder(self.name) is not None
 
     def confirm(self, check: Check) -> None:
