@@ -265,7 +265,8 @@ class Lookup(Retention):
     def _refuse_old_copy(self, doing: str, key: str) -> None:
         if self.is_dry_run or not (notes := self.store.notes):
             return
-        for noted, stamp in attended(partial(set, notes.from_other_drives(key)), self.fleet.check):
+        versions = attended(lambda: set(notes.from_other_drives(key)), self.fleet.check)
+        for noted, stamp in versions:
             try:
                 latest = self._read(doing, partial(records.look_up, key=noted))
             except StoreError:  # One damaged record must not stop other names.
