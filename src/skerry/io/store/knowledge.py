@@ -14,7 +14,8 @@ class Knowledge:
     """It grows as the mesh opens, at each load, and when a save is refused."""
 
     def __init__(self) -> None:
-        self._lock, self._own = threading.Lock(), secrets.token_hex(3)
+        self._lock = threading.RLock()  # A signal's handler may save.
+        self._own = secrets.token_hex(3)
         self.nonce = f"{self._own}00"  # A save's further attempts count up from this.
         self._seen: dict[str, Seen] = {}  # by key
         self._latest: dict[str, Call] = {}  # by key
