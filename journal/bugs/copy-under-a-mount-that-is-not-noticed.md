@@ -1,6 +1,6 @@
 # A copy under a missing mount is not always noticed
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -39,9 +39,18 @@ Another model tester found that 16 later machines pushed the move out of the not
 
 The cost is that a needless refusal, such as the one below, reaches the other machines too, until the note is deleted.
 
-`tests/io/store/cases_moves_and_old_backups.py`: `drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move` and `machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back`.
+`tests/io/store/cases_moves_and_old_backups.py`: `drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move`.
 
-## Still failing
+## Versions in place of sightings
 
-- `old_drive_is_refused_though_later_jobs_ran_elsewhere` gives an old version, as no one machine has seen both drives. To heed the latest sighting by any machine was tried. The case passed, but machines that each have a copy on a drive of their own were refused: their note is the same. By reading, so would a file server and its clients be, which know one folder by unlike marks.
-- `store_is_taken_again_after_its_backup_was_checked_at_the_same_path` is a needless refusal that the fix brought. No fix has been tried.
+Two cases still failed. `old_drive_is_refused_though_later_jobs_ran_elsewhere` gave an old version, as no one machine had seen both drives. To heed the latest sighting by any machine refused machines that each have a copy of their own. And `store_is_taken_again_after_its_backup_was_checked_at_the_same_path` was a needless refusal.
+
+The lists of sightings are now gone. The home has the stamp of each name's last save or load at that path, and of the last change to any name, each with its drive. Another drive that has a lower stamp is refused. Both cases pass.
+
+| Option | Why not |
+|---|---|
+| A note for each identity, whatever the path | A backup could not be opened where it lies |
+| Refuse a lower stamp on the same drive too | The manual's way to restore a backup would need a further step |
+| Notes for each name alone | A save of a new name would go to the old drive, which the sightings had refused |
+
+Machines may still read their own copies, but may no longer each save to theirs: `machines_that_share_a_home_read_their_own_copies_and_follow_a_move_back`. With no shared home, a machine sees just what it saw before the move, so nothing can tell it.

@@ -1,6 +1,6 @@
 # An account's first save can go under a mount point
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a model tester.
 
@@ -13,6 +13,10 @@ A job with no note of the store saved while the drive was not mounted, and the m
 An empty mount point looks like any new folder.
 
 ## Fix
+
+No save begins a store in a folder. See [beginning on purpose](../beginning-on-purpose.md).
+
+## The fix before that
 
 A save begins no store in an empty folder, or just inside one, unless something is mounted there. That takes `skerry store init`. The current folder, a store in it, and a folder that is closed to all but its owner, as those of `mkdtemp` are, need no such step. Nor does `/tmp` itself. A mesh that will need it warns as it opens. It does not raise, since it may never save, and `init` can be run while it works.
 
@@ -33,7 +37,5 @@ That step, once, for a folder that was made by hand.
 
 - `tests/io/store/cases_mounts.py`: `save_under_a_missing_mount_from_an_account_with_no_note`, `save_under_a_mount_point_that_a_group_may_write_to`
 - `tests/io/store/test_identity.py`: `test_a_mesh_says_as_it_opens_that_its_store_must_be_begun`
-
-## Still failing
-
 - `tests/io/store/cases_mounts.py`: `save_under_a_mount_point_that_only_its_saver_may_enter`
+- `tests/io/store/test_beginning.py`

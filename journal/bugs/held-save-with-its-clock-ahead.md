@@ -1,6 +1,6 @@
 # A held-up save whose clock is ahead replaces a later one
 
-Kind: lost. State: partly fixed.
+Kind: lost. State: fixed.
 
 Found by a model developer, by reading.
 
@@ -13,6 +13,8 @@ A save was held up before it first reached the store. Another of that name began
 A save whose stamp is the highest does not look at the disks' times.
 
 ## Fix
+
+No save is ordered by clocks any more: it replaces only what its mesh has seen. See [the order of saves](../order-of-saves.md). The rest of this entry tells of the fixes before that, whose code and unit tests are gone.
 
 In a folder or a bucket that two machines use, no fix seems possible: they share no steady clock, so the store looks just as if the other save had returned an hour earlier, and must be replaced.
 
@@ -40,6 +42,4 @@ A save that cannot tell raises. That needs two clocks which surely disagree.
 A store object at first kept one wait for each name. So a save committed without its own if another of that name had taken a place behind it, and the held save then replaced it. Each save now has its own:
 `test_a_late_save_spares_a_later_one_that_had_another_waiting_behind_it`.
 
-## Still failing
-
-- `tests/io/store/cases_held_saves.py`: `held_save_whose_clock_is_ahead_replaces_another_machines`
+The case that outlasted those fixes, `held_save_whose_clock_is_ahead_replaces_another_machines`, now passes, and `tests/io/store/test_order.py` has the rule.
