@@ -134,8 +134,9 @@ def test_a_new_thread_must_say_which_mesh_it_means_and_an_older_one_goes_on(mesh
 
 
 def test_a_real_mesh_works_within_a_block_and_after_it(folder):
+    store = begun((folder / "saves").as_uri())
     with sk.Mesh(2, dry_run=True):
-        mesh = sk.Mesh(1, store=begun((folder / "saves").as_uri()))
+        mesh = sk.Mesh(1, store=store)
         with mesh.as_default():
             ours().to_zarr("old.zarr", mode="w")
             sk.save(sk.zeros(4), "x"), sk.save(sk.ones(4), "x")

@@ -355,6 +355,16 @@ def save_takes_over_the_link_of_a_store_within_its_folder():
 
 
 @case("wrong")
+def save_takes_over_the_link_of_the_store_around_it():
+    """P52. The same the other way round: the outer store's link ends as the inner's would."""
+    with sk.Mesh(2, store=begun("lab")):
+        sk.save(sk.full(10, 1), "ann/result")
+    with sk.Mesh(2, store=begun("lab/ann")), contextlib.suppress(sk.StoreError):
+        sk.save(sk.full(10, 2), "result" if TRIGGER else "other")
+    assert zarr.open_group("lab/ann/result", mode="r")["data"][0] == 1, "it is the inner store's"
+
+
+@case("wrong")
 def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     """K4. One of two disks is put back from a backup, and its server is the first to start.
 

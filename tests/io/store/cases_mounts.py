@@ -392,6 +392,22 @@ def save_under_a_mount_point_that_only_its_saver_may_enter():
     hidden_save(contextlib.nullcontext(), "container-home")
 
 
+@case("lost", seconds=90)
+def stand_in_disks_and_a_scripts_own_init_begin_no_store_under_a_missing_mount():
+    """The bare mount point has a file in it."""
+    at_home()
+    os.mkdir("scratch")
+    Path("scratch/NOT-MOUNTED").touch()
+    with drive_at("scratch", "drive"), sk.Mesh(2, machines=2, store=begun("scratch/saves")):
+        assert saves(noise(9), "x")
+    with contextlib.suppress(sk.StoreError):
+        sk.init_store("scratch/saves")
+    os.environ["HOME"] = os.path.abspath("container-home")
+    with sk.Mesh(2, machines=2, store="scratch/saves"):
+        assert not saves(noise(9), "x")
+    assert os.listdir("scratch") == ["NOT-MOUNTED"]
+
+
 @case("lost", seconds=60)
 def save_under_a_mount_point_that_a_group_may_write_to():
     """The same, where the bare mount point looks like a folder that was made for a group."""

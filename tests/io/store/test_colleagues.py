@@ -47,7 +47,9 @@ def test_a_link_of_anothers_on_the_way_does_not_lead_into_a_closed_folder(tmp_pa
     refused = pytest.raises(
         (sk.StoreError, PermissionError), match="another person's symbolic link"
     )
-    with refused, sk.Mesh(1, store=begun((project / planted).as_uri())):
+    with refused:
+        sk.init_store(project / planted)
+    with pytest.raises(sk.StoreError), sk.Mesh(1, store=(project / planted).as_uri()):
         sk.save(sk.ones(3), "x")
     assert not os.listdir(home)
 

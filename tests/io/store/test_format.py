@@ -164,7 +164,7 @@ def test_a_save_of_a_later_release_is_refused_and_kept(tmp_path, capsys, novelty
     assert "NOT CHECKED" in capsys.readouterr().out and (tmp_path / "x/a/c.0").exists()
 
 
-@pytest.mark.parametrize(("request_", "number"), [("disks", 1), ("4/disks", 4), ("6/disks", 6)])
+@pytest.mark.parametrize(("request_", "number"), [("disks", 1), ("5/disks", 5), ("7/disks", 7)])
 def test_a_server_refuses_another_protocol(servers, request_, number):  # noqa: F811
     servers.start(0)
     proof = tls.issue(link.disk_secret(SECRET.encode()), link.TRUSTED)

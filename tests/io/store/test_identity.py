@@ -77,7 +77,7 @@ def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
         catalog.answering()
     first, second = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
     for name in first, second:
-        a, b, c = (StoredDocuments(Folder(tmp_path / x)).get(name) | {"times": ()} for x in "ABC")
+        a, b, c = (StoredDocuments(Folder(tmp_path / x)).get(name) for x in "ABC")
         assert a == b == c
     assert load(cluster(tmp_path, "AB")) == 2
 

@@ -157,11 +157,11 @@ def test_one_folder_warns_once_and_other_programs_open_it(tmp_path):
 
 
 def test_a_save_that_is_overtaken_leaves_the_link_to_the_one_that_won(tmp_path, monkeypatch):
-    store, finish = f"file://{tmp_path}", Draft.finish
+    store, finish = begun(f"file://{tmp_path}"), Draft.finish
 
     def save_again_first(draft):
         monkeypatch.undo()
-        with sk.Mesh(1, store=begun(store)):
+        with sk.Mesh(1, store=store):
             sk.save(sk.arange(7), "x")
         finish(draft)
 

@@ -47,8 +47,8 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
         finish(draft)
 
     drafts = []
-    (tmp_path / "machine-2").mkdir()
-    with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
+    (begun(tmp_path) / "machine-2").mkdir()
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
         mesh._store._scrubber.stop()  # the save itself must make two copies
         server = mesh._store._servers["machine-2"]
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
@@ -76,8 +76,8 @@ def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, m
     def held(_, block):
         return np.full_like(block, memory.usage.held)
 
-    (tmp_path / "machine-2").mkdir()
-    with sk.Mesh(2, machines=2, store=begun(tmp_path), setup=gc.disable) as mesh:
+    (begun(tmp_path) / "machine-2").mkdir()
+    with sk.Mesh(2, machines=2, store=tmp_path, setup=gc.disable) as mesh:
         server = mesh._store._servers["machine-2"]
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
         monkeypatch.setattr(Draft, "finish", lose_and_finish)

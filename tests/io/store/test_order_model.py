@@ -1,0 +1,112 @@
+"""The order of saves, over every interleaving and fault that `model` makes.
+
+Of two saves that return, the one that stays must have known of the other, whatever the clocks say.
+A saver shows in its nonce whether it knew of any save but the first.
+"""
+
+import pytest
+
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.order import Seen
+from skerry.io.store.protocol.terms import stamp
+from skerry.io.store.protocol.voter import Voter
+from tests.io.store import model
+from tests.io.store.model import FIRST, KEY, Scenario, Violation, explore
+
+KNEW = "a"
+
+
+def saver(disks, clock, own, opens=False, tries_twice=False):
+    """Its mesh opened before anything happened, unless it `opens` as it starts."""
+
+    def act():
+        roster, seen = model.roster_of(disks), Seen(FIRST, own=own)
+        if opens:
+            seen = seen.including((yield from records.entries_by_key(roster)).get(KEY, ()))
+        nonce = own + KNEW * (seen.version > FIRST or bool(seen.begun)) + "0"
+        version = yield from records.reserve(roster, KEY, clock, nonce, seen)
+        if tries_twice:
+            version = yield from records.reserve_again(roster, KEY, version, clock, nonce, seen)
+        yield "written", version
+        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def pair(disks, clocks, second=(), **options):
+    actors = saver(disks, clocks[0], "9"), saver(disks, clocks[1], "1", **dict(second))
+    return Scenario(disks, disks, actors, **options)
+
+
+def passing_an_abandoned_save():
+    def cleaner():
+        (entry,) = (yield from records.entries_by_key(roster := model.roster_of("A")))[KEY]
+        if entry["reserved"] > stamp(7, ""):
+            yield from model.cleaner(roster, entry["reserved"])()
+
+    actors = saver("A", 3, "1", tries_twice=True), saver("A", 7, "9", opens=True), cleaner
+    return Scenario("A", "A", actors, always_loads=False, purged=True)
+
+
+OPENS = {"opens": True}
+SMALL = {
+    "at once, on 1": lambda: pair("A", (9, 0), always_loads=False, purged=True),
+    "at once, on 2": lambda: pair("AB", (9, 5)),
+    "at once with stopped clocks, on 2": lambda: pair("AB", (0, 0)),
+    "one opens meanwhile, on 2": lambda: pair("AB", (9, 0), OPENS),
+    "a clock ahead after a crash, on 3": lambda: pair("ABC", (5, 9), in_turn=True),
+    "a rerun after a crash, on 2": lambda: pair("AB", (9, 0), OPENS, in_turn=True, snapshots=True),
+    "a second attempt, and a later save that is abandoned": passing_an_abandoned_save,
+}
+LARGE = {
+    "at once, on 3": lambda: pair("ABC", (9, 5)),
+    "a rerun after a crash, on 3": lambda: pair("ABC", (9, 0), OPENS, in_turn=True),
+}
+
+
+def pytest_generate_tests(metafunc):
+    if "scenario" in metafunc.fixturenames:
+        chosen = SMALL | LARGE if metafunc.config.getoption("--thorough") else SMALL
+        metafunc.parametrize("scenario", chosen.values(), ids=chosen)
+
+
+@pytest.fixture(autouse=True)
+def outcomes(monkeypatch):
+    """Adds the rule to the model's own. Gives the sets of saves that have been seen to return."""
+
+    def problem(names, always_loads, disks, history, forgot, usual=model._problem):
+        found.add(returned := history.returned)
+        if len(returned) > 1 and KNEW not in max(returned).partition("-")[2]:
+            return f"{max(returned)} has replaced {min(returned)}, which it had not seen"
+        return usual(names, always_loads, disks, history, forgot)
+
+    found = set()
+    with monkeypatch.context() as patches:
+        patches.setattr(model, "_problem", problem)
+        yield found
+    model.forget()
+
+
+def test_no_save_replaces_one_that_it_has_not_seen(scenario, outcomes):
+    print(f"{explore(scenario())} states")
+    assert {x.partition("-")[2][0] for returned in outcomes for x in returned} == {"1", "9"}
+
+
+def test_a_rerun_replaces_the_save_before_it(outcomes):
+    explore(pair("AB", (9, 0), OPENS, in_turn=True))
+    assert any(len(returned) == 2 for returned in outcomes)
+
+
+def test_it_catches_a_check_of_committed_versions_alone(monkeypatch):
+    real = Seen.lacks
+    monkeypatch.setattr(Seen, "lacks", lambda self, entry: real(self, entry | {"reserved": ""}))
+    with pytest.raises(Violation, match="had not seen"):
+        explore(pair("AB", (9, 5)))
+
+
+def test_it_catches_a_disk_that_reserves_without_checking(monkeypatch):
+    real = Voter.reserve
+    monkeypatch.setattr(Voter, "reserve", lambda *arguments: real(*arguments[:4]))
+    with pytest.raises(Violation, match="had not seen"):
+        explore(pair("AB", (9, 5)))
