@@ -303,10 +303,32 @@ def no_false_alarm(history: History) -> Iterator[str]:
         expected = [None, "KeyboardInterrupt", *_REFUSALS, *["CancelledError"] * call.cancelled]
         if raised not in expected and not excuse(history, call):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
+        elif not failed and _was_forestalled(history, call):
+            continue
         elif (failed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
             yield f"a failure with no cause: {call}"
         elif (failed or raised == "MeshError") and all(_spares(f, call) for f in faults):
             yield f"a mesh failed for a disk's trouble, or for another mesh's: {call}"
+
+
+def _was_forestalled(history: History, call: Call) -> bool:
+    """Whether a save kept its arrays, and was refused for one that its mesh may not have seen."""
+    message, name, (begin, end) = call.end.get("message", ""), call.begin.get("name"), call.span
+    if call.end.get("raised") != "StoreError" or "have been saved as" not in message:
+        return False
+    own = [x for x in history.calls if _by(x) == _by(call) and x.span[0] < begin]
+    opened = next((x for x in reversed(own) if x.begin["job"] == "open"), call)
+    if not all(fault["harmless"] for fault in history.during(opened)):
+        return True  # It may not have reached the store then.
+    looks = [x for x in own if x.span[0] > opened.span[0] and x.begin.get("name") == name]
+    looks = [x for x in looks if x.succeeded or "have been saved as" in x.end.get("message", "")]
+    by_any = max(x.span[0] for x in (opened, *looks))
+    by_saves = max(x.span[0] for x in (opened, *looks) if x.begin["job"] not in _LOADS)
+    rivals = (x for x in history.of(*_SAVES) if x.begin["name"] == name and _by(x) != _by(call))
+    # A load shows only the saves that were committed.
+    return any(
+        x.span[0] < end and x.span[1] > (by_any if x.succeeded else by_saves) for x in rivals
+    )
 
 
 def excuse(history: History, call: Call) -> str | None:

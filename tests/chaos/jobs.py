@@ -16,6 +16,7 @@ import numpy as np
 import reanalysis
 
 import skerry as sk
+from tests.support.stores import checking_what_is_kept
 
 Found = dict[str, Any]
 PLACEMENTS = sk.Shard(0), sk.Shard(1), sk.Replicate()
@@ -223,7 +224,12 @@ def derived(xp: Any, big: Any, token: int) -> dict[str, Any]:
 
 
 def save(mesh: sk.Mesh, found: Found, name: str, token: int, scale: int) -> None:
-    sk.save(contents(sk, name, token, scale), name)
+    with checking_what_is_kept(mesh, functools.partial(is_version, name, token, scale)):
+        sk.save(contents(sk, name, token, scale), name)
+
+
+def is_version(name: str, token: int, scale: int, arrays: Any) -> bool:
+    return digest(arrays) == digest(contents(np, name, token, scale))
 
 
 def load(mesh: sk.Mesh, found: Found, name: str, seed: int, scale: int) -> None:

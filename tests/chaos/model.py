@@ -9,6 +9,7 @@ import numpy as np
 import skerry as sk
 from tests.chaos import jobs
 from tests.chaos.jobs import Found
+from tests.support.stores import checking_what_is_kept
 
 _PRIME = 1_000_003
 
@@ -72,7 +73,8 @@ class Model:
         big = self._field[0]["big"] - self._field[0]["token"] + token
         self._field = jobs.derived(sk, big, token), theirs
         del big
-        sk.save(self._field[0], name)
+        with checking_what_is_kept(mesh, lambda kept: jobs.digest(kept) == jobs.digest(theirs)):
+            sk.save(self._field[0], name)
 
     def advance(self, mesh: sk.Mesh, found: Found, seed: int) -> None:
         rng = random.Random(seed)

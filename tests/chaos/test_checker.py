@@ -310,3 +310,14 @@ def test_a_version_that_has_been_loaded_may_not_go_back_though_its_save_failed()
     assert not broken(parts)
     parts["seen"] = call("load", 30, 31, {"name": "x"}, driver="b", token=3)
     assert broken(parts) == {"saved"}
+
+
+@pytest.mark.parametrize(
+    ("rival", "has_loaded", "passes"), [(0, False, False), (4, False, True), (4, True, False)]
+)
+def test_a_save_may_be_refused_only_for_one_that_its_mesh_has_not_seen(rival, has_loaded, passes):
+    name = {"name": "x", "token": 1}
+    refusal = {"raised": "StoreError", "message": "Your arrays have been saved as 'k' instead"}
+    events = [*call("open", 2, 3), *call("save", rival, rival + 1, name, driver="b")]
+    events += call("load", 6, 7, name, token=1) * has_loaded + call("save", 8, 9, name, **refusal)
+    assert (not list(checker.no_false_alarm(checker.History(events)))) == passes

@@ -23,6 +23,7 @@ OWN_ERRORS = {"MeshError", "StoreError"}
 # A stopped agent cannot end its workers.
 PAUSES = "pause", "freeze", "pause_process", "pause_writer", "oversleep"
 SLOW = "keeping the others waiting"  # A machine that is starved of cores may be, at any time.
+FORESTALLED = "has not seen that version", "was made and removed"
 RULES = []
 
 
@@ -343,6 +344,56 @@ def was_overtaken_by_a_removal(history, save):
     )
 
 
+def last_looks(history, save):
+    """The calls by which a save's mesh had last learnt of its name: its opening, and then its saves
+    and loads. It is empty if the store may have been out of reach as the mesh opened."""
+    own = [x for x in history.calls if x["who"] == save["who"] and x["t"] < save["t"]]
+    opened = next((x for x in reversed(own) if x["op"] == "open"), None)
+    if not opened or any(
+        x.get("touches_store") or x.get("may_fail") for x in history.faults_near(opened, before=0)
+    ):
+        return []
+    return [opened, *(x for x in own if x["t"] > opened["t"] and x.get("name") == save["name"])]
+
+
+def rivals_of(history, save):
+    """The saves of that name by other meshes, which had begun before this one ended."""
+    opened = [x["t"] for x in history.where("open") if x["who"] == save["who"]]
+    since = max((t for t in opened if t < save["t"]), default=-math.inf)
+    same = (x for x in history.where(save["op"]) if x["name"] == save["name"])
+    return [x for x in same if x["t"] < save["end"] and (x["who"] != save["who"] or x["t"] < since)]
+
+
+def was_forestalled(history, save):
+    """Whether a save was rightly refused for another that its mesh may not have seen."""
+    if "name" not in save or not any(x in save["text"] for x in FORESTALLED):
+        return False
+    if "have been saved as" not in save["text"]:
+        return False  # To keep nothing takes a fault.
+    looks = last_looks(history, save)
+    shown = [x for x in looks if x["event"] == "ok" or "have been saved as" in x.get("text", "")]
+    # A load shows only saves that were committed. One that failed may have reached only some disks.
+    by_loads = max((x["t"] for x in shown if x.get("number", 0) is not None), default=-math.inf)
+    by_others = max((x["t"] for x in shown if x["op"] != "load"), default=-math.inf)
+    return any(
+        x["end"] > by_loads if x["event"] == "ok" else x["end"] + SETTLED > by_others
+        for x in rivals_of(history, save)
+    )
+
+
+@rule
+def replaces_only_what_was_seen(history):
+    """A save must not return over one that began after its mesh last looked, and had returned."""
+    for save in history.where("save", "ok"):
+        if not (looks := last_looks(history, save)):
+            continue
+        for rival in (x for x in rivals_of(history, save) if x["event"] == "ok"):
+            removals = (x for x in history.where("remove") if x["name"] == save["name"])
+            may_be_gone = any(rival["t"] < x["end"] and x["t"] < save["end"] for x in removals)
+            if looks[-1]["end"] < rival["t"] and rival["end"] < save["t"] and not may_be_gone:
+                yield "P45", save, f"it replaced {rival['number']}, which its mesh had not seen"
+
+
 @rule
 def errors_have_causes(history):
     for call in (x for x in history.calls if x["event"] == "error"):
@@ -361,6 +412,8 @@ def errors_have_causes(history):
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
             continue
         if "StoreError" in kinds and was_overtaken_by_a_removal(history, call):
+            continue
+        if "StoreError" in kinds and was_forestalled(history, call):
             continue
         if "NotSavedError" in kinds and call["op"] in ("load_state", "load_own"):
             yield "P4", call, "it said that nothing is saved, and this driver had saved it"

@@ -27,6 +27,7 @@ import zarr
 import skerry as sk
 from tests.history import jobs
 from tests.history.record import Record
+from tests.support.stores import checking_what_is_kept
 
 WIDE = "wide"
 DECK = {
@@ -230,7 +231,8 @@ class Client:
 
         loaded, name = [], f"state/{self.settings['role']}"
         if self.state is not None and (not self.kept or self.rng.random() < 0.6):
-            is_saved = self.call("save_state", lambda: sk.save(self.state, name)) is not None
+            saved = self.call("save_state", lambda: sk.save(self.state, name), name=name)
+            is_saved = saved is not None
             self.kept = self.twins if is_saved else []
         elif self.kept and self.call("load_state", load) is not None:
             self.state, self.twins = loaded[0], self.kept
@@ -261,15 +263,23 @@ class Client:
         options = {"copies": 3} if name.startswith(tuple(self.settings["thrice"])) else {}
 
         def work():
-            sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name, **options)
+            with self.keeping(want):
+                sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name, **options)
 
-        self.call("save", work, name=name, number=number, digest=jobs.digest(*arrays.values()))
+        want = jobs.digest(*arrays.values())
+        self.call("save", work, name=name, number=number, digest=want)
+
+    def keeping(self, want):
+        return checking_what_is_kept(
+            self.mesh, lambda kept: jobs.digest(*(kept[x].to_numpy() for x in sorted(kept))) == want
+        )
 
     def save_wide(self):
         """It has a name of its own, as a mesh with little memory could not hold it."""
 
         def work():
-            sk.save(jobs.wide_version(sk, number), WIDE)
+            with self.keeping(want):
+                sk.save(jobs.wide_version(sk, number), WIDE)
 
         if "memory_limit" not in self.settings["mesh"]:
             want = jobs.digest(*jobs.wide_version(np, number := next(self.numbers)).values())

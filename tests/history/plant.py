@@ -82,6 +82,14 @@ def is_cold(call):
     return call["name"].startswith("cold") and call["number"] and "got" in call
 
 
+@plants("P45")
+def a_save_replaces_one_that_its_mesh_has_not_seen(f):
+    f.call("open")
+    f.add("invoke", who="rival", call="rival/0", op="save", name="seen", number=21, digest="21")
+    f.add("ok", who="rival", call="rival/0")
+    f.call("save", name="seen", number=22, digest="22")
+
+
 @plants("P1")
 def a_wrong_stencil(f):
     f.change("stencil", got="0")

@@ -106,3 +106,25 @@ def test_a_save_may_be_refused_only_for_a_removal_that_it_met(sound, name, overl
     sound.now -= 5 * overlaps
     sound.call("remove", name=name, status=0)
     assert (not list(check.errors_have_causes(check.History(sound.events)))) == passes
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+@pytest.mark.parametrize("before", ["rival open", "open rival", "open rival load", "open"])
+def test_a_save_is_refused_just_if_its_mesh_has_not_seen_another(before, is_refused):
+    def call(who, op, outcome="ok", **fields):
+        common = {"who": who, "call": len(events)}
+        events.append({"event": "invoke", "t": 100 * len(events), "op": op} | common | fields)
+        events.append({"event": outcome, "t": 100 * len(events)} | common)
+
+    events = [{"event": "client", "t": 0, "who": "ann", "recovers": False}]
+    for step in before.split():
+        if step == "rival":
+            call("bob", "save", name="n", number=1)
+        else:
+            call("ann", step, **({"name": "n", "number": 1} if step == "load" else {}))
+    call("ann", "save", "error" if is_refused else "ok", name="n", number=2)
+    text = "this mesh has not seen that version. Your arrays have been saved as 'k' instead"
+    events[-1] |= {"kinds": ["StoreError"], "text": text} if is_refused else {}
+    history = check.History(events)
+    found = [*check.errors_have_causes(history), *check.replaces_only_what_was_seen(history)]
+    assert (not found) == (is_refused == (before == "open rival"))
