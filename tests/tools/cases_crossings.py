@@ -30,7 +30,7 @@ from xarray.core import indexing
 
 import skerry as sk
 from tests.support.cases import case, main
-from tests.support.stores import begun
+from tests.support.stores import begun, kept_by
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
@@ -618,8 +618,10 @@ def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
                 subprocess.run([*command, "result"], input=b"y\n", check=False)
         for value, saving in saves.items():
             Path(f"{value}.go").touch()
-            saving.result()
-        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
+            refusal = saving.exception()
+        assert not saves[1.5].exception()
+        name = kept_by(refusal) if refusal else "result"  # Its mesh has not seen the other.
+        assert float(sk.load(name, device=mesh)[0, 0]) == 2.5, "the earlier save has won"
 
 
 @case("crash", seconds=60)

@@ -35,12 +35,16 @@ def test_no_epoch_begins_at_a_save_that_another_mesh_has_replaced(
     tmp_path, monkeypatch, epochs_at_saves
 ):
     def begin_later(self, session, begin=baselines.Baselines._begin_epoch):
-        (saving := threading.Thread(target=sk.save, args=(theirs, "x"))).start()
+        (saving := threading.Thread(target=replace)).start()
         saving.join()
         begin(self, session)
 
+    def replace():
+        sk.load("x", device=theirs.device)  # A mesh replaces only what it has seen.
+        sk.save(theirs, "x")
+
     monkeypatch.setattr(baselines.Baselines, "_begin_epoch", begin_later)
-    with sk.Mesh(1, store=(begun(store := f"file://{tmp_path}"))):
+    with sk.Mesh(1, store=begun(store := f"file://{tmp_path}")):
         theirs = sk.ones(3)
         with recovering(2, 2, store=store) as mesh:
             sk.save(x := stir(start()), "x")

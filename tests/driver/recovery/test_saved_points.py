@@ -14,7 +14,7 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.recovery import baselines, checkpoints, lineage, policy
 from skerry.io.store import places
 from skerry.system.watchdog import comes_true
-from tests.support.stores import begun
+from tests.support.stores import begun, kept_by
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -139,6 +139,7 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
         monkeypatch.undo()
         result = original(*args)
         with ThreadPoolExecutor(1) as elsewhere:
+            assert kept_by(elsewhere.submit(sk.save, theirs, "state").exception())  # It is unseen.
             elsewhere.submit(sk.save, theirs, "state").result()
         return result
 

@@ -8,7 +8,7 @@ import sys
 import time
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.stores import begun
 
 PORT = int(os.environ.get("FIRST_PORT", 23000))
@@ -45,6 +45,7 @@ with sk.Mesh(1, store="s"):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with subprocess.Popen([sys.executable, "-B", "-c", code], **pipes) as first:
             first.stdout.readline()
+            sk.load("x")  # so that this mesh has seen what it will replace
             os.makedirs("s/.skerry/writers/0123456789abcdef")  # as a killed writer leaves
             first.stdin.write(b"\n")
             first.stdout.readline()
@@ -72,16 +73,15 @@ def held_save_whose_clock_is_ahead_replaces_a_later_one():
     """P45. A is held up before it first reaches the store. B then begins, and returns.
 
     Trigger: A's clock is an hour ahead. It wakes, and replaces B in silence.
-    Cause: `_to_outrank` in protocol/records.py looks at the disks' times only if it is outranked.
+    Cause: saves were ordered by clocks.
     """
     hold_a_save_whose_clock_is_ahead()
 
 
-@known_bug
 @case("lost")
 def held_save_whose_clock_is_ahead_replaces_another_machines():
     """The same from two machines that share a folder, and so no steady clock."""
-    hold_a_save_whose_clock_is_ahead("arrivals.boot_id = lambda: 'another machine'")
+    hold_a_save_whose_clock_is_ahead("keys.boot_id = lambda: 'another machine'")
 
 
 def hold_a_save_whose_clock_is_ahead(first_line=""):
@@ -89,7 +89,7 @@ def hold_a_save_whose_clock_is_ahead(first_line=""):
 time.time_ns = lambda now=time.time_ns: now() + {TRIGGER * 3600 * 10**9}
 import skerry as sk
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks import arrivals
+from skerry.io.store.disks import keys
 {first_line}
 Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
 with sk.Mesh(1, store="s"):

@@ -37,7 +37,6 @@ from tests.support.scenes.stores import (
 from tests.support.stores import begun
 
 
-@known_bug
 @case("promise")
 def store_is_taken_again_after_its_backup_was_checked_at_the_same_path():
     """A container is given the store as /view. Once it is given the backup there, to check it.
@@ -107,10 +106,9 @@ def old_drive_is_refused_after_sixteen_machines_have_used_the_new():
     check_a_move_that_is_used_on([f"n{k + 1}" for k in range(17 if TRIGGER else 3)])
 
 
-@known_bug
 @case("wrong")
 def old_drive_is_refused_though_later_jobs_ran_elsewhere():
-    """No machine has seen both drives, which `_was_left` in io/store/mounts.py needs."""
+    """No machine has seen both drives, so only the versions that were noted can tell."""
     check_a_move_that_is_used_on(["n2" if TRIGGER else "n1"])
 
 
@@ -389,24 +387,47 @@ def server_whose_first_drive_was_replaced_as_it_ran_remembers_the_others():
 
 
 @case("promise")
-def machines_that_share_a_home_keep_their_own_copies_and_follow_a_move_back():
-    """Neither is a drive that the store has left, whatever another machine has seen."""
+def machines_that_share_a_home_read_their_own_copies_and_follow_a_move_back():
+    """A copy is refused only once it is out of date, and then until `init` says to use it."""
 
-    def use(host, drive):
+    def use(host, drive, work):
         socket.sethostname(host)
         with drive_at("data", drive), sk.Mesh(1, store=begun("data/saves")):
-            sk.save(sk.ones(9), "x")
+            return work()
 
     at_home()
     if ctypes.CDLL(None).unshare(0x04000000):
         raise Skipped("it needs a host name of its own")
-    use("n1", "old")
+    assert use("n1", "old", lambda: saves(noise(9), "x"))
     copy("old", "new")
     for host, drive in [("n2", "new"), ("n1", "old"), ("n3", "old"), ("n1", "new"), ("n3", "new")]:
-        use(host, drive)
+        assert use(host, drive, lambda: gives("x", noise(9)))
+    assert use("n2", "new", lambda: saves(noise(9), "y"))
+    assert not use("n3", "old", lambda: saves(noise(9), "z"))
+    with drive_at("data", "old"):
+        with contextlib.suppress(sk.StoreError):
+            sk.init_store("data/saves")  # A job may do this at every run.
+    assert not use("n3", "old", lambda: gives("x", noise(9)))
     with drive_at("data", "old"):
         assert not store("init", "data/saves")[0]
-    use("n3", "old")
+    assert use("n3", "old", lambda: saves(noise(9), "z"))
+
+
+@case("wrong")
+def open_mesh_on_the_old_drive_is_refused_once_the_new_one_has_been_saved_to():
+    """Another machine sees the new drive at that path, and has only loaded a colleague's save."""
+    code = """import os, sys, skerry as sk
+os.system("mount --bind new data")
+os.environ["HOME"] = os.path.abspath(sys.argv[1])
+with sk.Mesh(1, store="data/saves"):
+    sk.load("x") if sys.argv[1] == "home" else sk.save(sk.ones(9), "x")"""
+    at_home()
+    with drive_at("data", "old"), sk.Mesh(1, store=begun("data/saves")):
+        assert saves(noise(9), "x")
+        copy("old", "new")
+        for home in "colleague", "home":
+            as_root("unshare", "-m", sys.executable, "-c", code, home)
+        assert "old copy" in str(loaded("x"))
 
 
 @case("lost")

@@ -86,6 +86,7 @@ def one_silent_disk_lets_a_save_replace_a_later_one_that_has_returned():
 
         with sk.Mesh(1, store=lab.url):
             wait_for("ready")
+            sk.load("state")  # so that this mesh has seen what it will replace
             if TRIGGER:
                 lab.servers[2].send_signal(signal.SIGSTOP)
             sk.save(sk.zeros(9), "other")

@@ -866,8 +866,8 @@ def a_place_in_line_does_not_hide_that_a_record_is_damaged():
         servers.start("ab")
         save("x", field(0), url := servers.url("ab"))
         damage_record("a")
-        with contextlib.closing(Standalone(url)) as store:
-            assert store.take_place("x")  # as a save does before it waits
+        with contextlib.closing(Standalone(url)) as store, store.catalog() as catalog:
+            assert catalog.take_place("x")  # as a resumed job does
         servers.stop("b")
         assert "nothing is saved" not in command("verify", url).stderr
 

@@ -25,7 +25,7 @@ from tests.io.store.support import (
     version_folders,
 )
 from tests.support.lab import run_in_lab
-from tests.support.stores import begun
+from tests.support.stores import begun, checking_what_is_kept, kept_by
 
 
 @pytest.fixture(scope="module")
@@ -53,6 +53,7 @@ def workers():
         def using(root):
             with contextlib.closing(StandIns(str(root), 0)) as mesh._store, mesh.as_default():
                 mesh._store.disk_of = lambda machine: None
+                mesh._store._note_saves()  # as a mesh does when it opens
                 yield
 
         yield using
@@ -221,13 +222,14 @@ def test_a_founding_that_was_cut_short_says_how_to_begin_again(workers, tmp_path
     with contextlib.closing(StandIns(str(tmp_path), 3)) as store, monkeypatch.context() as patch:
         patch.setattr(Fleet, "ask", ask)
         with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
-            catalog.ready()
+            catalog.begin()
     for disk in "machine-1", "machine-2":
         harm(tmp_path / disk, None, "empty")
     with workers(tmp_path):
         with pytest.raises(sk.StoreError, match="delete records/roster"):
-            sk.save(sk.ones(3), "x")
+            sk.init_store(tmp_path)
         (tmp_path / "machine-0/records/roster").unlink()
+        sk.init_store(tmp_path)
         sk.save(sk.ones(3), "x")
         assert sk.load("x").sum() == 3
 
@@ -274,11 +276,21 @@ def empty_a_full_store():
 
 
 def test_two_drivers_saving_one_name_never_mix(tmp_path):
+    def has_saved(mesh, x, number):
+        try:
+            with checking_what_is_kept(mesh, lambda kept: (kept["b"].to_numpy() == -number).all()):
+                sk.save({"a": x, "b": -x}, "x")
+        except sk.StoreError as error:
+            assert kept_by(error), error
+            return False
+        return True
+
     def work(mesh, first):
         try:
             for number in range(first, first + 8):
                 x = sk.full((301, 703), number, device=mesh)
-                sk.save({"a": x, "b": -x}, "x")
+                while not has_saved(mesh, x, number):
+                    pass
                 got = {key: y.to_numpy() for key, y in sk.load("x", device=mesh).items()}
                 (value,) = {*got["a"].flat, *(-got["b"]).flat}
                 assert value == number or value // 100 != first // 100

@@ -7,7 +7,6 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 import pytest
 
@@ -18,7 +17,7 @@ from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
-from tests.support.stores import begun
+from tests.support.stores import begun, kept_by
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -171,7 +170,8 @@ def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
                 sk.save(sk.full(3, 2.0, device=later), "result")
             finally:
                 hold.unlink()
-            earlier.result()
+            refusal = earlier.exception()
+        assert sk.load(kept_by(refusal), device=later).shape == (1000, 1000)
         assert sk.load("result", device=later).shape == (3,)
 
 
@@ -180,7 +180,8 @@ def test_taking_a_place_does_not_blank_a_damaged_record(tmp_path):
         save(store, 1)
         (record,) = (x for x in (tmp_path / ".skerry/records").iterdir() if x.name != "roster")
         record.write_bytes(damaged := record.read_bytes()[:-1])
-        assert not store.take_place("x")
+        with pytest.raises(sk.StoreError, match="damaged"), store.catalog() as catalog:
+            catalog.take_place("x")
         assert record.read_bytes() == damaged
         with pytest.raises(sk.StoreError, match="its record is damaged"):
             load(store)
@@ -239,17 +240,18 @@ def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tm
 def test_a_removal_leaves_waiting_saves_in_their_order(tmp_path, disks, arrivals, events):
     save(store := store_at(tmp_path, disks), 0)
     places = {}
+    store._note_saves()
     for event in events.split():
         if event == "remove":
             store.remove("x")
         elif event == "save":
-            save(store, 3)
+            save(store, 3, call=store.call("x"))
         else:
-            places[int(event)] = store.take_place("x")
+            places[int(event)] = store.call("x")
     for number in arrivals:
         is_outranked = "save" in events and number == arrivals[0] == 1
         with pytest.raises(sk.StoreError) if is_outranked else contextlib.nullcontext():
-            save(store, number, place=partial(places.get, number))
+            save(store, number, call=places[number])
     assert load(store) == 2
 
 

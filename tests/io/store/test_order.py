@@ -1,111 +1,120 @@
-"""A save that is slow to reach the store keeps its place, and never hides behind a clock."""
+"""A save replaces only what its mesh has seen, whatever the clocks say."""
 
 import contextlib
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import skerry as sk
 from skerry.io.store import repair
-from skerry.io.store.protocol.order import Start, Unordered
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.places import open_store
+from skerry.io.store.protocol.order import Seen
 from skerry.io.store.protocol.terms import stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY
+from skerry.tools.cli import main
+from tests.io.store.support import eventually
 from tests.io.store.test_crashes import load, save, store_at
+from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.stores import begun, kept_by
 
-SECOND = 10**9
-
-
-@pytest.mark.parametrize(
-    ("rivals_clock", "is_committed", "ages", "stays"),
-    [
-        (3, True, [5, 5], True),
-        (3600, True, [5, 5], True),
-        (3, True, [60, 60], False),
-        (3, True, [5, 5, 60], False),
-        (3, False, [60], False),
-        (3, True, [5], None),
-        (3, True, [], None),
-        (3, False, [], True),
-        (3600, True, [], False),
-        (0.5, False, [], True),
-        (3600, False, [], False),
-        (0.5, True, [], None),
-    ],
-)
-def test_a_save_that_began_eight_seconds_ago(rivals_clock, is_committed, ages, stays):
-    rival = stamp(counter := int(rivals_clock * SECOND), "1")
-    entry = BLANK_ENTRY | {"reserved": rival}
-    if is_committed:
-        entry |= {"stamp": rival, "record": {"version": rival}}
-    entries = [entry, *(entry | {"heard": [(counter, age)]} for age in ages)]
-    with pytest.raises(Unordered) if stays is None else contextlib.nullcontext():
-        assert Start(stamp(0, "1"), lambda: 8).stays_below(entries, 2, asked=8) == stays
+pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
+any_disks = pytest.mark.parametrize("disks", ["A", "AB", "ABC"])
 
 
-@pytest.mark.parametrize("disks", ["A", "ABC"])
-def test_a_late_save_stays_below_one_that_began_just_after_it(tmp_path, disks):
-    save(store := store_at(tmp_path, disks), 0)
-    start = Start.now()
-    save(store_at(tmp_path, disks), 2)
-    save(store, 1, place=lambda: start)
-    assert load(store) == 2
+def opened(root, disks):
+    """The store of a mesh that opens now."""
+    store = store_at(root, disks)
+    assert store._note_saves()
+    return store
 
 
-def an_hour_ahead():
-    return Start.now()._replace(stamp=stamp(time.time_ns() + 3600 * SECOND, "0" * 8))
+def call(store, hours_ahead=0):
+    with pytest.MonkeyPatch.context() as patches:
+        patches.setattr(time, "time_ns", lambda now=time.time_ns: now() + hours_ahead * 36 * 10**11)
+        return store.call("x")
 
 
-@pytest.mark.parametrize("disks", ["A", "ABC"])
-@pytest.mark.parametrize("takes_a_place", [False, True])
-def test_a_late_save_whose_clock_is_ahead_spares_a_later_one(tmp_path, disks, takes_a_place):
-    save(store := store_at(tmp_path, disks), 0)
-    start, other = an_hour_ahead(), store_at(tmp_path, disks)
-    place = other.take_place("x") if takes_a_place else ""
-    save(other, 2, place=lambda: place)
-    for _ in range(2):
-        with pytest.raises(sk.StoreError, match="must not replace"):
-            save(store, 1, place=lambda: start)
-    assert load(store) == 2
-    for number, saver in enumerate([other, store, other], 3):
-        save(saver, number)
-        assert load(store) == number
+def is_refused(store, number, held=None, **options):
+    try:
+        save(store, number, call=held or store.call("x"), **options)
+    except sk.StoreError as refusal:
+        assert load(store, kept_by(refusal)) == number
+        return True
+    return False
 
 
-def test_a_late_save_spares_a_later_one_that_had_another_waiting_behind_it(tmp_path):
-    save(store := store_at(tmp_path, "A"), 0)
-    start, other = an_hour_ahead(), store_at(tmp_path, "A")
-    place, _ = other.take_place("x"), other.take_place("x")
-    save(other, 2, place=lambda: place)
-    with pytest.raises(sk.StoreError, match="must not replace"):
-        save(store, 1, place=lambda: start)
-    assert load(store) == 2
+def die():
+    raise KeyboardInterrupt
 
 
-@pytest.mark.parametrize("disks", ["A", "ABC"])
-@pytest.mark.parametrize(("lead", "begin"), [(0, Start.now), (600, an_hour_ahead)])
-def test_a_late_save_passes_an_earlier_one_that_was_held_up_too(tmp_path, disks, lead, begin):
-    now, second = Start.now(), begin()
-    first = now._replace(waited=lambda: now.waited() + lead)
-    save(store_at(tmp_path, disks), 1, place=lambda: first)
-    save(store := store_at(tmp_path, disks), 2, place=lambda: second)
-    assert load(store) == 2
+@any_disks
+@pytest.mark.parametrize("hours", [-1, 0, 1])
+def test_a_held_save_spares_a_later_one(tmp_path, disks, hours):
+    save(store_at(tmp_path, disks), 0)
+    first, second = opened(tmp_path, disks), opened(tmp_path, disks)
+    held = call(first, hours)
+    assert not is_refused(second, 2)
+    assert is_refused(first, 1, held) and is_refused(first, 1, held) and load(first) == 2
+    assert not is_refused(second, 3)  # The refusal has left nothing in its way.
+    assert is_refused(first, 4) and not is_refused(first, 4) and load(second) == 4
 
 
-def test_a_save_passes_a_returned_one_whose_clock_was_a_little_ahead(tmp_path):
-    ahead = Start.now()._replace(stamp=stamp((now := time.time_ns()) + 1000, "0" * 8))
-    save(store := store_at(tmp_path, "A"), 1, place=lambda: ahead)
-    start = Start.now()._replace(stamp=stamp(now, "0" * 8))
-    save(store, 2, place=lambda: start)
-    assert load(store) == 2
+@any_disks
+@pytest.mark.parametrize("hours", [-1, 1])
+def test_a_held_save_spares_one_that_is_being_written(tmp_path, disks, hours):
+    def meanwhile():
+        assert is_refused(first, 1, held)
+
+    save(store_at(tmp_path, disks), 0)
+    held = call(first := opened(tmp_path, disks), hours)
+    assert not is_refused(opened(tmp_path, disks), 2, between=meanwhile)
+    assert load(first) == 2
 
 
-def test_a_late_save_raises_if_no_disk_can_say_when_the_other_began(tmp_path, monkeypatch):
-    start = Start(stamp(time.time_ns() - 5 * SECOND, "0" * 8), lambda: 3600)
-    save(store := store_at(tmp_path, "A"), 2)
-    monkeypatch.setattr("skerry.io.store.disks.arrivals._clock", lambda: "another machine's")
-    with pytest.raises(sk.StoreError, match="must not replace"):
-        save(store, 1, place=lambda: start)
-    assert load(store) == 2
+@any_disks
+@pytest.mark.parametrize("hours", [-1, 1])
+@pytest.mark.parametrize("has_died", [False, True])
+def test_a_rerun_needs_nothing_new(tmp_path, disks, hours, has_died):
+    save(store_at(tmp_path, disks), 0)
+    with contextlib.suppress(KeyboardInterrupt):
+        first = opened(tmp_path, disks)
+        save(first, 1, die if has_died else bool, call=call(first, hours))
+    assert not is_refused(second := opened(tmp_path, disks), 2) and load(second) == 2
+
+
+@any_disks
+def test_a_meshs_own_saves_never_refuse_each_other_and_the_later_call_wins(tmp_path, disks):
+    save(store_at(tmp_path, disks), 0)
+    with pytest.raises(KeyboardInterrupt):
+        is_refused(store := opened(tmp_path, disks), 9, between=die)
+    for arrivals in (1, 2), (2, 1):
+        calls = {1: call(store, 1), 2: call(store, -1)}
+        assert not any(is_refused(store, k, calls[k]) for k in arrivals) and load(store) == 2
+
+
+@any_disks
+def test_a_name_that_has_been_removed_may_be_saved(tmp_path, disks):
+    save(other := store_at(tmp_path, disks), 0)
+    store = opened(tmp_path, disks)
+    held = store.call("x")
+    other.remove("x")
+    assert not is_refused(store, 1, held)
+    save(other, 2)
+    other.remove("x")
+    assert not is_refused(store, 3) and load(store) == 3
+
+
+@any_disks
+def test_a_save_that_waited_while_another_was_made_and_removed_is_refused(tmp_path, disks):
+    save(other := store_at(tmp_path, disks), 0)
+    held = (store := opened(tmp_path, disks)).call("x")
+    save(other, 2)
+    other.remove("x")
+    assert is_refused(store, 1, held) and load(store) is None
+    assert not is_refused(store, 1)
 
 
 @pytest.mark.parametrize("wakings", [(1, 2), (2, 1)])
@@ -113,13 +122,88 @@ def test_two_saves_that_were_given_up_keep_their_order(tmp_path, wakings):
     def give_up():
         with store.catalog() as catalog:
             repair.tidy(catalog, abandoned_after=-1.0)
-        raise KeyboardInterrupt
+        die()
 
-    save(store := store_at(tmp_path, "AB"), 0)
-    stamps = {1: [], 2: []}
-    for number in stamps:
+    save(store_at(tmp_path, "AB"), 0)
+    saves = {}
+    for number in 1, 2:
+        store = opened(tmp_path, "AB")
+        saves[number] = store, (options := {"call": store.call("x"), "stamps": []})
         with pytest.raises(KeyboardInterrupt):
-            save(store, number, give_up, stamps=stamps[number])
+            save(store, number, give_up, **options)
     for number in wakings:
-        save(store, number, stamps=stamps[number])
+        store, options = saves[number]
+        with contextlib.suppress(sk.StoreError) if number == 1 else contextlib.nullcontext():
+            save(store, number, **options)
     assert load(store) == 2
+
+
+def test_a_reservation_on_one_disk_vouches_for_no_lower_stamp():
+    seen = Seen().including([BLANK_ENTRY | {"reserved": stamp(9, "1")}])
+    assert not seen.lacks(BLANK_ENTRY | {"reserved": stamp(9, "1")})
+    assert seen.lacks(BLANK_ENTRY | {"reserved": stamp(5, "2")})
+
+
+@pytest.mark.parametrize("kind", ["folder", "stand-ins", "bucket", "servers"])
+def test_two_meshes_that_share_a_name(request, tmp_path, monkeypatch, kind):
+    def value(name="x"):
+        return int(sk.load(name, device=first)[0])
+
+    where, machines = tmp_path / "lab", 1 + (kind == "stand-ins")
+    if kind == "bucket":
+        for name, setting in request.getfixturevalue("s3").items():
+            monkeypatch.setenv(name, setting)
+        where = "s3://ocean/shared-name"
+    elif kind == "servers":
+        (served := request.getfixturevalue("servers")).start(0, 1, 2)
+        served.become("ann")
+        where = served.url
+    options = {"machines": machines, "store": begun(where)}
+    with sk.Mesh(2, **options) as first:
+        with sk.Mesh(2, **options):
+            sk.save(sk.full(3, 2), "x")
+        with pytest.raises(sk.StoreError, match="has not seen that version") as refusal:
+            sk.save(sk.full(3, 1), "x")
+        assert value(kept_by(refusal.value)) == 1
+        with sk.Mesh(2, **options):
+            assert int(sk.load("x")[0]) == 2
+            sk.save(sk.full(3, 3), "x")
+        assert value() == 3
+        sk.save(sk.full(3, 4), "x")
+        assert value() == 4
+
+
+def test_of_many_saves_at_once_one_returns_and_none_is_lost(tmp_path):
+    def attempt(number):
+        together.wait()
+        return is_refused(stores[number], number)
+
+    save(store_at(tmp_path, "A"), 9)
+    stores, together = [opened(tmp_path, "A") for _ in range(6)], threading.Barrier(6)
+    with ThreadPoolExecutor(6) as pool:
+        refusals = list(pool.map(attempt, range(6)))
+    assert refusals.count(False) == 1 and load(stores[0]) == refusals.index(False)
+
+
+def test_a_mesh_that_opens_in_an_outage_looks_again(tmp_path, monkeypatch):
+    def fail(*_, **__):
+        raise OSError("it is down")
+
+    save(open_store(begun(tmp_path)), 0)
+    with contextlib.closing(open_store(tmp_path)) as store:
+        with monkeypatch.context() as patches:
+            patches.setattr(Disk, "call", fail)
+            store.watch()
+            held = store.call("x")
+        eventually(lambda: store.call("x").seen.version)
+        assert is_refused(store, 1, held) and not is_refused(store, 2) and load(store) == 2
+
+
+def test_a_refused_save_is_listed_and_can_be_removed(tmp_path, capsys):
+    with sk.Mesh(1, store=begun(tmp_path)):
+        save(open_store(tmp_path), 1)
+        with pytest.raises(sk.StoreError) as refusal:
+            sk.save({}, "x")
+    assert not main(["store", "ls", str(tmp_path)])
+    assert (kept := kept_by(refusal.value)) in capsys.readouterr().out
+    assert not main(["store", "rm", str(tmp_path), kept]) and load(open_store(tmp_path)) == 1

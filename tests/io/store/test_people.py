@@ -176,7 +176,11 @@ def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
             sk.save(x := sk.ones(9), "theirs")
             print()
             while not select.select([0], [], [], 0)[0]:
-                sk.save(x, "theirs")
+                try:
+                    sk.save(x, "theirs")
+                except sk.StoreError as error:
+                    assert "has not seen that version" in str(error)
+            sk.load("theirs")
             sk.save(x + 1, "theirs")
         """
     writers = tmp_path / ".skerry" / "writers"
@@ -193,7 +197,11 @@ def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
                 other.send_signal(signal.SIGCONT)
             try:
                 sk.save(sk.arange(5), "ours")
-                sk.save(sk.arange(3), "theirs")
+                try:
+                    sk.save(sk.arange(3), "theirs")
+                except sk.StoreError as error:  # It has saved since this mesh opened.
+                    assert "has not seen that version" in str(error)
+                    sk.save(sk.arange(3), "theirs")
             finally:
                 other.send_signal(signal.SIGCONT)
             assert other.communicate("\n")[0] == "" and other.returncode == 0
