@@ -14,7 +14,7 @@ Only `sk.init_store` and `skerry store init` begin one. That holds for stand-in 
 | May a script's `init_store` overrule the notes of mounts? | As the command does; or not | Not. People will put it at the top of their jobs, and would then be less safe than before |
 | Does a mesh raise as it opens? | Raise; or warn | Warn, as before. It may never save, and `init` can be run while it works |
 
-An unused store is replaced by renaming `.skerry`, so that only one of several meshes does it. To take the store's lock was the first idea, but that makes the folder again just after another mesh has removed it. A half-restored backup also has only a roster, so the roster's count of records is checked first.
+An unused store is replaced by renaming `.skerry`, so that only one of several meshes does it. To take the store's lock was the first idea, but that makes the folder again just after another mesh has removed it. At first only the mesh that won went on to begin the disks, and another then failed in 5 runs of 20. Now each that has seen the unused store does. A half-restored backup also has only a roster, so the roster's count of records is checked first.
 
 ## What it costs
 

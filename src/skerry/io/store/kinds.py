@@ -103,18 +103,15 @@ def is_unused(root: str) -> bool:
     return _is_unused(f"{root}/{INSIDE}")
 
 
-def remove_unused(root: str) -> bool:
-    """Remove a plain store if it is unused. Of several who try at once, one is told True."""
+def remove_unused(root: str) -> None:
+    """Remove a plain store if it is unused. Several may try at once."""
     inside = f"{root}/{INSIDE}"
-    try:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
         os.rename(f"{inside}/", aside := f"{inside}-{secrets.token_hex(4)}")
-    except (FileNotFoundError, NotADirectoryError):
-        return False
-    if not _is_unused(aside):  # A save has come in between.
-        os.rename(aside, inside)
-        return False
-    shutil.rmtree(aside, ignore_errors=True)
-    return True
+        if _is_unused(aside):
+            shutil.rmtree(aside, ignore_errors=True)
+        else:  # A save has come in between.
+            os.rename(aside, inside)
 
 
 def _is_unused(disk: str) -> bool:
