@@ -25,6 +25,7 @@ from tests.io.store.support import (
     version_folders,
 )
 from tests.support.lab import run_in_lab
+from tests.support.stores import begun, checking_what_is_kept, kept_by
 
 
 @pytest.fixture(scope="module")
@@ -33,7 +34,7 @@ def histories(tmp_path_factory):
     found = {}
     for machines in (2, 3):
         old, new = (tmp_path_factory.mktemp(age) / "store" for age in ("old", "new"))
-        with sk.Mesh(3, machines=machines, store=new, shard_above=0):
+        with sk.Mesh(3, machines=machines, store=begun(new), shard_above=0):
             sk.save(sk.asarray(field(0)), "x")
             sk.save(sk.ones(3), "gone")
             shutil.copytree(new, old)
@@ -52,6 +53,7 @@ def workers():
         def using(root):
             with contextlib.closing(StandIns(str(root), 0)) as mesh._store, mesh.as_default():
                 mesh._store.disk_of = lambda machine: None
+                mesh._store._note_saves()  # as a mesh does when it opens
                 yield
 
         yield using
@@ -127,7 +129,7 @@ def test_beyond_one_failure_it_refuses(histories, workers, tmp_path, machines, h
 def test_lost_copies_are_made_again_without_asking(histories, tmp_path, machines):
     root = shutil.copytree(histories[3][1], tmp_path / "store")
     shutil.rmtree(root / "machine-2")
-    with sk.Mesh(machines, machines=machines, store=root):
+    with sk.Mesh(machines, machines=machines, store=begun(root)):
         eventually(lambda: is_whole(root))
     shutil.rmtree(root / "machine-0")
     with sk.Mesh(1, store=root):
@@ -220,13 +222,14 @@ def test_a_founding_that_was_cut_short_says_how_to_begin_again(workers, tmp_path
     with contextlib.closing(StandIns(str(tmp_path), 3)) as store, monkeypatch.context() as patch:
         patch.setattr(Fleet, "ask", ask)
         with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
-            catalog.ready()
+            catalog.begin()
     for disk in "machine-1", "machine-2":
         harm(tmp_path / disk, None, "empty")
     with workers(tmp_path):
         with pytest.raises(sk.StoreError, match="delete records/roster"):
-            sk.save(sk.ones(3), "x")
+            sk.init_store(tmp_path)
         (tmp_path / "machine-0/records/roster").unlink()
+        sk.init_store(tmp_path)
         sk.save(sk.ones(3), "x")
         assert sk.load("x").sum() == 3
 
@@ -237,7 +240,7 @@ def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histo
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
 
     root = shutil.copytree(histories[3][1], tmp_path / "store")
-    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(root), shard_above=0) as mesh:
         for seed, most in enumerate((100_000, 0)):  # room for records alone, and then for nothing
             limit(1, most)
             sk.save(sk.asarray(field(seed)), "x")
@@ -262,7 +265,7 @@ def empty_a_full_store():
 
     os.mkdir("disk")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", "disk"], check=True)
-    with sk.Mesh(2, store=f"file://{os.getcwd()}/disk/store"):
+    with sk.Mesh(2, store=begun(f"file://{os.getcwd()}/disk/store")):
         for seed, name in enumerate("abc"):
             sk.save(sk.asarray(field(seed)), name)
         for name in "ab":
@@ -273,11 +276,21 @@ def empty_a_full_store():
 
 
 def test_two_drivers_saving_one_name_never_mix(tmp_path):
+    def has_saved(mesh, x, number):
+        try:
+            with checking_what_is_kept(mesh, lambda kept: (kept["b"].to_numpy() == -number).all()):
+                sk.save({"a": x, "b": -x}, "x")
+        except sk.StoreError as error:
+            assert kept_by(error), error
+            return False
+        return True
+
     def work(mesh, first):
         try:
             for number in range(first, first + 8):
                 x = sk.full((301, 703), number, device=mesh)
-                sk.save({"a": x, "b": -x}, "x")
+                while not has_saved(mesh, x, number):
+                    pass
                 got = {key: y.to_numpy() for key, y in sk.load("x", device=mesh).items()}
                 (value,) = {*got["a"].flat, *(-got["b"]).flat}
                 assert value == number or value // 100 != first // 100
@@ -287,7 +300,7 @@ def test_two_drivers_saving_one_name_never_mix(tmp_path):
     errors = []
     with contextlib.ExitStack() as stack:
         meshes = [
-            stack.enter_context(sk.Mesh(shape, machines=3, store=tmp_path, shard_above=0))
+            stack.enter_context(sk.Mesh(shape, machines=3, store=begun(tmp_path), shard_above=0))
             for shape in (3, (2, 2))
         ]
         threads = [threading.Thread(target=work, args=job) for job in zip(meshes, (100, 200))]
@@ -309,7 +322,7 @@ def test_a_disk_that_fails_during_a_save_only_costs_time(histories, tmp_path, mo
         getattr(Draft, stage)(*arguments)
 
     root = shutil.copytree(histories[3][1], tmp_path / "store")
-    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(root), shard_above=0) as mesh:
         monkeypatch.setattr(Draft, stage, once)
         sk.save(sk.asarray(field(2)), "x")
         assert same_bits(sk.load("x"), field(2)) and is_whole(root)
@@ -331,7 +344,7 @@ def fall_silent_after(monkeypatch, last):
 def test_an_only_disk_that_falls_silent_raises_no_error_of_the_protocols(
     tmp_path, monkeypatch, capsys
 ):
-    with sk.Mesh(1, store=f"file://{tmp_path}"):
+    with sk.Mesh(1, store=begun(f"file://{tmp_path}")):
         fall_silent_after(monkeypatch, "accept")
         sk.save(sk.asarray(field(0)), "x")  # it is committed, and only clearing up is left
         assert same_bits(sk.load("x"), field(0))
@@ -350,7 +363,7 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
             sound, chunks.in_parallel = chunks.in_parallel, fail_once
         return np.zeros(1)
 
-    with sk.Mesh(2, store=f"file://{tmp_path}", shard_above=0, deadline=2):
+    with sk.Mesh(2, store=begun(f"file://{tmp_path}"), shard_above=0, deadline=2):
         sk.save(sk.asarray(field(0)), "x")
         sk.local_map(run_out_of_threads, placements=(sk.Replicate(),))
         with pytest.raises(sk.StoreError, match="start new thread"):
@@ -362,7 +375,7 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
 @pytest.mark.parametrize("away", [3, 2])
 def test_what_met_absent_disks_can_be_read_once_they_are_back(tmp_path, away, limit):
     data = field(0, (1200, 1500))
-    with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)) as mesh:
         sk.save(sk.asarray(data), "x")
     with sk.Mesh(2, store=tmp_path, memory_limit=limit) as mesh:
         store = mesh._store

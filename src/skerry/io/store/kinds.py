@@ -1,4 +1,4 @@
-"""Which kind of store a folder is. It gets its kind with its first save, and keeps it.
+"""Which kind of store a folder is. Once anything has been saved there, it keeps its kind.
 
 A plain folder has a folder called `.skerry`, and one of stand-in disks has `machine-<k>` folders.
 Whoever makes the stand-ins' folders first makes a *file* called `.skerry`, and removes it
@@ -8,6 +8,8 @@ afterwards. A name cannot be both a file and a folder, so only one kind can win.
 import contextlib
 import os
 import re
+import secrets
+import shutil
 from collections.abc import Collection
 from enum import Enum
 
@@ -84,7 +86,7 @@ def make_plain(root: str) -> None:
 
 
 def make_stand_ins(root: str, names: Collection[str]) -> None:
-    if check(root, Kind.STAND_INS) and stand_ins(root):
+    if check(root, Kind.STAND_INS) and set(names) <= set(stand_ins(root)):
         return
     Folder(root).make_folder("")
     with contextlib.suppress(FileExistsError):
@@ -94,6 +96,28 @@ def make_stand_ins(root: str, names: Collection[str]) -> None:
         Folder(f"{root}/{name}").make_folder("")
     with contextlib.suppress(OSError):
         os.unlink(f"{root}/{INSIDE}")
+
+
+def is_unused(root: str) -> bool:
+    """Whether the folder is a plain store in which no save has ever been begun."""
+    return _is_unused(f"{root}/{INSIDE}")
+
+
+def remove_unused(root: str) -> None:
+    """Remove a plain store if it is unused. Several may try at once."""
+    inside = f"{root}/{INSIDE}"
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        os.rename(f"{inside}/", aside := f"{inside}-{secrets.token_hex(4)}")
+        if _is_unused(aside):
+            shutil.rmtree(aside, ignore_errors=True)
+        else:  # A save has come in between.
+            os.rename(aside, inside)
+
+
+def _is_unused(disk: str) -> bool:
+    with contextlib.suppress(OSError):
+        return os.listdir(f"{disk}/records") == ["roster"] and not Folder(disk).names("versions")
+    return False
 
 
 def _has_records(disk: str) -> bool:

@@ -39,6 +39,7 @@ from skerry.io.store.versions import (
     read_manifest,
     read_manifests,
 )
+from skerry.system.threads import attended
 
 _log = logging.getLogger("skerry")
 
@@ -54,6 +55,13 @@ class Lookup(Retention):
         entries = self._read("list the store", records.look_up_all).entries.values()
         names = filter(None, ((entry["record"] or {}).get("name") for entry in entries))
         return all(str(name).startswith(f"{CHECKPOINTS}/") for name in names)
+
+    def entries_by_key(self) -> dict[str, list[Document]]:
+        """Every name's entries. A bucket in which no store has been begun has none."""
+        with contextlib.suppress(NoQuorum):
+            if not self.view().roster.epoch:
+                return {}
+        return self._read("list the store", records.entries_by_key)
 
     def find(self, name: str) -> Version:
         def current() -> Version:
@@ -254,6 +262,22 @@ class Lookup(Retention):
                 self.unreadable[key] = getattr(error, "why", "its record makes no sense")
         return sorted(versions, key=lambda version: (version.name, version.folder))
 
+    def _refuse_old_copy(self, doing: str, key: str) -> None:
+        if self.is_dry_run or not (notes := self.store.notes):
+            return
+        versions = attended(lambda: set(notes.from_other_drives(key)), self.fleet.check)
+        for noted, stamp in versions:
+            try:
+                latest = self._read(doing, partial(records.look_up, key=noted))
+            except StoreError:  # One damaged record must not stop other names.
+                continue
+            if latest.record["version"] < stamp:
+                raise StoreError(
+                    f"cannot {doing}: {self.store.where} lacks a save that you have used there on "
+                    f"another drive, so it is an old copy. Mount the right drive. If you have gone "
+                    f"back on purpose, {self.store.how_to_begin()}"
+                )
+
     def _has_met_damage(self) -> bool:
         return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
 
@@ -311,6 +335,7 @@ class Lookup(Retention):
         name = self.person.parse(text)
         committed = self.store.committed.get(name.key, "")  # first, as another thread may be saving
         record = self._record(doing, name)
+        self._refuse_old_copy(doing, name.key)
         is_behind = record["version"] < committed
         if name == (text, self.person.name):
             name, record = self._own_or_common(doing, name, record)

@@ -1,29 +1,30 @@
-"""Which mount each folder store was on, when this person last used it.
+"""Which mount each folder store was on when this person last used it, and what it had then.
 
-An empty mount point looks like any other folder, so a first save could begin a store there that the
-mount then hides. Only a note on another file system can tell. Each is a small file at home.
+Where a mount is missing, an old copy of the store or another store may be in its place. Only a note
+on another file system can tell. Each is a small file at home.
 """
 
 import contextlib
 import errno
 import hashlib
+import itertools
 import json
 import os
 import random
+import shutil
 import socket
-from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.system.linux import birth_of, has_lasting_inodes, mount_of
-from skerry.system.watchdog import comes_true
 
-_FOUNDING = 2.0  # seconds for another save to fill the folder that it has just made
+LATEST = "latest"  # the note of the last change to any name
 _TABLE = Path("/etc/fstab")
 _CLEARED = 2  # old notes are looked at for each new one
-_MOST_SIGHTINGS = 16  # in one note, and as many more of machines that have seen a change
 
 
 class Sighting(NamedTuple):
@@ -83,26 +84,11 @@ def guard(folder: str) -> Callable[[], None]:
     return check
 
 
-def _has_gone_back(root: str, noted: list[Any], is_a_disk: bool) -> bool:
-    """Whether another drive has come to light at the same point, or one that the store had left
-    is there again. A disk may be put back, since the others bring it up to date."""
-    if not (seen := [Sighting(*x) for x in noted]):
-        return False
+def _is_uncovered(root: str, noted: list[Any]) -> bool:
+    """Whether another drive has come to light at the same point, since this machine last looked."""
     now = Sighting.of(root)
-    latest = {x.host: x for x in seen}.get(now.host, now)
-    is_uncovered = now.is_apart_from(latest) and now.depth < latest.depth
-    return is_uncovered or (not is_a_disk and _was_left(now, seen))
-
-
-def _was_left(now: Sighting, seen: list[Sighting]) -> bool:
-    """Only a machine that has been here can tell, as two may know one folder by unlike marks."""
-    witnesses, latest = set[str](), now
-    for sighting in seen:
-        if sighting.host in witnesses:
-            latest = sighting
-        elif (sighting.folder, sighting.drive) == (now.folder, now.drive):
-            witnesses.add(sighting.host)
-    return now.is_apart_from(latest)
+    latest = {x[0]: Sighting(*x) for x in noted}.get(now.host, now)
+    return now.is_apart_from(latest) and now.depth < latest.depth
 
 
 def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
@@ -122,7 +108,7 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
         is_a_copy = known == identity and inode and inode != [os.stat(root).st_ino]
         is_beneath = is_a_copy and Path(now[0]) in Path(before[0]).parents
         is_in_place = (known, before[:1]) == (identity, now[:1])
-        if is_beneath or (is_in_place and _has_gone_back(root, noted[3:], bool(host))):
+        if is_beneath or (is_in_place and _is_uncovered(root, noted[3:])):
             raise StoreError(
                 f"{path} was last used on a mount at {before[0]}, which is missing. What is there "
                 f"now is a copy, and may be out of date. Mount it. If you have moved it on "
@@ -135,53 +121,6 @@ def check(root: str, identity: str, how_to_begin: str, host: str = "") -> None:
                 f"{', of type '.join(now)}, which has {'another' if identity else 'none'}. A "
                 f"mount is missing, or hides your saves. If this is the right place, {how_to_begin}"
             )
-
-
-def check_new(root: str, how_to_begin: str, was_bare: str = "", wait: float = _FOUNDING) -> None:
-    """Raise if a store that nobody has asked for could be begun under a mount point.
-
-    `was_bare` is what `bare_folder` gave earlier, as the job may have put other files there since.
-    """
-    if not os.path.exists(parent := os.path.dirname(root)):
-        raise StoreError(
-            f"there is no store at {root}, and no folder {parent} to begin one in. If that should "
-            f"be mounted, mount it. Otherwise make it, or {how_to_begin}"
-        )
-    check_mounted(root, how_to_begin)
-    if not comes_true(lambda: not bare_folder(root), wait):
-        raise StoreError(
-            f"there is no store at {root}, only an empty folder, as where a drive is not mounted. "
-            f"If one should be, mount it. Otherwise {how_to_begin}"
-        )
-    if was_bare and os.path.exists(was_bare) and _could_be_mounted_on(was_bare):
-        raise StoreError(
-            f"there is no store at {root}, and {was_bare} was empty when the mesh opened, as where "
-            f"a drive is not mounted. If one should be, mount it. Otherwise {how_to_begin}"
-        )
-
-
-def bare_folder(root: str) -> str:
-    """It, or else its parent, if that is an empty folder with nothing mounted on it. If not, "".
-
-    The current folder and a store in it are trusted. So are temporary folders: /tmp itself, and
-    one that this account has made for itself alone, as `mkdtemp` does.
-    """
-    for near in root, os.path.dirname(root):
-        with contextlib.suppress(OSError):
-            if os.path.samefile(near, "."):
-                return ""
-    folder = os.path.realpath(root if os.path.exists(root) else os.path.dirname(root))
-    with contextlib.suppress(PermissionError, FileNotFoundError, NotADirectoryError):
-        if _could_be_mounted_on(folder) and not os.listdir(folder):
-            return folder
-    return ""
-
-
-def _could_be_mounted_on(folder: str) -> bool:
-    status = os.stat(folder)
-    if (status.st_uid, status.st_mode & 0o077) == (os.geteuid(), 0) or folder == "/tmp":
-        return False
-    return _mount_point(folder) != folder
 
 
 def check_mounted(root: str, how_to_begin: str) -> None:
@@ -212,6 +151,52 @@ def noted_at(root: str, host: str) -> float:
     return 0.0
 
 
+class VersionNotes:
+    """The version of each name that this person last saved or loaded in a folder, and on which
+    drive. Stamps only rise, so another drive that has a lower one has an old copy of the store.
+    On the same drive, a lower one is a backup that somebody has restored."""
+
+    def __init__(self, root: str, identity: str) -> None:
+        self._identity, self._folders = identity, list(map(_stamps_for, _names_of(root)))
+        self._drive = os.urandom(8).hex()  # unlike any other, if drives cannot be told apart
+        if has_lasting_inodes(root):
+            self._drive = f"{fingerprint(_mount_point(root))} {os.path.realpath(root)}"
+
+    def note(self, key: str, stamp: str, files: Iterable[str]) -> None:
+        """Each of the `files` is the key or `LATEST`."""
+        text = json.dumps([self._identity, self._drive, key, stamp])
+        with self._at_home():
+            for folder, name in itertools.product(self._folders, files):
+                unless_hung(partial(_put, folder / name, text))
+
+    def from_other_drives(self, key: str) -> Iterator[tuple[str, str]]:
+        """The keys and stamps that were noted there for this key, and for the latest save."""
+        for folder, name in itertools.product(self._folders, (key, LATEST)):
+            with self._at_home():
+                identity, drive, *version = json.loads(unless_hung((folder / name).read_text))
+                if identity == self._identity and drive != self._drive:
+                    yield tuple(version)
+            if not self._folders:
+                return
+
+    def forget(self) -> None:
+        for folder in self._folders:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    @contextlib.contextmanager
+    def _at_home(self) -> Iterator[None]:
+        """A home that is read-only is no reason to refuse. One that hangs is not asked again."""
+        try:
+            yield
+        except (OSError, ValueError) as error:
+            self._folders = [] if isinstance(error, TimeoutError) else self._folders
+
+
+def _stamps_for(root: str) -> Path:
+    note = _note_for(root)
+    return note.parent.with_name("stamps") / note.name
+
+
 def _names_of(root: str) -> list[str]:
     """A link may lead to it, as ~/scratch often does, or may itself be on the missing mount."""
     return sorted({root, os.path.realpath(root)})
@@ -220,28 +205,20 @@ def _names_of(root: str) -> list[str]:
 def _write_note(root: str, identity: str, note: Path) -> None:
     """A home that cannot be written to is no reason to refuse a save."""
     with contextlib.suppress(OSError):
-        head, now, seen = [root, identity, *_mount(root)], Sighting.of(root), []
-        with contextlib.suppress(OSError, ValueError):
-            old = json.loads(note.read_text())
-            seen = [Sighting(*x) for x in old[5:] if old[:3] == head[:3]]
-        if [x for x in seen if x.host == now.host][-1:] != [now]:
-            seen.append(now)
-        text = json.dumps([*head, os.stat(root).st_ino, *_trimmed(seen)])
+        text = json.dumps([root, identity, *_mount(root), os.stat(root).st_ino, Sighting.of(root)])
         if note.exists() and note.read_text() == text:
             return
-        note.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _put(note, text)
         others = list(note.parent.iterdir())
-        (draft := note.with_suffix(f".{os.urandom(4).hex()}")).write_text(text)
-        draft.replace(note)
         for other in random.SystemRandom().sample(others, min(len(others), _CLEARED)):
             _clear_if_deleted(other)
 
 
-def _trimmed(seen: list[Sighting]) -> list[Sighting]:
-    """Machines that have seen only one folder must not crowd out those that saw it move."""
-    counts = Counter(x.host for x in seen)
-    earlier = [x for x in seen[:-_MOST_SIGHTINGS] if counts[x.host] > 1]
-    return earlier[-_MOST_SIGHTINGS:] + seen[-_MOST_SIGHTINGS:]
+def _put(note: Path, text: str) -> None:
+    note.parent.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    note.parent.mkdir(mode=0o700, exist_ok=True)
+    (draft := note.with_suffix(f".{os.urandom(4).hex()}")).write_text(text)
+    draft.replace(note)
 
 
 def _clear_if_deleted(note: Path) -> None:
@@ -250,6 +227,7 @@ def _clear_if_deleted(note: Path) -> None:
         # Any other mount is not looked at, as it may be missing, or hung.
         if mount in ("/", "/tmp") and _mount_point(root) == mount and not os.path.exists(root):
             note.unlink()
+            shutil.rmtree(_stamps_for(root))
 
 
 def _note_for(root: str) -> Path:

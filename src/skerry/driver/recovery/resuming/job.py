@@ -140,10 +140,7 @@ class Job:
                 self._read_back(value, saving.stored(version, label, value.layout, None, name))
         else:
             folder = version.folder.encode() if (version := save()) else b""
-        self._reads[key], self._reads[_key_of_name(name)] = folder, b""
-
-    def may_skip_save(self, name: str) -> bool:
-        return _key_of_name(name) in self._earlier.reads
+        self._reads[key] = folder
 
     def _read_back(self, value: Value, source: Source) -> None:
         """A real save leaves its array on the workers if there is room, and its files may go."""
@@ -175,12 +172,10 @@ class Job:
             held = fleet.ask(catalog.view().roster.members, "versions").values()
             begun = (split_version(x) for folders in held for x in folders)
             is_in_doubt = fleet.errors or any(k == key and at > stamp for k, at in begun)
-            if (
-                version.folder == folder
-                and not is_in_doubt
-                and last_reserved(catalog, key) <= stamp
-            ):
-                return None if inspect(catalog, version, deep=True).short else version
+            if version.folder == folder and not is_in_doubt:
+                is_whole = not inspect(catalog, version, deep=True).short
+                if is_whole and catalog.reaffirm(key, stamp, last_reserved(catalog, key)):
+                    return version
         return None
 
     def _recalled(self, values: Sequence[Value], ask: Callable[[], bytes], kind: bytes) -> bytes:
@@ -370,10 +365,6 @@ def _in_store(pin: Pin, node: Node) -> Source:
     )
     source.fetch = partial(checkpoints.restored, source.fetch, node.spec)
     return source
-
-
-def _key_of_name(name: str) -> bytes:
-    return keys.joined(ascii(name).encode(), b"saved")
 
 
 def _is_given(node: Node) -> bool:
