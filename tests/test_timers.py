@@ -12,6 +12,7 @@ from skerry.io.store import repair
 from tests.io.store.support import chunk_files
 from tests.io.store.test_crashes import save, store_at
 from tests.support.clock import FakeClock
+from tests.support.stores import begun
 
 pytestmark = pytest.mark.cores(2)
 
@@ -64,7 +65,7 @@ def test_a_save_begins_an_epoch_only_after_the_rest_that_follows_the_last(tmp_pa
         return mesh.recovery_counts["baselines"]
 
     clock = FakeClock(monkeypatch, "epochs")
-    with sk.Mesh(2, machines=2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, store=begun(f"file://{tmp_path}"), on_failure="recover") as mesh:
         assert [epochs_after_a_save(name) for name in "abc"] == [1, 1, 1]
         clock.advance(1)
         assert epochs_after_a_save("d") == 2

@@ -98,7 +98,7 @@ def test_a_plain_store_that_has_been_saved_to_stays_plain(tmp_path, is_half_copi
 
 
 def test_a_dry_run_begins_none_and_finds_it_empty(tmp_path):
-    with sk.Mesh(2, store=tmp_path / "saves", dry_run=True):
+    with sk.Mesh(2, store=tmp_path / "saves", dry_run=True, sandbox=False):
         sk.init_store(tmp_path / "saves")
         with pytest.raises(FileNotFoundError):
             sk.load("progress")
