@@ -5,7 +5,6 @@ import copy
 import functools
 import itertools
 import math
-import os
 import sys
 from typing import Any, NamedTuple
 
@@ -305,33 +304,6 @@ def describe(stored: Any) -> tuple[Any, ...]:
     place = f"{stored.group().path}/{stored.name}".lstrip("/")
     packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, *_TIMES)}
     return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
-
-
-def described_now(path: str, variable: str) -> Any:
-    """What `describe` gives for the file that has this name now, or None if it cannot."""
-    with contextlib.suppress(Exception):
-        real = os.path.realpath(path)  # A link may be moved, and later set back.
-        known = _descriptions(real, stamp := versions.of_path(real))
-        if stamp != versions.of_path(real):
-            _descriptions.cache_clear()
-        return known.get(variable) or reader_process.call(_describe, path, variable)
-    return None
-
-
-@functools.lru_cache(64)  # Each of Dask's threads may be opening a file.
-def _descriptions(path: str, stamp: int) -> dict[str, Any]:
-    """By their places, for as long as the file has that stamp. Opening a file reads about all of
-    its variables, so to open it for each would take a time in proportion to their square."""
-    with contextlib.suppress(Exception):
-        return reader_process.call(_describe_all, path)
-    return {}
-
-
-def _describe_all(path: str) -> dict[str, Any]:
-    with open_raw(path) as dataset:
-        variables = _variables_in(dataset)
-        described = (describe(x) for x in variables if isinstance(x.datatype, np.dtype))
-        return {fields[0]: fields for fields in described}
 
 
 def _describe(path: str, variable: str | None) -> Any:
