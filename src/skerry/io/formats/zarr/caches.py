@@ -8,7 +8,6 @@ anybody else's cache; see `Tree.refuse_a_cache`.
 import asyncio
 import contextlib
 import copy
-import operator
 import secrets
 import shutil
 import sys
@@ -22,24 +21,18 @@ from zarr.storage import MemoryStore
 from skerry.errors import StoreError
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.cache_reads import Decompressing
-from skerry.io.formats.zarr.wrapper import Wrapper
+from skerry.io.formats.zarr.wrapper import Unsent
 
 _AT_ONCE = 8  # entries that are being fetched anew
 
 
-class _Bypass(Wrapper):
+class _Bypass(Unsent):
     """It stands in the place of a `CacheStore`. Other processes get only the store behind that."""
 
     def __init__(self, cache: Any) -> None:
         super().__init__(cache._store)
         self._cache = copy.copy(cache)  # It shares the entries, and deletes nothing but those.
         self._cache._store = MemoryStore()
-
-    def __reduce__(self) -> Any:
-        return operator.getitem, ([self._store], 0)
-
-    def __str__(self) -> str:
-        return str(self._store)
 
     def _with_store(self, store: Any) -> Any:
         (cache := copy.copy(self._cache))._store = store
@@ -67,7 +60,7 @@ class _Bypass(Wrapper):
         return bool(await stores.answered(self._store.exists(key), self._store))
 
 
-class _FsspecBypass(Wrapper):
+class _FsspecBypass(Unsent):
     """The same, in the place of a store whose file system caches."""
 
     def __init__(self, cached: Any) -> None:
@@ -77,12 +70,6 @@ class _FsspecBypass(Wrapper):
             raise StoreError(
                 f"nothing was written to {self}, since a cache with compression= can only read"
             )
-
-    def __reduce__(self) -> Any:
-        return operator.getitem, ([self._store], 0)
-
-    def __str__(self) -> str:
-        return str(self._store)
 
     def with_read_only(self, read_only: bool = False) -> Any:
         return _FsspecBypass(self._cached.with_read_only(read_only))

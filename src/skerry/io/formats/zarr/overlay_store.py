@@ -1,17 +1,16 @@
 """A Zarr store for dry runs, which reads a real one and keeps its own changes in memory."""
 
 import contextlib
-import operator
 import os
 import posixpath
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 from zarr.abc.store import Store
 from zarr.storage import FsspecStore, LocalStore, MemoryStore, StorePath, ZipStore
 
 from skerry.io.formats.zarr.stores import METADATA, sync
-from skerry.io.formats.zarr.wrapper import Wrapper
+from skerry.io.formats.zarr.wrapper import Holding, Wrapper
 from skerry.units import MiB
 
 _ROOM = 64 * MiB  # for chunks, of which a later write may need those of the coordinates
@@ -48,7 +47,7 @@ class _ReadOnly(Wrapper):
     set = set_if_not_exists = _set_many = delete = delete_dir = clear = _refuse
 
 
-class Imagined(Wrapper):
+class Imagined(Holding):
     """The store within it is read-only, so a method that is missing here raises, and harms none."""
 
     def __init__(self, store: Any) -> None:
@@ -57,12 +56,6 @@ class Imagined(Wrapper):
         self._cleared: tuple[str, ...] = ()  # folders
         self._room = _ROOM
         self.check: Callable[[], object] = bool  # It raises once writes may no longer pretend.
-
-    def __reduce__(self) -> Any:
-        return operator.getitem, ([self._store], 0)
-
-    def __str__(self) -> str:
-        return str(self._store)
 
     @property
     def read_only(self) -> bool:
@@ -118,14 +111,6 @@ class Imagined(Wrapper):
         is_chunk = posixpath.basename(key) not in METADATA
         self._room -= len(value) * is_chunk
         self._changes[key] = None if is_chunk and self._room < 0 else value
-
-    async def set_if_not_exists(self, key: str, value: Any) -> None:
-        if not await self.exists(key):
-            await self.set(key, value)
-
-    async def _set_many(self, values: Iterable[tuple[str, Any]]) -> None:
-        for key, value in values:
-            await self.set(key, value)
 
     async def delete(self, key: str) -> None:
         self.check()

@@ -5,6 +5,7 @@ had not heard of would go round our `get` and `set`, with their drafts, syncs an
 """
 
 import asyncio
+import operator
 from collections.abc import Iterable
 from typing import Any
 
@@ -33,3 +34,25 @@ class Wrapper(WrapperStore[Any]):
 for _name in vars(WrapperStore).keys() - vars(Wrapper).keys() - PASSED_ON:
     if not _name.startswith("__"):
         setattr(Wrapper, _name, vars(Store).get(_name))  # To zarr's protocols, None is absent.
+
+
+class Unsent(Wrapper):
+    """A wrapper that stays in this process. It is pickled, and named, as the store within it."""
+
+    def __reduce__(self) -> Any:
+        return operator.getitem, ([self._store], 0)
+
+    def __str__(self) -> str:
+        return str(self._store)
+
+
+class Holding(Unsent):
+    """A wrapper whose `set` holds changes in memory. Every other way to set a key calls that."""
+
+    async def set_if_not_exists(self, key: str, value: Any) -> None:
+        if not await self.exists(key):
+            await self.set(key, value)
+
+    async def _set_many(self, values: Iterable[tuple[str, Any]]) -> None:
+        for key, value in values:
+            await self.set(key, value)

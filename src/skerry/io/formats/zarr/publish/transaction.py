@@ -12,7 +12,7 @@ import json
 import operator
 import posixpath
 import warnings
-from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -30,7 +30,7 @@ from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import METADATA, metadata_in_order
-from skerry.io.formats.zarr.wrapper import Wrapper
+from skerry.io.formats.zarr.wrapper import Holding
 
 _OF_ARRAYS = ".zarray", "zarr.json"
 _OF_NODES = *_OF_ARRAYS, ".zgroup"
@@ -38,7 +38,7 @@ _COPIES = "consolidated_metadata"
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
-class MetadataLast(Wrapper):
+class MetadataLast(Holding):
     """Jobs that add different variables may all write the `shared` ones, if they write them alike.
 
     Once it has been committed, it is only another name for the store within it.
@@ -66,12 +66,6 @@ class MetadataLast(Wrapper):
         self._marks: list[str] = []  # in those, until they are filled
         self.fills: list[MetadataLast] = []  # the templates that this attempt is to fill
         self._replacement: tuple[str, str, SyncedStore] | None = None
-
-    def __reduce__(self) -> Any:
-        return operator.getitem, ([self._store], 0)
-
-    def __str__(self) -> str:
-        return str(self._store)
 
     def with_read_only(self, read_only: bool = False) -> Any:
         return self if self.is_holding else self._store.with_read_only(read_only)
@@ -210,14 +204,6 @@ class MetadataLast(Wrapper):
             await self.get(key, default_buffer_prototype())
         self._held[key] = value.to_bytes()
         return None
-
-    async def set_if_not_exists(self, key: str, value: Any) -> None:
-        if not await self.exists(key):
-            await self.set(key, value)
-
-    async def _set_many(self, values: Iterable[tuple[str, Any]]) -> None:
-        for key, value in values:
-            await self.set(key, value)
 
     async def delete(self, key: str) -> None:
         if self.is_holding:
