@@ -5,6 +5,7 @@ alone. `patching` puts the wrappers in place.
 """
 
 import functools
+import inspect
 import sys
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
@@ -64,6 +65,14 @@ def mesh_of(*things: Any) -> Any:
 def count_import(x: Array, library: str) -> None:
     """The workers of `x` are about to be sent a function that imports this library."""
     x._program.count_import(library, _IMPORTS[library])
+
+
+def by_name(function: Function, /, *args: Any, **kwargs: Any) -> dict[str, Any]:
+    """A call's arguments with their defaults, as keywords that would make the same call."""
+    bound = inspect.signature(function).bind(*args, **kwargs)
+    bound.apply_defaults()
+    extra = bound.arguments.pop("kwargs", {})
+    return bound.arguments | extra
 
 
 def setting(variable: ContextVar[Any], value: Any = True) -> Function:

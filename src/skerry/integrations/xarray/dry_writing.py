@@ -5,7 +5,6 @@ the real target only where nothing can be lost, and none of the protocol for rea
 """
 
 import functools
-import inspect
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -18,7 +17,7 @@ from skerry.api.files import check_write, refuse_to_clear_a_source
 from skerry.api.forms import output
 from skerry.driver import dry_run
 from skerry.errors import PlanError
-from skerry.integrations.wrapping import Function, array_in, sk
+from skerry.integrations.wrapping import Function, array_in, by_name, sk
 from skerry.integrations.writing import postponed
 from skerry.integrations.xarray import dry_netcdf
 from skerry.io.formats.zarr import stores
@@ -32,13 +31,10 @@ def unless_dry_run(wrapper: Function) -> Function:
     @functools.wraps(wrapper)
     def guarded(original: Function, /, *args: Any, **kwargs: Any) -> Any:
         try:
-            bound = inspect.signature(original).bind(*args, **kwargs)
+            call = by_name(original, *args, **kwargs)
         except TypeError:
             return original(*args, **kwargs)  # which says what is wrong with the call
-        bound.apply_defaults()
-        extra = bound.arguments.pop("kwargs", {})
-        call = bound.arguments | extra
-        arrays = _arrays_of(next(iter(call.values())))
+        arrays = arrays_of(next(iter(call.values())))
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
         if not (scope := dry_run.here() or (dry_run.around_thread() if arrays else None)):
@@ -53,7 +49,8 @@ def unless_dry_run(wrapper: Function) -> Function:
     return guarded
 
 
-def _arrays_of(data: Any) -> list[Any]:
+def arrays_of(data: Any) -> list[Any]:
+    """Our arrays in a dataset, a tree, or a list of datasets."""
     if not isinstance(data, (list, tuple)):
         data = data.subtree if isinstance(data, xarray.DataTree) else [data]
     held = (array_in([x]) for node in data for x in getattr(node, "variables", {}).values())

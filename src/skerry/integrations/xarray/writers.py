@@ -6,7 +6,6 @@ not tell the manager which arrays are new. So the writers are wrapped, for our a
 
 import collections
 import contextlib
-import inspect
 import json
 import os
 import sys
@@ -31,12 +30,12 @@ from skerry.api.files import (
 from skerry.api.wrappers import is_dasks
 from skerry.driver.data import sinks
 from skerry.driver.program import interrupts
-from skerry.integrations.wrapping import Function, array_in, wraps
+from skerry.integrations.wrapping import Function, array_in, by_name, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray import meanings
-from skerry.integrations.xarray.dry_writing import unless_dry_run
+from skerry.integrations.xarray.dry_writing import arrays_of, unless_dry_run
 from skerry.integrations.xarray.encoding import checked, checked_for_encoding
-from skerry.integrations.xarray.layers import path_behind
+from skerry.integrations.xarray.layers import innermost, path_behind
 from skerry.integrations.xarray.pending_fills import close_writers
 from skerry.integrations.xarray.without_dask import even_without_dask
 from skerry.io.formats import versions
@@ -53,21 +52,8 @@ _WRITERS = "xarray.backends.writers"
 _HEADER = 16 * KiB  # for each variable. With a few attributes, one takes about 1 KiB.
 
 
-def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
-    """A call's arguments with their defaults, as keywords that would make the same call."""
-    bound = inspect.signature(function).bind(*args, **kwargs)
-    bound.apply_defaults()
-    extra = bound.arguments.pop("kwargs", {})
-    return bound.arguments | extra
-
-
 def _nodes_of(data: Any) -> Any:
     return data.subtree if isinstance(data, xarray.DataTree) else [data]
-
-
-def _arrays_of(data: Any) -> list[Any]:
-    held = (array_in([x]) for node in _nodes_of(data) for x in node.variables.values())
-    return [x for x in held if x is not None]
 
 
 def _variables_of(datasets: Any) -> list[Any]:
@@ -79,9 +65,7 @@ def _readers_of(variable: Any) -> Iterator[Any]:
     """The arrays of xarray's backends, or of zarr's, through which it, or Dask, has yet to read."""
     layers = sliced.objects_in(variable._data) if is_dasks(variable._data) else [variable._data]
     zarrs = getattr(sys.modules.get("zarr"), "Array", BackendArray)
-    for layer in layers:
-        while type(layer).__module__.startswith("xarray.") and hasattr(layer, "array"):
-            layer = layer.array
+    for layer in map(innermost, layers):
         if isinstance(layer, (BackendArray, zarrs)):
             yield layer
 
@@ -134,10 +118,10 @@ def _shared_in(data: Any) -> set[str]:
 @unless_dry_run
 @interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not (arrays := _arrays_of(data)):
+    if not (arrays := arrays_of(data)):
         return original(data, *args, **kwargs)
     with writing_from({x._program for x in arrays}):
-        return _write_zarr(original, _by_name(original, data, *args, **kwargs), data, arrays)
+        return _write_zarr(original, by_name(original, data, *args, **kwargs), data, arrays)
 
 
 def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
@@ -382,9 +366,9 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
 @even_without_dask
 @unless_dry_run
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not (arrays := _arrays_of(data)):
+    if not (arrays := arrays_of(data)):
         return original(data, *args, **kwargs)
-    call = _by_name(original, data, *args, **kwargs)
+    call = by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"
     original = partial(_write_if_there_is_room, original, data, name)
     if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
@@ -477,7 +461,7 @@ class _Postponed:
                     file._original(**file._call | {"path_or_file": draft, "multifile": False})
 
         if batch:
-            arrays = [x for data in datasets for x in _arrays_of(data)]
+            arrays = [x for data in datasets for x in arrays_of(data)]
             as_errand(paths[0], arrays, write, _locks_of(datasets))
 
     def close(self) -> None:
@@ -518,8 +502,8 @@ def _shared_draft(drafts: list[Any]) -> int | None:
 @even_without_dask
 @unless_dry_run
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
-    call = _by_name(original, datasets, paths, *args, **kwargs)
-    arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)]
+    call = by_name(original, datasets, paths, *args, **kwargs)
+    arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in arrays_of(data)]
     if not call["compute"]:
         local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
         for name, count in collections.Counter(map(os.path.realpath, local)).items():
