@@ -88,14 +88,14 @@ def setting(variable: ContextVar[Any], value: Any = True) -> Function:
     return wrapper
 
 
-def _has_ours(args: Any, kwargs: Any) -> bool:
+def has_ours(args: Any, kwargs: Any) -> bool:
     return array_in((*args, *kwargs.values())) is not None
 
 
 def wraps(
     *places: str,
     always: bool = False,
-    applies: Function = _has_ours,
+    applies: Function = has_ours,
     name: str | None = None,
     in_place: bool = False,
 ) -> Callable[[Function], Function]:

@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 
 from skerry.integrations.patching import Function
+from skerry.integrations.wrapping import has_ours
 from skerry.scipy._lines import Elementwise
-from skerry.scipy._tables import by_scipy, call_of, handled, has_ours
+from skerry.scipy._tables import by_scipy, call_of, handled
 
 _SHARED = "cdf interval isf logcdf logsf mean median ppf sf stats std var"
 _KINDS = {"rv_continuous": f"{_SHARED} logpdf pdf", "rv_discrete": f"{_SHARED} logpmf pmf"}

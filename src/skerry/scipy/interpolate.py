@@ -14,7 +14,7 @@ from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.integrations import points
 from skerry.integrations.patching import Function
-from skerry.integrations.wrapping import array_in
+from skerry.integrations.wrapping import array_in, has_ours
 from skerry.ops.scipy_calls import Call
 from skerry.scipy._lines import (
     LONGEST,
@@ -37,7 +37,6 @@ from skerry.scipy._tables import (
     declare,
     each,
     handled,
-    has_ours,
     publish,
     read,
 )
