@@ -32,7 +32,6 @@ _MOST_REHEARSED = 2**22  # elements
 # To list a chunk takes about as long as the library takes over this many bytes.
 _LISTING, _MOST_LISTED = KiB, 2**18
 _LARGEST_DECODED = 32 * MiB  # A chunk that is cut takes one buffer more than its read is allowed.
-_TIMES = "units", "calendar"
 _numbers = itertools.count(1)
 _handles: dict[int, Any] = {}  # in the sandbox
 
@@ -302,7 +301,7 @@ def open_netcdf(
 
 def describe(stored: Any) -> tuple[Any, ...]:
     place = f"{stored.group().path}/{stored.name}".lstrip("/")
-    packing = {name: x for name, x in stored.__dict__.items() if name in (*ATTRIBUTES, *_TIMES)}
+    packing = {name: x for name, x in stored.__dict__.items() if name in ATTRIBUTES}
     return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
 
 
