@@ -144,8 +144,6 @@ def _could_read_in(person: rights.Person, folder: str) -> bool:
     """Whether they could read our new file there. A default access list overrides the umask."""
     with contextlib.suppress(OSError):
         return bool(os.getxattr(folder, "system.posix_acl_default"))
-    # `os.umask` could tell only by changing it, for every thread.
-    umask = int(Path("/proc/self/status").read_text().partition("Umask:")[2].split()[0], 8)
-    status = os.stat(folder)
+    umask, status = rights.umask(), os.stat(folder)
     group = status.st_gid if status.st_mode & 0o2000 else os.getegid()
     return not umask & 0o004 or (not umask & 0o040 and person.is_in(group))
