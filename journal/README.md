@@ -88,6 +88,11 @@ The developers, readers and testers in these entries are models. None of their r
 - [Elements that a function never writes](unwritten-elements.md)
 - [Our scalars are read at each entrance to a table](pandas-entrances.md)
 - [SciPy from tables and a few mechanisms](scipy-by-tables.md)
+- [Masked arrays are refused as operands](masks.md)
+- [Collectives in loops and branches have names](named-collectives.md)
+- [A function of blocks gets the chosen chunks, or is refused](chosen-chunks.md)
+- [Foreign arrays are read before the mesh's lock is taken](foreign-arrays-first.md)
+- [Holding a function to the files of its call](files-of-functions.md)
 
 ## Files and the store
 
@@ -110,6 +115,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [Cancelling a silent writer's requests in an object store](fencing.md)
 - [Never giving up the only copy](only-copies.md)
 - [Admitting a write on its line](admitting-writes.md)
+- [A folder store is begun on purpose](beginning-on-purpose.md)
+- [The order of saves](order-of-saves.md)
 
 ## Clusters and links
 
@@ -126,6 +133,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [One broker holds the Ray connection](broker.md). **Superseded** by [engines](engines.md).
 - [Forty people on one cluster](sharing.md). **Superseded** by [engines](engines.md).
 - [Slow machines: suspect by the job's figures, convict by others, and move by a planned recovery](laggards.md). **Superseded** by [seating](seating.md).
+- [Dask as a third engine](dask-as-an-engine.md)
+- [What a local mesh takes](what-a-local-mesh-takes.md)
 
 ## Failure and recovery
 
@@ -139,6 +148,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Leads on recovery that got no case](leads/recovery.md)
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
+- [A simulator of failover, and the faults that it found](failover-simulator.md)
 
 ## Tools and documentation
 
@@ -148,6 +158,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Checking the pages against the code](checking-the-docs.md)
 - [Help that is generated, and other packages' tests](generated-help.md)
 - [Explaining a job in the kernel's sandbox](sandbox.md)
+- [A bare dry run must be asked for](bare-dry-runs.md)
 
 ## Measurements
 
@@ -207,6 +218,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [A fresh test of the large dense algebra](readings/dense.md)
 - [A fresh test of the compiled formulas, and of loops of small calls](readings/formulas-and-loops.md)
 - [A fresh test of resuming, successors and the paths for chunks](readings/resuming-successors-and-chunks.md)
+- [Keeping tests from failing by chance](test-isolation.md)
 
 ## Bugs
 
@@ -293,8 +305,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Data was lost
 
+- [A write through an HDF5 link overwrote another variable](bugs/write-through-a-link.md)
+- [A disk that a move left behind passed for the store's, beside one that had stayed](bugs/left-behind-disk-met-one-that-stayed.md)
+- [A dry run's block emptied a table, and blanked a GeoTIFF](bugs/dry-run-blanked-a-geotiff.md)
 - [A first folder that was refilled under its server forgot the further drives](bugs/refilled-disk-forgot-its-further-drives.md)
-- [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md). **Partly fixed.**
+- [A copy under a missing mount is not always noticed](bugs/copy-under-a-mount-that-is-not-noticed.md)
 - [Disks of a used backup pass for the store's if they start first](bugs/disks-of-a-copy-that-start-first.md). **Partly fixed.**
 - [A disk of the copy that a move left behind passed for the store's](bugs/disk-that-a-move-left-behind.md)
 - [`z[...] = x` lost values if `x` came from `z`](bugs/zarr-assigned-its-own-values.md)
@@ -308,7 +323,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Three looks at a folder waited for ever on a hung mount](bugs/store-waited-on-a-hung-mount.md)
 - [A restore that had yet to bring its roster said that nothing is saved](bugs/restore-without-its-roster.md)
 - [A copy that was left under a mount point passed for the store](bugs/copy-left-under-a-mount-point.md)
-- [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md). **Partly fixed.**
+- [A held-up save whose clock is ahead replaces a later one](bugs/held-save-with-its-clock-ahead.md)
 - [A backup under the store's own path used the store's further drives](bugs/restored-disk-used-the-originals-drives.md)
 - [`skerry run` did not run a script quite as Python does](bugs/run-took-back-the-main-module.md)
 - [A running server was refilled under a mount that had gone](bugs/server-refilled-under-a-missing-mount.md). **Partly fixed.**
@@ -338,7 +353,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A user's function overwrote its good files](bugs/function-run-on-blanks.md)
 - [`verify` read records and manifests from the page cache](bugs/verify-read-records-from-the-cache.md)
 - [A disk of a copy brought the copy's changes with it](bugs/disk-of-a-copy-brought-its-changes.md)
-- [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md). **Partly fixed.**
+- [An account's first save can go under a mount point](bugs/first-save-under-an-unlisted-mount.md)
 - [A dry run's block destroyed files through programs and Arrow](bugs/dry-run-programs-and-arrow.md)
 - [An older record came back in the place of a damaged or restored one](bugs/doubted-record-was-written-over.md)
 - [A damaged spare copy passed `verify`, and then stood in for a lost one](bugs/damaged-spare-copy.md)
@@ -378,20 +393,20 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A reduction into a big-endian `out` raised](bugs/big-endian-out-was-refused.md)
 - [A mean over land could not be filled with NaN](bugs/masked-mean-could-not-be-filled.md)
 - [Some calls drop a big-endian byte order](bugs/big-endian-is-dropped-by-some-calls.md)
-- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md). **Partly fixed.**
+- [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
 - [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
 - [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
 - [A date from a big-endian array had swapped ticks](bugs/time-scalar-kept-its-byte-order.md)
 - [An empty group of integers summed to -9223372036854775808](bugs/empty-group-summed-to-the-least-integer.md)
-- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md). **Partly fixed.**
+- [`DataArray(integers * masked)` stayed integer](bugs/masked-integers-stayed-integers-in-xarray.md)
 - [`x * TimedeltaIndex` and `np.maximum(series, x.mean())` raised](bugs/our-numbers-beside-pandas-raised.md)
 - [`xr.concat` of ours and Dask's raised with Dask 2027.1](bugs/concat-with-the-newest-dask.md)
 - [SciPy's `RegularGridInterpolator` was no instance of `skerry.scipy`'s](bugs/scipys-interpolator-was-not-ours.md)
 - [A `memory_limit` just under `ulimit -d` failed the mesh](bugs/limit-just-under-a-cap.md)
 - [Ctrl-C could keep an array on the workers until the mesh closed](bugs/ctrl-c-kept-an-array-alive.md)
-- [`g[np.isnan(g)] = 0` is refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md). **Open.**
+- [`g[np.isnan(g)] = 0` is refused after a division by a masked array](bugs/land-could-not-be-zeroed-after-a-division.md)
 - [A dry run did not count the panels of `cov`](bugs/dry-run-missed-covs-panels.md)
 - [Integers were added to a `Timestamp` as ticks](bugs/integers-added-to-a-timestamp.md)
 - [`compress` gave its result the condition's enumeration](bugs/compress-takes-the-conditions-metadata.md)
@@ -472,12 +487,18 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [`blockwise` cuts other blocks than Dask's](bugs/blockwise-cuts-other-blocks.md). **Open.**
+- [`unique_counts` miscounted booleans whose bytes are not 0 or 1](bugs/unique-miscounted-odd-booleans.md)
+- [A subclass of a distribution converted its points twice](bugs/subclass-of-a-distribution-ran-twice.md)
+- [Chunks behind a wrapper that renames them were not watched](bugs/renamed-chunks-were-not-watched.md)
+- [`watershed_ift` left its `output=` empty](bugs/output-of-a-watershed-was-not-filled.md)
+- [A store within another took over the outer one's link](bugs/link-of-an-outer-store-was-taken.md)
+- [`np.errstate(over="raise")` was ignored](bugs/errstate-was-ignored.md)
+- [`blockwise` cuts other blocks than Dask's](bugs/blockwise-cuts-other-blocks.md)
 - [A trial leaves made-up data in a module's cache](bugs/trial-fills-a-modules-cache.md)
 - [A guest can have a disk server call any address](bugs/guest-names-a-fetchs-sources.md)
-- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md). **Partly fixed.**
-- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md). **Partly fixed.**
-- [An input that a function links into a new folder can have two versions](bugs/linked-input-has-two-versions.md). **Partly fixed.**
+- [A file that is rewritten during every block passes for the function's scratch](bugs/file-rewritten-during-every-block.md)
+- [Another's change to a cache or a mapped file passed for the function's own](bugs/anothers-change-passed-for-the-functions.md)
+- [An input that a function links into a new folder can have two versions](bugs/linked-input-has-two-versions.md)
 - [Arrow's `OSFile` and `CSVWriter` overwrote files in a dry run](bugs/dry-run-let-arrows-classes-overwrite.md)
 - [Arrow's maps, compressed streams and file systems changed files in a dry run](bugs/dry-run-let-arrows-file-systems-act.md)
 - [`mem` and `mem-per-cpu` from two files of defaults both reached `sbatch`](bugs/two-ways-of-asking-slurm-for-memory.md)
@@ -509,7 +530,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [SciPy's linear algebra was taken for NumPy's](bugs/scipys-linalg-taken-for-numpys.md)
 - [SciPy's keywords went to each block untried](bugs/scipys-keywords-went-untried.md)
 - [Kerchunk's index and Icechunk's virtual chunks had no version](bugs/references-had-no-version.md)
-- [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **Open.**
+- [Answers that differ where the reference is at fault, or arbitrary](bugs/references-at-fault.md). **A limit.**
 - [Recovery on a local mesh changes the bits of an array that was read](bugs/recovery-on-a-local-mesh-changes-the-bits-of-an-array-that-was-read.md).
 - [The masks in a list of maps were dropped](bugs/masks-in-a-list-were-dropped.md).
 - [A variance of windows with `dtype="f4"` lost the differences](bugs/narrow-variance-of-windows.md).
@@ -528,40 +549,40 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Files that were opened together shared their attributes](bugs/files-opened-together-share-attributes.md)
 - [Dividing by a masked array with nothing masked gives infinities](bugs/dividing-by-a-masked-array-with-nothing-masked-gives-infinities.md).
 - [Our distributions were not SciPy's](bugs/distributions-were-not-scipys.md)
-- [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md). **Open.**
+- [Collectives that are swapped within a loop go unnoticed](bugs/collectives-swapped-in-a-loop.md)
 - [New values got a coordinate that xarray had cached](bugs/cached-label-on-new-values.md)
 - [An appended noon is not stored as another day](bugs/an-appended-noon-is-not-stored-as-another-day.md)
 - [A Zarr filter wrapped what it could not hold](bugs/zarr-filter-wraps.md)
 - [A gap in packed singles was read as a number](bugs/fill-value-rounded-by-singles.md)
 - [Terms were added before they were promoted](bugs/added-before-promotion.md)
 - [A product with a masked array does not mask later steps](bugs/product-with-a-masked-array-is-plain.md).
-- [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md). **Open.**
+- [A long double scalar is rounded as it enters a numpy array](bugs/a-long-double-scalar-is-rounded-as-it-enters-a-numpy-array.md)
 - [With flox, `all` of an empty group was false](bugs/truth-of-empty-groups.md)
 - [A mask whose true bytes are 255 was miscounted](bugs/true-bytes-of-255.md)
 - [Only integer types, and only our own variables, were checked as they were stored](bugs/stored-types-unchecked.md)
 - [Integers were written over flags, or over another enumeration](bugs/integers-that-stand-for-names.md)
 - [A store in memory that was replaced gave new values the old dates](bugs/memory-store-replaced-before-chunking.md)
-- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md). **Partly fixed.**
+- [A Dask array that met one of ours was computed with no checks](bugs/dask-operand-went-unchecked.md)
 - [`sk.open_netcdf("link/../a.nc")` read another file](bugs/netcdf-path-through-a-link.md)
 - [`NetCDF4DataStore.open("link/../a.nc")` gives the values of another file](bugs/netcdf-store-through-a-link.md)
-- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md). **Partly fixed.**
+- [Daily files that were opened in chunks of a day became one chunk](bugs/asked-chunks-dropped-for-small-files.md)
 - [A dry run plans some NetCDF variables otherwise than they are written](bugs/dry-run-of-an-old-netcdf-variable.md)
 - [Filters, signs, bounds and saves that the checks of writes missed](bugs/gaps-in-the-checks-of-writes.md)
-- [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md). **Open.**
+- [A cleanup that catches its own error during a cancellation can keep a fallback](bugs/fallback-kept-by-a-cleanup.md). **A limit.**
 - [A trial's first imports still gave wrong dtypes, and kept made-up data](bugs/gaps-in-first-imports.md)
 - [The guard on exits skipped other libraries' handlers, and stopped the script's own exit](bugs/exit-guard-overreached.md). **Partly fixed.**
 - [An import that only made-up data led to changed a module's constant](bugs/made-up-data-led-to-an-import.md)
 - [A first import that only loads something is refused](bugs/first-import-that-loads-is-refused.md). **Open.**
-- [A method of Arrow's cannot be sent after a dry run](bugs/arrows-method-cannot-be-sent.md). **Open.**
+- [A method of Arrow's cannot be sent after a dry run](bugs/arrows-method-cannot-be-sent.md)
 - [An Icechunk store that could be written could not be read](bugs/writable-icechunk-store-unread.md)
-- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md). **Partly fixed.**
-- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md). **Partly fixed.**
+- [Periods and groups became one chunk](bugs/groups-became-one-chunk.md)
+- [Doubles were rounded to the singles that were stated for Dask's sake](bugs/doubles-rounded-to-stated-singles.md)
 - [Differences, `sk.to_zarr`'s filters and Dask's `store` wrapped values](bugs/filters-and-assignments-wrap.md)
 - [One variable was written with another's enumeration](bugs/dtype-metadata-in-caches.md)
 - [SciPy calls that had worked by reading were refused, or wrong](bugs/scipy-calls-that-had-worked.md)
 - [A missing mount went unnoticed under another name for the store](bugs/missing-mount-under-another-name.md)
 - [Databases, maps, threads' files, and files that come or go were not watched](bugs/files-that-were-not-watched.md)
-- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md). **Partly fixed.**
+- [A file that another program reads, or that C code reads only once](bugs/files-out-of-sight.md)
 - [Minimum, maximum and rank filters near land depended on the mesh](bugs/extremes-near-land.md)
 - [Akima's slopes depend on which lines share a block](bugs/akima-depends-on-other-lines.md)
 - [With xarray 2026.12, a replaced NetCDF file was unpacked by the old one's attributes](bugs/shared-handle-of-a-replaced-file.md)
@@ -571,7 +592,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A first save under an empty mount point is hidden by the mount](bugs/first-save-under-a-mount-point.md)
 - [A folder store on NFS believed its client's caches](bugs/folder-store-stale-on-nfs.md)
 - [A file that a function opens in C changes between two reads that share no element](bugs/functions-file-between-reads.md)
-- [A change to a listed package's insides that touches no audited block](bugs/insides-of-a-listed-package.md). **Open.**
+- [A change to a listed package's insides that touches no audited block](bugs/insides-of-a-listed-package.md). **A limit.**
 - [An old folder that is renamed into place can pass for the one that xarray opened](bugs/old-folder-renamed-into-place.md)
 - [What xarray read before any mesh opened is only partly checked](bugs/opened-before-any-mesh.md)
 - [SciPy ignores `nan_policy` on our arrays](bugs/scipy-ignores-nan-policy.md)
@@ -643,7 +664,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's `isin` missed most members of an array](bugs/pandas-isin-misses-members.md)
 - [Dask's `full_like` of one of our scalars gave functions](bugs/dask-filled-an-array-with-functions.md)
 - [`pd.isna` missed a gap in a list of our scalars](bugs/isna-missed-a-gap-in-a-list.md)
-- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md). **Partly fixed.**
+- [Threads that both read and write h5py's datasets with our arrays can deadlock](bugs/h5pys-lock-and-ours.md)
 - [pandas misreads a list of our scalars](bugs/pandas-misreads-a-list-of-scalars.md)
 - [An error that would pass was taken for a lost copy](bugs/passing-error-taken-for-a-lost-copy.md)
 - [A patch to NumPy, xarray or pandas does not reach the workers](bugs/patches-are-lost.md)
@@ -720,7 +741,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
-- [Saves wait while an empty disk is given its records](bugs/refill-holds-up-saves.md). **Open.**
+- [Saves wait while an empty disk is given its records](bugs/refill-holds-up-saves.md)
 - [A busy web server's `Retry-After` outlasts our limit](bugs/retry-after-outlasts-our-limit.md)
 - [xarray's opening of a Zarr store waits for a silent web server](bugs/xarray-waits-for-a-silent-zarr-server.md)
 - [Opening a `file://` or `disks://` store waited on a hung mount](bugs/opening-a-store-on-a-hung-mount.md)
@@ -734,7 +755,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery never ended once a log had given way to spill](bugs/feed-from-an-emptied-log.md)
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
-- [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
+- [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **A limit.**
 - [`skerry run` waited for a task that kept submitting itself](bugs/run-waited-for-a-poller.md)
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [Opening remote NetCDF hung if fsspec's thread collected garbage of h5py's](bugs/collector-waits-for-h5py.md)
@@ -763,19 +784,20 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Crashes
 
+- [`compute()` could get a container killed](bugs/compute-overfilled-a-container.md)
 - [A mesh cancelled the job that had been given its number](bugs/slurm-number-given-again.md)
 - [`lsqr` and `lsmr` raised with SciPy 1.18](bugs/operator-lacked-ndim.md)
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
 - [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md).
 - [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
-- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Partly fixed.**
+- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **A limit.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
 - [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
 - [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
 - [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
-- [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **Partly fixed.**
-- [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md). **Partly fixed.**
+- [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **A limit.**
+- [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md)
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
 - [Our batch script ended a sound job after two minutes](bugs/batch-script-ends-a-sound-job.md)
@@ -841,7 +863,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
 - [Stale pins on two disks pass for a reader](bugs/stale-pins-pass-for-a-reader.md). **Open.**
-- [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md). **Partly fixed.**
+- [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)
 - [A Slurm mesh missed its time limit after the clock went back](bugs/time-limit-missed-after-a-clock-went-back.md)
 - [A packed chunk of a template cannot be filled in parts](bugs/packed-chunk-cannot-be-filled-in-parts.md). **Open.**
@@ -921,7 +943,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A case with twenty saves gave no sign for a minute in CI](bugs/case-outlasted-its-minute.md)
 - [Ray's head called clouds' metadata services](bugs/head-called-metadata-services.md)
 - [A script never ended if its mesh was closed again as Python finalized](bugs/closing-as-python-ends.md)
-- [Dask's tasks cannot use the mesh that is waiting for them](bugs/dasks-tasks-use-a-mesh.md). **Partly fixed.**
+- [Dask's tasks cannot use the mesh that is waiting for them](bugs/dasks-tasks-use-a-mesh.md)
 - [Four kinds of sound file were refused](bugs/sound-files-refused.md)
 - [A write to a group that was being replaced in a bucket raised KeyError](bugs/group-opens-before-it-is-listed.md)
 - [A formula beside its own transpose passed the limit](bugs/formula-in-one-tile.md).
