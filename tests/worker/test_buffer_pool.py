@@ -1,13 +1,17 @@
-"""Freed shards are used again, and never raise a worker's peak."""
+"""Freed shards are used again, and hardly raise a worker's peak."""
 
 import resource
 
 import numpy as np
+import pytest
 from footprint import Footprint
 
 import skerry as sk
 from skerry.units import MiB
 from skerry.worker import memory
+from skerry.worker.spill import spill
+
+BYTE = np.dtype(np.uint8)
 
 
 def test_a_small_array_costs_a_spare_shard_only_its_own_size() -> None:
@@ -31,6 +35,39 @@ def test_a_small_array_costs_a_spare_shard_only_its_own_size() -> None:
             faults = float(sk.local_map(churn, seat, placements=seat.placements)[0])
     assert faults * memory.PAGE < 4 * 20 * MiB
     assert cost.added < 70 * MiB
+
+
+@pytest.fixture
+def pool(monkeypatch):
+    monkeypatch.setattr(memory, "usage", memory.MemoryUsage())
+    monkeypatch.setattr(memory, "pool", memory.BufferPool())
+    monkeypatch.setattr(memory, "_POISON", False)  # so that no page is touched
+    monkeypatch.setattr(spill, "limit", 0)
+    return memory.pool
+
+
+@pytest.mark.parametrize(("grows", "kept"), [(8, [56]), (64, [])])
+def test_a_result_that_grows_costs_the_spares_only_its_own_size(pool, grows, kept) -> None:
+    memory.empty((64 * MiB,), BYTE)
+    memory.untouched((grows * MiB,), BYTE)
+    assert [spare.kept // MiB for spare in pool.pages] == kept
+
+
+@pytest.mark.parametrize(
+    ("limit", "small", "kept"), [(1024, 4, 512), (1024, 8, 508), (512, 4, 508)]
+)
+def test_spares_pass_the_peak_by_little_and_never_the_limit(pool, limit, small, kept) -> None:
+    spill.limit = limit * MiB
+    memory.empty((512 * MiB,), BYTE)
+    memory.empty((small * MiB,), BYTE)
+    assert pool.pages[0].kept == kept * MiB
+
+
+def test_a_small_workers_spares_never_pass_its_peak(pool) -> None:
+    spill.limit = 1024 * MiB
+    memory.empty((128 * MiB,), BYTE)
+    memory.empty((MiB,), BYTE)
+    assert pool.pages[0].kept == 126 * MiB
 
 
 def test_large_arrays_start_in_different_sets_of_the_cache() -> None:

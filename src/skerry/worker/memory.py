@@ -22,6 +22,9 @@ _LINE = 64
 _STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
 _MOST_IN_FLIGHT = 128 * _LARGE
 _KEPT_SCRATCH = 8 * _LARGE
+# Within the limit, spares may add one part in so many to the peak. With none, each small array in a
+# loop would cost a large one some of its pages.
+_SLACK_SHARE = 128
 # With this, reading memory that nothing has written gives a plainly wrong answer. It is off since
 # it fills every new buffer. The tests set it; set it too when an answer varies from run to run.
 # Neither its gain nor its cost was measured, and it has no journal entry of its own;
@@ -51,7 +54,7 @@ class _Block(weakref.ref[np.ndarray]):
 class BufferPool:
     """Freed shards, kept while the worker is busy: the system would zero fresh ones first.
 
-    Just enough of them is let go that they never raise the peak, and all of them whenever the
+    Just enough of them is let go that they hardly raise the peak, and all of them whenever the
     worker is idle or asked.
     """
 
@@ -68,8 +71,14 @@ class BufferPool:
                 break
         else:
             pages = self._fresh(nbytes)
-        self._shed(usage.held + nbytes + sum(spare.kept for spare in self.pages) - self._high)
+        self.make_room(nbytes)
         return pages
+
+    def make_room(self, nbytes: int) -> None:
+        """For an array that `usage` has yet to count."""
+        slack = min(self._high // _SLACK_SHARE, max(0, spill.limit - self._high))
+        kept = sum(spare.kept for spare in self.pages)
+        self._shed(usage.held + nbytes + kept - self._high - slack // HUGE_PAGE * HUGE_PAGE)
 
     def _fresh(self, nbytes: int) -> _Pages:
         """Arrays that all began at a page would compete for the same sets of every cache, and a
@@ -170,7 +179,7 @@ def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `usage` as it goes."""
     if spill.takes(math.prod(shape) * dtype.itemsize):
         return empty(shape, dtype)
-    pool.clear()
+    pool.make_room(math.prod(shape) * dtype.itemsize)
     array, peak = np.empty(shape, dtype), usage.peak
     usage.adjust(usage.count(array), -array.nbytes)
     usage.peak = peak
