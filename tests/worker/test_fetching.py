@@ -151,6 +151,22 @@ def test_edges_leave_as_the_stage_before_makes_them(mesh, maker, reads, cores):
     np.testing.assert_allclose(x.to_numpy(), want, rtol=1e-12)
 
 
+def test_most_edges_leave_early_behind_a_product_of_many_terms(mesh):
+    (want,), (x,) = uploaded(mesh, (40, 10, 41, 62), (2, 3))
+    weights = np.random.default_rng(1).random((40, 40))
+
+    def program(x):
+        x = np.tensordot(weights, x, 1)
+        return diffused(x) + x.max()
+
+    with in_slabs(mesh, 0) as trading:
+        x = program(x)
+        mesh.wait()
+    ((_, members),) = (stage.sends.only for stage in trading if stage.sends)
+    assert 24 < len(members) < 40
+    np.testing.assert_allclose(x.to_numpy(), program(want), rtol=1e-12)
+
+
 def test_an_error_on_one_rank_leaves_no_neighbour_waiting(mesh):
     (data,), (x,) = uploaded(mesh, (24, 61, 92), (1, 2))
     powers = np.ones((61, 92), int)

@@ -9,11 +9,14 @@ import numpy as np
 
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.terms import NARROW, Term
+from skerry.layout import Spec
 from skerry.layout.layout import parts_by_rank
+from skerry.ops.thin_products import ShortProduct
 from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
 from skerry.plan.slabs import Slabs
 from skerry.plan.stages import Halo, Stage, is_view
+from skerry.plan.steps import Step
 from skerry.worker.stages.boxes import Boxes
 
 _MOST_SLABS = 64
@@ -65,19 +68,27 @@ def ahead(maker: Stage, result: int, reader: Stage, slabs: Slabs) -> Slabs | Non
     dim, is_busy = slabs.exchange.results[0].layout.dims[d], maker.fetches or maker.released
     if is_busy or any(x.step.foreign for x in maker.members) or d not in slabs.spanned or dim.axes:
         return None
-    rows = round(dim.size * _work(maker) / (_work(maker) + _work(reader)))
+    rows = min(dim.size - 1, round(dim.size * _work(maker) / (_work(maker) + _work(reader))))
     first = Slabs(slabs.exchange, (result,), len(maker.inputs), (), (d, range(rows)))
-    return _cut(first, maker, maker.sinks[result].slot) if 0 < rows < dim.size else None
+    return _cut(first, maker, maker.sinks[result].slot) if rows > 0 else None
 
 
 def _work(stage: Stage) -> int:
     """About how long it takes, in simple steps on one element."""
-    sizes = [x.layout.largest for x in stage.specs]
-    return _PASS * max(sizes[: len(stage.inputs) + 1]) + sum(
-        (_COSTLY if step.costly else 1) * max(sizes[k] for k in (slot, *operands))
-        for slot, (step, operands) in enumerate(stage.members, len(stage.inputs))
+    specs = stage.specs
+    return _PASS * max(x.layout.largest for x in specs[: len(stage.inputs) + 1]) + sum(
+        _work_of(step, tuple(specs[k] for k in operands))
+        for step, operands in stage.members
         if not is_view(step)
     )
+
+
+def _work_of(step: Step, operands: tuple[Spec, ...]) -> int:
+    if isinstance(kernel := getattr(step, "kernel", None), ShortProduct):  # a step for each term
+        lengths = (dim.longest for x in operands for dim in x.layout.dims)
+        return math.prod(dict(zip(kernel.left + kernel.right, lengths, strict=True)).values())
+    largest = max(x.layout.largest for x in (*step.results, *operands))
+    return (_COSTLY if step.costly else 1) * largest
 
 
 def _cut(slabs: Slabs, stage: Stage, slot: int) -> Slabs | None:
