@@ -15,7 +15,8 @@ from skerry.units import KiB
 
 _HEADER = struct.Struct("<II")  # the plain length, and its checksum: a wrong one is not waited for
 HEADER = _HEADER.size
-LONGEST = HEADER + RECORD + TAG
+_BULK = 4 * RECORD  # of a long buffer, whose records cost more in Python than in the cache
+LONGEST = HEADER + _BULK + TAG
 _SHORT = 16 * KiB  # Up to this size, the allocator is quicker than a room.
 
 
@@ -31,9 +32,10 @@ class Records:
         """Take about one record's bytes off the queue. No record holds parts of two buffers."""
         lot, size = list[memoryview](), 0
         while queued and size < RECORD:
-            if len(plain := queued.popleft()) > RECORD:
-                queued.appendleft(plain[RECORD:])
-            lot.append(plain := plain[:RECORD])
+            most = _BULK if len(plain := queued.popleft()) > _BULK else RECORD
+            if len(plain) > most:
+                queued.appendleft(plain[most:])
+            lot.append(plain := plain[:most])
             size += HEADER + len(plain) + TAG
         sealed = rest = rooms.take(size) if size > _SHORT else memoryview(bytearray(size))
         for plain in lot:
@@ -50,7 +52,7 @@ class Records:
 def lengths_of(start: Bytes) -> tuple[int, int]:
     """Of the record that starts with these bytes: its own length, and that of what it holds."""
     plain, checksum = _HEADER.unpack_from(start)
-    if checksum != _checksum(plain) or plain > RECORD:
+    if checksum != _checksum(plain) or plain > _BULK:
         raise Garbled("a message was damaged on its way")
     return HEADER + plain + TAG, plain
 

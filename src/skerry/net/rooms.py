@@ -33,7 +33,7 @@ class _Ticket(weakref.ref[_Lease]):
     pages: mmap.mmap
 
 
-_idle: deque[_Ticket] = deque(maxlen=16)
+_idle: deque[_Ticket] = deque(maxlen=32)
 
 
 def take(nbytes: int) -> memoryview:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.io.store.format.manifest import BLOSC, Saved
-from skerry.io.store.format.shards import PAGE, PIECE
+from skerry.io.store.format.shards import LONGEST_READ, PAGE, PIECE
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.layout import parts_by_rank
@@ -67,7 +67,8 @@ class Pace(NamedTuple):
 
 
 def pace_for(nbytes: int) -> Pace:
-    piece = min(max(nbytes // 24, 768 * KiB) + 32 * KiB, PIECE) // PAGE * PAGE
+    longest = LONGEST_READ if nbytes > 2 * GiB else PIECE
+    piece = min(max(nbytes // 24, 768 * KiB) + 32 * KiB, longest) // PAGE * PAGE
     return Pace(min(max(nbytes // (16 * PIECE), STREAMS), 2 * PEERS), piece)
 
 
@@ -115,7 +116,7 @@ def grid_for(spec: Spec, appends: bool = True) -> Grid:
         take(_SLABS, lambda cut: cut[0] == _slab_dim(counts))
         wanted = max(wanted, min(round(size / _SMALLEST_FILE), _SLABS * PEERS))
     take(wanted)
-    take(0 if appends else -(-size // (2 * pace_for(size).piece)))
+    take(0 if appends else -(-size // (2 * min(pace_for(size).piece, PIECE))))
     block = _counts(taken, len(span))
     chunk = [side * count // files for side, count, files in zip(inner, counts, block)]
     dims = [
