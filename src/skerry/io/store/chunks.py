@@ -321,7 +321,11 @@ def _scatter(
         streams = reader.hedges = _afforded(reader.pace, reader.for_a_stream).streams
         with worker.timing(Slot.READ):
             _for_each(worker, plan, list(reader.saved.indices(wanted)), streams)
-            _for_each(worker, get, in_turns(later), streams)
+            # Many streams hide the links' delays. At the own disk they would queue for the cores,
+            # until it seemed slow, and its pieces were fetched from afar.
+            far = sum(not reader.is_near(pieces[0]) for pieces in later)
+            few = worker.cores + STREAMS + 2 * streams * far // max(1, len(later))
+            _for_each(worker, get, in_turns(later), min(streams, few))
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:

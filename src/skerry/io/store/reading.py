@@ -112,6 +112,12 @@ class Reader:
             for run in shards.runs(numbers, self.pace.piece)
         ]
 
+    def is_near(self, piece: Piece) -> bool:
+        """Whether this machine's own disk has it, as far as is known."""
+        own = self._source.disks.own.get(-1 if self._rank is None else self._rank)
+        homes = self.saved.homes[self.saved.block_of(piece.file)]
+        return own in (*homes, piece.known.found) and own not in piece.known.lacking
+
     def read(self, piece: Piece, use: Callable[[Box, np.ndarray], None]) -> None:
         """`use` is given each chunk's place, and its elements for as long as that call lasts."""
         _, payloads = self._fetch(piece)

@@ -28,6 +28,7 @@ HEDGES = 2  # overdue requests that a process may leave running, each with a buf
 _SLOWER = 3  # times what the other disks take, after which a request is overdue
 _LEAST_PATIENCE = 0.15  # seconds
 _SLACK = {"get": 0.0, "put": 1.0}  # seconds
+_OWN_SLACK = 1.0  # Our own disk seems slow whenever our cores are, and another costs them more.
 _NEAREST = 6  # how many of a chunk's best disks are tried while another is still being waited for
 _AFTER_ERROR = 10.0  # seconds for which a disk that failed is asked last
 _SECOND_CHANCE = 4.0  # seconds given to an only disk that has just hung
@@ -62,8 +63,9 @@ class Courier:
         }
         self.own, self._lock = own, threading.Lock()
         self.served = {disk for disk, link in self.links.items() if isinstance(link, rpc.Client)}
-        self._overdue, self._most_slack = set[_Request](), slack
-        self._slack = dict.fromkeys(self.links, slack)
+        self._overdue = set[_Request]()
+        self._most_slack = {x: max(slack, _OWN_SLACK * (x == own)) for x in self.links}
+        self._slack = dict(self._most_slack)
         self._seconds: dict[str, float] = {}  # that a request to each disk has taken of late
         self._avoided_until: dict[str, float] = {}
         self._hung: dict[str, tuple[float, str]] = {}  # when, and in which operation
@@ -173,7 +175,7 @@ class Courier:
                 self._hung.pop(disk, None)
                 self._seconds[disk] = (took + self._seconds.get(disk, took)) / 2
                 slack = self._slack[disk] + self._patience(disk) - took
-                self._slack[disk] = min(max(slack, 0), self._most_slack)
+                self._slack[disk] = min(max(slack, 0), self._most_slack[disk])
                 if slack < 0:
                     self._avoided_until[disk] = now + _SLOWER * took
             elif not isinstance(error, (FileNotFoundError, ValueError)):
