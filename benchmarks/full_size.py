@@ -205,7 +205,7 @@ def run_job(
 ) -> dict[str, Any]:
     """A machine may be destroyed so many seconds into the job, or into its save."""
     phases = Phases(asks=name == "calm")
-    with open_mesh(options) as mesh:
+    with open_mesh(options) as mesh, following(mesh):
         phases.end("start", mesh)
         seats = [worker.machine for worker in mesh.workers]
         with destroying(options, mesh, strike_at and strike_at - phases.seconds["start"]) as waited:
@@ -249,6 +249,27 @@ def run_job(
         sums = {label: checksum(sk, x) for label, x in sorted(sk.load(RESULTS).items())}
     report("checksums", **{label: f"{total:016x}" for label, total in sums.items()})
     return figures | {"checksums": sums}
+
+
+@contextlib.contextmanager
+def following(mesh: sk.Mesh) -> Iterator[None]:
+    """Log each second how far the mesh has got, and which machines the others are waiting for."""
+
+    def follow() -> None:
+        while not ended.wait(1):
+            now = mesh._supervisor.current
+            names = {rank: x.name or x.machine for x in now.agents for rank in x.workers}
+            busy = sorted(now.readings, key=lambda x: -x.busy_now)
+            shares = ", ".join(f"{names[x.rank]} {x.busy_now:.0%}" for x in busy[:3])
+            count = sum(x.busy_now > 0.5 for x in busy)
+            _log.info("batch %d of %d; %d ranks at work: %s", now.finished, now.sent, count, shares)
+
+    ended = threading.Event()
+    threading.Thread(target=follow, daemon=True).start()
+    try:
+        yield
+    finally:
+        ended.set()
 
 
 @contextlib.contextmanager
@@ -313,7 +334,7 @@ def remove_results(options: argparse.Namespace) -> None:
 
 def main(options: argparse.Namespace) -> None:
     logging.basicConfig(filename=options.log, format="%(asctime)s %(message)s")
-    logging.getLogger("skerry").setLevel(logging.INFO)
+    logging.getLogger("skerry").setLevel(logging.DEBUG)
     if "floors" in options.steps:
         measure_floors(options)
     if "inputs" in options.steps:

@@ -1,11 +1,49 @@
 # The speed targets, side by side
 
-## The peers, at `068364f`
+## Every peer, at `7f39840`
 
-One sitting on a quiet 32-core AMD EPYC VM, the systems taking turns for three rounds, each in a fresh process, with every answer
+One sitting on a 32-core AMD EPYC VM of family 25, the systems taking turns for three rounds, each in a fresh process, with every answer
 checked. `benchmarks/results.json` has the same figures, and `make bench-main-job` repeats them and redraws this chart.
 
 ![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+
+    python benchmarks/compare.py TRIAL --rounds 1 --seed 5830 --cache FOLDER    # for each trial, in each round, "medium" first
+
+| Seconds for `run` | small | medium | Peak at medium, GiB |
+|---|---|---|---|
+| Skerry, first run, with its loops yet to be compiled | 2.19, 1.64, 1.65 | 3.24, 4.53, 4.04 | 4.9 |
+| Skerry, second run | 1.51, 0.83, 0.83 | 2.61, 3.83, 3.51 | |
+| Tiled by hand | 1.09, 0.60, 0.35 | 2.69, 4.33, 4.14 | 4.5 |
+| Fused by hand | 0.98, 0.62, 0.40 | 6.72, 8.71, 8.21 | 6.6 |
+| JAX under jit | 3.16, 2.64, 2.33 | 67.7, 75.2, 70.5 | 28 to 31 |
+| Dask, stencil rewritten | 30.3, 30.4, 20.8 | 84.1, 121, 117 | 22 to 23 |
+| DTensor; at medium, extrapolated from 3 cycles of 13 | 10.6, 8.16, 7.14 | 188, 220, 212 | 42 to 43 |
+| NumPy; at medium, extrapolated from 2 cycles | 8.85, 8.68 | 201, 301, 290 | 22 |
+
+- **The VM ran nothing else, but its host was busy.** Its cores waited for the host's for 262, 956 and 441 s in all, in rounds of
+  459, 538 and 497 s. Most medians are worse than in earlier sittings, the peers' too, so compare within a round.
+- Skerry's first run at "small" took 1.65 s against 1.11 at `068364f`, and the job tiled by hand 0.60 against 0.40. The two commits were
+  not timed in turns at that size.
+- Skerry's totals at "medium" were 8.25, 7.09 and 6.45 s. The first holds a save of 4.14 s, against 1.19 and 1.29, whose cause is not known.
+- The sitting's time ran out before NumPy's third run at "small", and before the first version, `3baf1ff`, was timed again. Nothing failed.
+- The notes on the peers' tuning and compiling in the sitting at `afe3483` still apply.
+
+### From start to save, against `1df7273`
+
+`python benchmarks/main_job.py --size medium --mesh 4x8 --seed 6473`, old and new in turns, with the bytecode compiled and no loop cached.
+This was another sitting on the same kind of VM, and a quiet one: its cores waited under 3 s in each run.
+
+| Commit | Total, seconds | Median | `run` alone | Median | Checksum, in all five |
+|---|---|---|---|---|---|
+| `1df7273` | 6.32, 5.02, 5.75, 6.32, 5.43 | 5.75 | 3.96, 3.21, 3.48, 3.98, 3.36 | 3.48 | `f78de08a` |
+| `7f39840` | 4.90, 5.00, 5.80, 5.39, 5.32 | 5.32 | 3.19, 3.12, 3.67, 3.41, 3.37 | 3.37 | `be003e06` |
+
+Both new medians lie within the old ranges, so no gain is shown. The last bits differ, and both match the job fused by hand to 3.8e-14.
+
+## The peers, at `068364f`
+
+One sitting on a quiet 32-core AMD EPYC VM, the systems taking turns for three rounds, each in a fresh process, with every answer
+checked.
 
     python benchmarks/compare.py TRIAL --rounds 1 --seed 2946 --cache FOLDER    # for each trial, in each round
 

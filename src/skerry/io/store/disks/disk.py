@@ -48,6 +48,7 @@ from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
 _MOST_LET_GO = 10_000  # pins whose end is remembered, for a disk that was away then
+_MOST_WRITERS = 128  # processes that fill one disk at once
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -77,6 +78,7 @@ class Disk:
         self._at = ""
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
+        self._unmeasured = 0.0  # bytes that may be added to files before the room is measured again
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -412,10 +414,12 @@ class Disk:
     def append(self, key: str, where: Sequence[Any], _checksum: int, data: Bytes) -> str:
         """One piece of a larger file; see `Upload`."""
         try:
-            self._need_room(data)
+            if not Append(*where).start or self._unmeasured < len(data):
+                self._need_room(data)
         except OSError:
             self.abandon(key, Append(*where).nonce)
             raise
+        self._unmeasured -= len(data)
         return self._volume.append(_path(key), Append(*where), data)
 
     def abandon(self, key: str, nonce: str) -> None:
@@ -441,7 +445,8 @@ class Disk:
                 advance()
 
     def _need_room(self, data: Bytes) -> None:
-        if self.room() < len(data):
+        self._unmeasured = (room := self.room()) / _MOST_WRITERS
+        if room < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")
 
 

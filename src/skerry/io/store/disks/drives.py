@@ -5,6 +5,7 @@ import itertools
 import os
 import random
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property
@@ -21,6 +22,7 @@ _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at o
 _OTHERS, _ROSTER = "folders", "records/roster"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 _MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
+_RECENT = 1.0  # seconds for which a list of the drives serves the pieces of a file
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 
 
@@ -55,6 +57,7 @@ class Folders(Folder):
         self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
         self._choosing = threading.Lock()
         self._name: Bytes = b""  # as in `NODE_FILE`, if this is its server
+        self._recent: tuple[float, list[Folder]] = 0.0, []  # and until when
 
     def add(
         self, others: Sequence[Path], claim: Callable[[Path], bool], away: Sequence[Path] = ()
@@ -172,27 +175,22 @@ class Folders(Folder):
             return False
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
-        return self._from_any(Folder.read, key, into)
+        return _from_any(self._parts(key), Folder.read, key, into)
 
     def read_part(
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
-        return self._from_any(Folder.read_part, key, start, length, is_direct, into)
+        parts = self._recent_parts(key) if is_direct else self._parts(key)
+        return _from_any(parts, Folder.read_part, key, start, length, is_direct, into)
 
     def age(self, key: str) -> float:
-        age: float = self._from_any(Folder.age, key)
+        age: float = _from_any(self._parts(key), Folder.age, key)
         return age
-
-    def _from_any(self, look: Callable[..., Any], key: str, *arguments: Any) -> Any:
-        *others, last = self._parts(key)
-        for part in others:
-            with contextlib.suppress(FileNotFoundError):
-                return look(part, key, *arguments)
-        return look(last, key, *arguments)
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
         """A file stays on the drive that it begins on, and replaces any copy on another."""
-        draft, parts = draft_of(key, where.nonce), self._parts(key)
+        parts = self._recent_parts(key) if where.start and not where.is_last else self._parts(key)
+        draft = draft_of(key, where.nonce)
         if where.start:
             own = next((part for part in parts[1:] if (part._root / draft).exists()), parts[0])
         else:
@@ -237,7 +235,15 @@ class Folders(Folder):
 
     def _parts(self, key: str) -> list[Folder]:
         first, *others = self._all if key.startswith("versions") else [self]
-        return [first, *(x for x in others if not (_is_away(x) or self._is_anothers(x)))]
+        parts = [first, *(x for x in others if not (_is_away(x) or self._is_anothers(x)))]
+        if others:
+            self._recent = time.monotonic() + _RECENT, parts
+        return parts
+
+    def _recent_parts(self, key: str) -> list[Folder]:
+        """For a piece in the middle of a file, which costs less to move than drives do to check."""
+        until, parts = self._recent
+        return parts if time.monotonic() < until else self._parts(key)
 
     def uncache(self, key: str) -> None:
         for part in self._parts(key):
@@ -331,6 +337,13 @@ def is_blank(folder: str | Path) -> bool:
 
 def _is_away(part: Folder) -> bool:
     return is_blank(part._root) or part._has_failed()
+
+
+def _from_any(parts: Sequence[Folder], look: Callable[..., Any], key: str, *arguments: Any) -> Any:
+    for part in parts[:-1]:
+        with contextlib.suppress(FileNotFoundError):
+            return look(part, key, *arguments)
+    return look(parts[-1], key, *arguments)
 
 
 def is_further_drive(path: Path) -> bool:
