@@ -228,6 +228,12 @@ def test_a_caller_at_the_back_of_a_crowd_waits_to_be_greeted(monkeypatch):
             assert answer.result() == "alice"
 
 
+def test_a_server_that_keeps_hanging_up_counts_as_a_silent_one(monkeypatch):
+    monkeypatch.setattr(rpc, "SILENCE", 3.0)
+    with serving(print, attachment=9) as address, pytest.raises(TimeoutError):
+        call(address, BOB, "x", bytes(10))
+
+
 def test_calls_beyond_a_callers_links_wait_their_turn():
     """As when a thousand workers, each with several threads, write to one disk."""
     server = serving(lambda _, __, k: time.sleep(0.05) or k, links=4)

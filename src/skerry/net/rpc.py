@@ -63,6 +63,10 @@ class Refusal(NamedTuple):
     reason: str
 
 
+class _AlwaysDropped(ConnectionError, TimeoutError):
+    """It has cost as long as a silence, and callers see to it that those do not add up."""
+
+
 _FROM_A_SERVER = Working | Answer | Refusal
 
 
@@ -128,8 +132,10 @@ class Client:
                 return channel, channel.take(_FROM_A_SERVER, self._silence)
             except BaseException as error:
                 channel.close()
-                if not isinstance(error, DROPPED) or waiting.expired():
+                if not isinstance(error, DROPPED):
                     raise
+                if waiting.expired():
+                    raise _AlwaysDropped(f"it keeps hanging up: {error}") from None
             time.sleep(random.uniform(0, pause := min(2 * pause, TICK)))
 
     def _borrow(self) -> Channel:
