@@ -177,6 +177,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [The speed targets, side by side](speed-targets.md)
 - [Earlier runs on many machines](earlier-scaling.md)
 - [Earlier measurements](earlier-measurements.md)
+- [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
+- [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
 
 ## Tests and reviews
 
@@ -741,6 +743,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Hangs
 
+- [A cancelled worker went on lowering a huge stage](bugs/lowering-outlasts-a-cancellation.md)
+- [A save took minutes to fail if every server kept hanging up](bugs/dropped-calls-add-up.md)
 - [Saves wait while an empty disk is given its records](bugs/refill-holds-up-saves.md)
 - [A busy web server's `Retry-After` outlasts our limit](bugs/retry-after-outlasts-our-limit.md)
 - [xarray's opening of a Zarr store waits for a silent web server](bugs/xarray-waits-for-a-silent-zarr-server.md)

@@ -6,7 +6,7 @@ import reanalysis
 
 import skerry as sk
 from skerry.plan.stages import Stage
-from skerry.worker.stages import forms
+from skerry.worker.stages import boxes, forms
 from skerry.worker.stages.passes import Map
 
 MESH, RANK = (16, 32), 33
@@ -65,3 +65,13 @@ def test_a_maximum_stays_in_its_sweep_on_more_cores(mixing, cores):
     form = forms.form(mixing, RANK, mixing.extents, cores, frozenset())
     assert [len(program) for program in form._swept._programs.values()] == [1]
     assert len(form.shares(form._swept)) == cores
+
+
+@pytest.mark.parametrize("looks", [0, 20])
+def test_lowering_can_be_given_up_and_begun_again(stencils, looks):
+    forms.form.cache_clear()
+    given = stencils, RANK, stencils.extents, 1, frozenset()
+    answers = iter([False] * looks + [True])
+    with pytest.raises(InterruptedError), boxes.stopping_if(answers.__next__):
+        forms.form(*given)
+    assert forms.form(*given).lowered.calls

@@ -4,8 +4,10 @@ All tiles are handled at once, as arrays over the grid of tiles. An array has le
 loop that it does not depend on, so they stay small however many tiles there are.
 """
 
+import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import reduce
 from typing import Any
 
@@ -18,6 +20,22 @@ from skerry.plan.stages import Patches, Stage, is_view, map_of
 from skerry.worker.stages.views import part_of, staying
 
 _FAR = 2**60  # an empty span goes from here back to minus this, so that joining ignores it
+_is_unwanted = ContextVar[Callable[[], bool]]("is_unwanted", default=bool)
+
+
+@contextlib.contextmanager
+def stopping_if(is_unwanted: Callable[[], bool]) -> Iterator[None]:
+    """For lowering that may be given up. That of millions of tiles can take seconds."""
+    token = _is_unwanted.set(is_unwanted)
+    try:
+        yield
+    finally:
+        _is_unwanted.reset(token)
+
+
+def stopping_point() -> None:
+    if _is_unwanted.get()():
+        raise InterruptedError
 
 
 class Span:
@@ -186,6 +204,7 @@ class Boxes(Shapes):
     def _span(self, start: Any, stop: Any) -> Span:
         if type(start) is type(stop) is int and (known := self._known.get((start, stop))):
             return known
+        stopping_point()
         some = np.less(start, stop)
         ends = np.array([np.where(some, start, _FAR), np.where(some, stop, -_FAR)], np.int64)
         if ends.ndim == 1:

@@ -10,7 +10,7 @@ from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import cache
 from skerry.worker.spill import spill
-from skerry.worker.stages.boxes import Boxes, Shapes
+from skerry.worker.stages.boxes import Boxes, Shapes, stopping_point
 from skerry.worker.stages.lowering import Lowered, lower, overlapping
 from skerry.worker.stages.nests import CompiledNest, Nest
 from skerry.worker.stages.passes import Pass
@@ -50,12 +50,14 @@ class Form:
         spare = self._spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
         fitting = 1 + spare // _LEAST_SCRATCH
         parts = max(1, min(cores, self.count, fitting, self.count * tile // WORTH_A_THREAD))
+        stopping_point()
         self.lowered = lower(stage, rank, boxes, parts, buffered)
         # Cells that two parts use wait until both have ended, and might be most of the result.
         if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + spare:
             self.lowered = lower(stage, rank, boxes, 1, buffered)
         self._threads = len(self.lowered.parts)
         for ratio in _PARTS_A_THREAD if self._threads > 1 and self.lowered.is_parallel else ():
+            stopping_point()
             count = ratio * self._threads
             if count > min(self.count, self.count * tile // WORTH_A_THREAD):
                 continue
