@@ -12,6 +12,7 @@ import pytest
 import xarray as xr
 import zarr
 import zstandard
+from xarray.namedarray.parallelcompat import guess_chunkmanager
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, ZstdCodec
 
 import skerry as sk
@@ -81,6 +82,22 @@ def test_a_region_of_whole_chunks_is_written_in_its_place(small_buffers, tmp_pat
     part.to_zarr(path, region={"c": slice(40, 110)}, safe_chunks=False, consolidated=False)
     expected[..., 40:] = DATA
     assert np.array_equal(zarr.open_array(path / "x")[...], expected)
+
+
+@pytest.mark.parametrize("shards", [None, (2, 48, 40)])
+@pytest.mark.parametrize(("stored", "unfit"), [("i2", 70000), ("u1", -1), ("i4", np.nan)])
+def test_a_value_that_the_array_cannot_hold_is_refused(
+    small_buffers, tmp_path, stored, unfit, shards
+):
+    data, store = (100 * DATA).astype(type(unfit)), guess_chunkmanager("skerry").store
+    options = {"chunks": (1, 6, 8) if shards else (2, 48, 40), "shards": shards}
+    target = zarr.create_array(tmp_path / "x", shape=DATA.shape, dtype=stored, **options)
+    store([sk.asarray(data, placements=(S1, S2))], [target])
+    before = data.astype(stored)
+    data[1, 47, 69] = unfit
+    with pytest.raises(ValueError, match="cannot hold"):
+        store([sk.asarray(data, placements=(S1, S2))], [target])
+    assert np.array_equal(target[...], before)
 
 
 def test_a_writer_that_fails_halfway_leaves_no_other_waiting(tmp_path):
