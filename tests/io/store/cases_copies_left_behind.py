@@ -288,5 +288,31 @@ def disk_that_a_move_left_behind_is_refused_by_one_that_stayed():
         assert status and "came from another folder" in said, said
 
 
+@case("promise", seconds=200)
+def disk_restored_from_before_another_was_replaced_is_no_witness_against_it():
+    """Disk b is replaced by an empty one in another folder, and takes a save with c while a is off.
+    Then c is restored from an older backup. In the control, b's new folder has the old one's path.
+    """
+    with Servers("abc", repair_after=600) as servers:
+        servers.begin()
+        save_to(servers, "old")
+        servers.stop(*"abc")
+        copy("c", "backup")
+        shutil.rmtree("b")
+        servers.drives = {"b": ["new-drive" if TRIGGER else "b"]}
+        servers.start(*"abc")
+        assert not store("repair", servers.url)[0]
+        servers.stop("a")
+        save_to(servers, "thesis")
+        servers.stop(*"bc")
+        shutil.rmtree("c")
+        os.rename("backup", "c")
+        servers.start(*"cba")
+        status, said = store("repair", servers.url)
+        assert not status, said
+        with sk.Mesh(1, store=servers.url):
+            assert gives("thesis", noise(300, 300))
+
+
 if __name__ == "__main__":
     main()

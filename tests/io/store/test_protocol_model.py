@@ -274,6 +274,11 @@ def test_what_a_move_left_behind_is_refused_whichever_machines_start_first(disks
     assert model.left_behind(disks)
 
 
+@pytest.mark.parametrize("disks", ["AB", "ABC", "ABCD"])
+def test_a_restored_disk_is_no_witness_against_one_that_was_replaced_since(disks):
+    assert model.replaced_and_restored(disks)
+
+
 def test_it_catches_disks_that_note_no_company(monkeypatch):
     monkeypatch.setattr(company, "_unaware", lambda *_: [])
     with pytest.raises(Violation, match="pass for the store's"):
