@@ -10,6 +10,7 @@ import google_crc32c
 import numpy as np
 
 from skerry.io.formats.base import Part, padded
+from skerry.io.formats.writing.narrowing import check_fits
 from skerry.io.formats.zarr.encodings import Encoding, Strips
 from skerry.io.store.format.shards import CHECKSUM
 from skerry.layout.tiles import extent
@@ -26,8 +27,15 @@ def unit_of(encoding: Encoding) -> Part | None:
 
 
 def assign(array: Any, encoding: Encoding, index: Part, strips: Strips) -> None:
-    """Write the file at that place in the grid of an array, in a `SyncedStore`."""
-    fill = partial(_write, encoding, strips, array.config.write_empty_chunks)
+    """Write the file at that place in the grid of an array, in a `SyncedStore`. It raises
+    `ValueError` if the array's dtype cannot hold a value."""
+
+    def checked() -> Strips:
+        for box, strip in strips:
+            check_fits(strip, array.dtype, repr(array.name))
+            yield box, strip
+
+    fill = partial(_write, encoding, checked(), array.config.write_empty_chunks)
     array.store.put_stream((array.store_path / array.metadata.encode_chunk_key(index)).path, fill)
 
 
