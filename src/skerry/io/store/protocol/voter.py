@@ -26,7 +26,8 @@ TIMES = "times"  # An entry may have these too. They are one disk's own, and are
 # In a record that its own save offers: the seconds from its beginning until it asked for its stamp,
 # and until it had it. They go only into the times, as earlier releases refuse a record's new field.
 WAITED = "waited"
-_ITS_OWN = {"places", "company", "met_from"}  # A seat keeps these through a change of roster.
+# A seat keeps these through a change of roster.
+_ITS_OWN = {"places", "places_since", "company", "met_from"}
 
 
 class Refused(OSError):
@@ -142,8 +143,11 @@ class Voter:
         return True
 
     def note_place(self, place: str) -> bool:
-        earlier = [x for x in self.seat().get("places", ()) if x != place]
-        return self._note(places=[*earlier, place][-_MOST_PLACES:])
+        """A disk that was refilled has no places from before the epoch in "places_since"."""
+        seat = self.seat()
+        earlier = [x for x in seat.get("places", ()) if x != place]
+        first = {} if seat.get("places") else {"places_since": Roster.of(seat["roster"]).epoch}
+        return self._note(places=[*earlier, place][-_MOST_PLACES:], **first)
 
     def note_company(self, places: Mapping[str, str]) -> bool:
         """In "met_from" goes where this disk itself was, when it last worked with each."""
