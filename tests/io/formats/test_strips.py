@@ -132,7 +132,7 @@ def test_a_cancelled_write_can_be_made_again(tmp_path):
 
 def test_a_dry_run_counts_what_the_strips_move_and_hold(tmp_path):
     def stats(dry_run):
-        with sk.Mesh(2, dry_run=dry_run, past_writes=dry_run) as mesh:
+        with sk.Mesh(2, dry_run=dry_run, sandbox=False, past_writes=dry_run) as mesh:
             x = sk.random.default_rng(0).random((1600, 1600), placements=[S0]).persist()
             sk.to_zarr(x, tmp_path / "x", chunks=(1600, 800))
             return mesh.stats()
