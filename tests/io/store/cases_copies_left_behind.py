@@ -307,7 +307,9 @@ def disk_restored_from_before_another_was_replaced_is_no_witness_against_it():
         servers.stop(*"bc")
         shutil.rmtree("c")
         os.rename("backup", "c")
-        servers.start(*"cba")
+        servers.start(*"ca")
+        save_to(servers, "later")  # which brings c up to date before it meets b
+        servers.start("b")
         status, said = store("repair", servers.url)
         assert not status, said
         with sk.Mesh(1, store=servers.url):

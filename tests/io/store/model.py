@@ -740,21 +740,22 @@ def left_behind(names: str) -> int:
 
 def replaced_and_restored(names: str) -> int:
     """A disk is replaced by an empty one at another place, and any majority then saves. Another
-    disk is restored from before all that. The store must give the save, as no copy was used."""
+    disk is restored from before all that, and any majority starts first. The store must give the
+    save, as no copy was used."""
     first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
     first, count = _saved(_at(first, names, "home"), names)[0], 0
 
     def refilling() -> Generator[Any, Any, None]:
         yield from membership.change((yield from membership.survey(names)), names, "8")
 
-    for (new, restored), users in itertools.product(
-        itertools.permutations(names, 2), _quorums(names)
-    ):
+    pairs, quorums = itertools.permutations(names, 2), _quorums(names)
+    for (new, restored), users, early in itertools.product(pairs, quorums, quorums):
         _run(refilling(), disks := first | {new: _text({})})
         disks = _at(_at(disks, names, "home"), new, "new")  # A new roster drops each "at".
         disks, version = _saved(_after_running(disks, names), users)
         disks, count = disks | {restored: first[restored]}, count + 1
-        _run(refilling(), disks)
+        _run(refilling(), present := {x: disks[x] for x in early})
+        _run(refilling(), disks := disks | present)
         disks = _at(_at(disks, names, "home"), new, "new")
         if _answers(names, disks) != {version}:
             raise Violation(f"the save of {users} is not given, with {new} new and {restored} old")
