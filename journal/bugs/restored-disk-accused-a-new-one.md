@@ -16,7 +16,10 @@ c knew b at its old place. A refill forgets a disk's places, so b seemed never t
 
 ## Fix
 
-With its first place, a seat notes its epoch in `places_since`. A refill begins a new epoch, so a witness from an earlier one knew the disk that was replaced, and the third ground does not apply.
+With its first place, a seat notes its epoch in `places_since`. With each other disk's place, it notes its epoch in `met_in`.
+A refill begins a new epoch, so a witness that met the name in an earlier one knew the disk that was replaced, and the third ground does not apply.
+
+The first fix took the witness's present epoch in place of `met_in`. The new case then failed 2 times in 36 under load. If c catches up from a before b has started, it has the new epoch and b's old place. Both tests now take that order.
 
 Comparing the two disks' present epochs would need no new field. But what a move left behind may have changed its roster too, and would then pass.
 

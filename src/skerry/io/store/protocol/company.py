@@ -67,15 +67,15 @@ def _knew_a_double(disk: str, witness: str, seats: Seats) -> bool:
     """Return whether `disk` and `witness` seem to come from different copies of the store.
 
     They do if the witness has worked with a disk of this name at a place where `disk` has never
-    been, unless the witness is from before `disk` was refilled. They also do if `disk` ran at a
-    place unknown to the witness, beside another disk with the witness's name. If only that last
-    part holds, the witness was replaced for a while.
+    been, unless that was before `disk` was refilled. They also do if `disk` ran at a place unknown
+    to the witness, beside another disk with the witness's name. If only that last part holds,
+    the witness was replaced for a while.
     """
     own, other = seats[disk], seats[witness]
     if (met := own.get("company", {}).get(witness)) is None:
         return False
     last, known = own["company"].get(disk), other.get("company", {}).get(disk)
-    knows_of_refill = Roster.of(other["roster"]).epoch >= own.get("places_since", 0)
+    knows_of_refill = other.get("met_in", {}).get(disk, 0) >= own.get("places_since", 0)
     if knows_of_refill and known not in (None, *own.get("places", ())):
         return True
     met_from, places = own.get("met_from", {}).get(witness, last), other.get("places", [])

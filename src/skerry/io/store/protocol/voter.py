@@ -27,7 +27,7 @@ TIMES = "times"  # An entry may have these too. They are one disk's own, and are
 # and until it had it. They go only into the times, as earlier releases refuse a record's new field.
 WAITED = "waited"
 # A seat keeps these through a change of roster.
-_ITS_OWN = {"places", "places_since", "company", "met_from"}
+_ITS_OWN = {"places", "places_since", "company", "met_from", "met_in"}
 
 
 class Refused(OSError):
@@ -150,11 +150,13 @@ class Voter:
         return self._note(places=[*earlier, place][-_MOST_PLACES:], **first)
 
     def note_company(self, places: Mapping[str, str]) -> bool:
-        """In "met_from" goes where this disk itself was, when it last worked with each."""
+        """In "met_from" goes where this disk itself was, when it last worked with each, and in
+        "met_in" its epoch then."""
         seat = self.seat()
         here = {disk: place for disk in places for place in seat.get("places", [])[-1:]}
         company, met_from = seat.get("company", {}) | places, seat.get("met_from", {}) | here
-        return self._note(company=company, met_from=met_from)
+        met_in = seat.get("met_in", {}) | dict.fromkeys(places, Roster.of(seat["roster"]).epoch)
+        return self._note(company=company, met_from=met_from, met_in=met_in)
 
     def _note(self, **fields: Any) -> bool:
         if not (seat := self.seat())["caught_up"]:
