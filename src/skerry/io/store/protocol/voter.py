@@ -23,7 +23,8 @@ BLANK_ENTRY: Document = {
     "stamp": "",
     "record": None,
 }
-_ITS_OWN = {"places", "company", "met_from"}  # A seat keeps these through a change of roster.
+# A seat keeps these through a change of roster.
+_ITS_OWN = {"places", "places_since", "company", "met_from", "met_in"}
 
 
 class Refused(OSError):
@@ -138,15 +139,20 @@ class Voter:
         return True
 
     def note_place(self, place: str) -> bool:
-        earlier = [x for x in self.seat().get("places", ()) if x != place]
-        return self._note(places=[*earlier, place][-_MOST_PLACES:])
+        """A disk that was refilled has no places from before the epoch in "places_since"."""
+        seat = self.seat()
+        earlier = [x for x in seat.get("places", ()) if x != place]
+        first = {} if seat.get("places") else {"places_since": Roster.of(seat["roster"]).epoch}
+        return self._note(places=[*earlier, place][-_MOST_PLACES:], **first)
 
     def note_company(self, places: Mapping[str, str]) -> bool:
-        """In "met_from" goes where this disk itself was, when it last worked with each."""
+        """In "met_from" goes where this disk itself was, when it last worked with each, and in
+        "met_in" its epoch then."""
         seat = self.seat()
         here = {disk: place for disk in places for place in seat.get("places", [])[-1:]}
         company, met_from = seat.get("company", {}) | places, seat.get("met_from", {}) | here
-        return self._note(company=company, met_from=met_from)
+        met_in = seat.get("met_in", {}) | dict.fromkeys(places, Roster.of(seat["roster"]).epoch)
+        return self._note(company=company, met_from=met_from, met_in=met_in)
 
     def _note(self, **fields: Any) -> bool:
         if not (seat := self.seat())["caught_up"]:
