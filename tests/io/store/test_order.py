@@ -9,6 +9,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import repair
+from skerry.io.store.disks.bucket import Bucket
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.places import open_store
 from skerry.io.store.protocol.order import Seen
@@ -207,3 +208,23 @@ def test_a_refused_save_is_listed_and_can_be_removed(tmp_path, capsys):
     assert not main(["store", "ls", str(tmp_path)])
     assert (kept := kept_by(refusal.value)) in capsys.readouterr().out
     assert not main(["store", "rm", str(tmp_path), kept]) and load(open_store(tmp_path)) == 1
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_buckets_records_are_read_together(s3, monkeypatch, fails):
+    def read(bucket, key, *rest, real=Bucket.read):
+        if key != "records/roster":
+            together.wait()
+            if fails:
+                raise OSError("it is down")
+        return real(bucket, key, *rest)
+
+    for name, setting in s3.items():
+        monkeypatch.setenv(name, setting)
+    together, names = threading.Barrier(4, timeout=10), "abcd"
+    with contextlib.closing(open_store(f"s3://ocean/together-{fails}")) as store:
+        with store.catalog() as catalog:
+            stamps = [catalog.take_place(name) for name in names]
+        monkeypatch.setattr(Bucket, "read", read)
+        assert store._note_saves() != fails and not together.broken
+        assert [store.call(name).seen.highest for name in names] == ([""] * 4 if fails else stamps)
