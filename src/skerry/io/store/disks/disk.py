@@ -45,6 +45,7 @@ from skerry.io.store.format import shards
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document, Roster
 from skerry.io.store.protocol.voter import SEAT, Refused, Voter
+from skerry.system.threads import in_parallel
 from skerry.units import MiB
 
 _MOST_LET_GO = 10_000  # pins whose end is remembered, for a disk that was away then
@@ -54,6 +55,7 @@ _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
 _LEFT_BEHIND = 3600.0  # seconds since a file's draft was written to
 _LOOKS = "get", "sizes", "get_manifest", "hash_manifest"  # each begins with a path in a version
 _MOST_READ = 8 * MiB  # for one answer to many of those
+_READ_TOGETHER = 64  # records, from a bucket
 _CLOCK, _SCRUBBED = ".skerry-clock", ".skerry-scrubbed"
 
 
@@ -73,7 +75,7 @@ class Disk:
         if is_private and isinstance(self._volume, Folders):
             self._volume.note_at_start()
         self._documents = StoredDocuments(self._volume, is_private)
-        self._voter = Voter(self._documents)
+        self._voter = Voter(self._documents, _side_by_side if where.startswith("s3://") else map)
         self._at = ""
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
@@ -456,6 +458,16 @@ def _path(key: str) -> str:
 
 def _manifest(version: str) -> str:
     return f"{MANIFESTS}/{checked(VERSION, version)}"
+
+
+def _side_by_side(read: Callable[[str], Any], keys: Sequence[str]) -> Iterator[Any]:
+    """A `map` for a bucket, where each read is a round trip. It ends at the first failure."""
+    for start in range(0, len(keys), _READ_TOGETHER):
+        for result in in_parallel(read, keys[start : start + _READ_TOGETHER]):
+            if isinstance(result, OSError):
+                raise result
+            yield result
+        advance()
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:

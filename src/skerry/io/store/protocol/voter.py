@@ -1,6 +1,6 @@
 """One disk's side of the protocol. Each method runs under the disk's lock, and syncs its writes."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 from skerry.io.store.protocol.order import Seen
@@ -53,8 +53,9 @@ class Voter:
     WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install", "resign"})
     WRITES |= {"note_place", "note_company"}
 
-    def __init__(self, documents: Documents) -> None:
-        self._documents = documents
+    def __init__(self, documents: Documents, each: Callable[..., Iterable[Any]] = map) -> None:
+        """`each` is a `map`, by which all the entries are read."""
+        self._documents, self._each = documents, each
 
     def answer(self, method: str, *arguments: Any) -> Any:
         try:
@@ -76,16 +77,21 @@ class Voter:
 
     def entries(self, roster: Sequence[Any]) -> Document:
         reply: Document = self._standing(roster) | {"entries": {}, "damaged": []}
-        for key in sorted(self._documents.names()):
+        keys, unread = sorted(self._documents.names()), dict[str, str | None]()
+
+        def read(key: str) -> Document | None:
             try:
-                entry = self._intact(key)
+                return self._intact(key)
             except Unread as error:
-                entry, reply["unread"] = None, reply.get("unread", {}) | {key: error.strerror}
+                unread[key] = error.strerror
+                return None
+
+        for key, entry in zip(keys, self._each(read, keys)):
             if entry:
                 reply["entries"][key] = entry
             else:
                 reply["damaged"].append(key)
-        return reply
+        return reply | ({"unread": unread} if unread else {})
 
     def reserve(
         self, roster: Sequence[Any], key: str, stamp: str, seen: Sequence[Any] = ()
