@@ -8,18 +8,22 @@ It is *promoted* once the old machine is given up. Every worker then stops takin
 that, and says what it has had. Only then is the successor given the unfinished batches. Whatever
 goes wrong from there on fails the session, and everyone restarts.
 
-The agents that were below the old one in the control tree become the driver's own children.
+The agents that were below the old one in the control tree become the driver's own children. One
+that cannot be reached is another lost machine.
 """
 
+import contextlib
 import itertools
 import logging
 import math
-import time
+import queue
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from skerry.cluster.history import History
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import (
     AgentInfo,
@@ -35,12 +39,12 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.pace import Laggards, Trial
-from skerry.cluster.relay import Child, Relay, agents_below, describe, ranks_from
+from skerry.cluster.relay import QUIET, Child, Relay, agents_below, describe, ranks_from
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.transport import UNPROMOTED
 from skerry.net.wire import frame
-from skerry.system.threads import in_background, in_parallel
+from skerry.system import watchdog
 from skerry.system.watchdog import TICK
 
 _WINDOW = 16  # batches that a successor is sent ahead of those that it has finished
@@ -61,10 +65,8 @@ class _Case:
     fed: int  # the last batch that they have been sent
     trial: Trial | None = None  # if it is only slow
     cause: Failed | None = None  # once it has been given up
-    started: list[tuple[AgentInfo, Channel]] | Exception | None = None  # set by another thread
+    started: list[tuple[AgentInfo, Channel]] | Exception | None = None
     successors: dict[Child, AgentInfo] = field(default_factory=dict)
-    orphans: list[AgentInfo] | None = None  # the agents below it, once they are being called
-    calls: list[Channel | OSError] | None = None  # to those, set by another thread
     is_only_slow: bool = False  # that cause is no failure
     is_cleared: bool = False  # to run users' code again
     is_told: bool = False  # the user has been warned of the cause
@@ -72,7 +74,7 @@ class _Case:
     repeats: int | None = None  # once promoted: the last batch that the old one was sent
     awaited: set[tuple[int, int]] = field(default_factory=set)  # ranks, with their generations
     handover: Handover | None = None  # while it is being gathered from those
-    times: dict[str, float] = field(default_factory=lambda: {"suspected": time.monotonic()})
+    times: dict[str, float] = field(default_factory=lambda: {"suspected": watchdog.now()})
 
     @property
     def finished(self) -> int:
@@ -82,6 +84,23 @@ class _Case:
     def order(self) -> Promote:
         agents = self.successors.values()
         return Promote(self.old.key, {k: x for agent in agents for k, x in agent.workers.items()})
+
+
+class _Launched(NamedTuple):
+    """From the thread that has started a case's successors, and called them."""
+
+    case: _Case
+    hosts: Hosts  # The launcher may have others by the time that this is read.
+    agents: list[AgentInfo]
+    channels: list[Channel]
+    error: Exception | None = None
+
+
+class _Dialled(NamedTuple):
+    """From the thread that has called an *orphan*: an agent that was below a lost one."""
+
+    agent: AgentInfo
+    channel: Channel | Exception
 
 
 class Successions:
@@ -99,10 +118,13 @@ class Successions:
         self._retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
         self._spurned: set[AgentKey] = set()  # suspects for which no successor could be had
         self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
+        self._called: dict[AgentKey, float] = {}  # orphans that have yet to answer, and since when
         self._stopped = Counter[int]()  # for how many ticks each rank has been
         self._laggards = Laggards()
         self._replaced_at: dict[int, float] = {}  # by rank
         self._failure: Failed | None = None
+        # Other threads only put their outcomes here.
+        self._events, self._is_closed = queue.SimpleQueue[_Launched | _Dialled](), False
         self.recoveries = 0  # Successions that overlap count as one.
         self.promotions = 0
         self.cause: str | None = None  # of the last
@@ -116,7 +138,7 @@ class Successions:
 
     @property
     def is_starting(self) -> bool:
-        return any(
+        return bool(self._called) or any(
             not x.successors or (x.cause and (x.repeats is None or x.is_held))
             for x in self._cases.values()
         )
@@ -130,6 +152,11 @@ class Successions:
     def has_loss(self) -> bool:
         """Whether any machine that is being replaced is more than slow."""
         return any(case.cause and not case.is_only_slow for case in self._cases.values())
+
+    @property
+    def has_suspect(self) -> bool:
+        """Whether a silent machine has a successor, and has yet to reach its deadline."""
+        return any(not (case.cause or case.trial) for case in self._cases.values())
 
     @property
     def needs_an_epoch(self) -> bool:
@@ -170,10 +197,8 @@ class Successions:
     def close(self) -> None:
         for case in [case for case in self._cases.values() if not case.successors]:
             self._call_off(case, None)
-        for case in self._cases.values():
-            for channel in case.calls if case.calls and case.repeats is None else ():
-                if isinstance(channel, Channel):
-                    channel.close()
+        self._is_closed = True
+        self._take_events()
         if self.history:
             self.history.close()
 
@@ -185,6 +210,11 @@ class Successions:
             left = [report._replace(lasting=False) for report in left]
         return [self._failure] if self._failure else left
 
+    def may_explain(self, reports: Sequence[Failed]) -> bool:
+        """Whether a link has broken to a machine whose loss could not have been heard of yet."""
+        ranks, keys = self._ranks_in_doubt(), {report.about for report in reports}
+        return any(x.key in keys and not ranks.isdisjoint(x.workers) for x in self.agents)
+
     def hear(self, fenced: Fenced) -> None:
         worker = fenced.rank, fenced.generation
         for case in self._cases.values():
@@ -195,11 +225,7 @@ class Successions:
 
     def tick(self, news: Heartbeat) -> Sequence[Reading]:
         """Act on suspicions. Gives the readings, without the cuts that those account for."""
-        stopped = self._stopped
-        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
-        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
-        suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
-        suspects &= {agent.key for agent in self.agents}
+        suspects = self._suspects(news)
         self._spurned &= suspects
         is_needed = not suspects <= self._cases.keys()
         for key, case in list(self._cases.items()):
@@ -219,22 +245,59 @@ class Successions:
             self._begin(old).trial = Trial(self.history.finished, self.history.seconds_after)
         return self._without_explained_cuts(news.readings)
 
-    def advance(self) -> None:
-        """Called whenever anything has been heard, and often while an agent `is_starting`."""
+    def _suspects(self, news: Heartbeat) -> set[AgentKey]:
+        """Agents that are quiet, have a stopped worker, or are slow to answer a call."""
+        stopped = self._stopped
+        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
+        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
+        suspects = {*news.quiet, *(x.key for x in self.agents if not ranks.isdisjoint(x.workers))}
+        suspects |= {key for key, since in self._called.items() if watchdog.now() > since + QUIET}
+        return suspects & {agent.key for agent in self.agents}
+
+    def advance(self) -> list[Failed]:
+        """Called whenever anything has been heard, and often while an agent `is_starting`. Gives
+        the losses that it has come upon."""
+        losses = self._take_events()
         for case in list(self._cases.values()):
             try:
                 self._advance(case)
             except (MeshError, OSError) as error:
                 self._give_up(case, str(error))
+        return losses
+
+    def _post(self, event: _Launched | _Dialled) -> None:
+        """Called by another thread. Once the session has ended, that must clear up by itself."""
+        self._events.put(event)
+        if self._is_closed:
+            self._take_events()
+
+    def _take_events(self) -> list[Failed]:
+        losses = []
+        with contextlib.suppress(queue.Empty):
+            while event := self._events.get_nowait():
+                if isinstance(event, _Launched):
+                    self._note_launch(event)
+                elif loss := self._note_call(*event):
+                    losses.append(loss)
+        return losses
+
+    def _note_launch(self, launched: _Launched) -> None:
+        case, hosts, agents, channels, error = launched
+        if is_wanted := self._cases.get(case.old.key) is case:
+            case.started = error or list(zip(agents, channels, strict=True))
+        if error or not is_wanted:
+            for channel in channels:
+                channel.close()
+            for agent in agents:
+                hosts.dismiss(agent.key)
 
     def _advance(self, case: _Case) -> None:
         assert self.history
         if isinstance(case.started, Exception):
             raise MeshError(str(case.started))
-        if case.cause and case.orphans is None:  # They would not wait for a slow start.
+        if case.cause and "given up" not in case.times:  # They would not wait for a slow start.
             self._call_orphans(case)
-            case.times["given up"] = time.monotonic()
-        if case.cause and time.monotonic() > case.times["given up"] + _UNTOLD:
+        if case.cause and watchdog.now() > case.times["given up"] + _UNTOLD:
             _tell(case, case.cause)
         if not case.started:
             return
@@ -247,7 +310,8 @@ class Successions:
                 case.cause = Failed(f"{describe(case.old)} has been keeping the others waiting")
                 case.is_only_slow = True
                 self.counts["slow machines"] += 1
-        if case.cause and case.repeats is None and case.calls is not None:
+                self._call_orphans(case)
+        if case.cause and case.repeats is None:
             self._promote(case, case.cause)
         if case.handover and not case.awaited:
             case.handover, handover = None, frame(case.handover)
@@ -303,24 +367,19 @@ class Successions:
 
     def _begin(self, old: AgentInfo, in_place: bool = False) -> _Case:
         def start() -> None:
-            agents, started = list[AgentInfo](), list[tuple[AgentInfo, Channel]]()
+            launched = _Launched(case, hosts, [], [])
             try:
-                agents = hosts.start(old.key, case.generation, in_place)
-                started.extend((agent, self._relay.dial(agent)) for agent in agents)
-                case.started = started
+                launched.agents.extend(hosts.start(old.key, case.generation, in_place))
+                launched.channels.extend(map(self._relay.dial, launched.agents))
             except Exception as error:
-                case.started = error
-            if self._cases.get(old.key) is not case or isinstance(case.started, Exception):
-                for _, channel in started:
-                    channel.close()
-                for agent in agents:
-                    hosts.dismiss(agent.key)
+                launched = launched._replace(error=error)
+            self._post(launched)
 
         history, hosts = self.history, self._launcher.hosts
         assert history
         case = _Case(old, next(self._generations), max(0, history.before - 1))
         self._cases[old.key] = case
-        in_background(start)
+        self._relay.runtime.in_background(start)
         return case
 
     def _adopt(self, case: _Case, started: Sequence[tuple[AgentInfo, Channel]]) -> None:
@@ -334,45 +393,57 @@ class Successions:
         for child, agent in case.successors.items():
             disk = self._launcher.disk_of(agent.name or agent.machine) or ""
             self._relay.send(child.channel, frame(start._replace(disk=disk)))
-        case.times["started"] = time.monotonic()
+        case.times["started"] = watchdog.now()
 
     def _call_orphans(self, case: _Case) -> None:
-        def call() -> None:
-            case.calls = in_parallel(self._relay.dial, orphans)
+        """Promotion does not wait for them, but the handover does. So no batch ends until each has
+        been adopted or replaced."""
 
+        def call(agent: AgentInfo) -> None:
+            try:
+                self._post(_Dialled(agent, self._relay.dial(agent)))
+            except Exception as error:
+                self._post(_Dialled(agent, error))
+
+        case.times["given up"] = now = watchdog.now()
         below = () if case.old.generation else agents_below(case.old.machine, self._start)
-        case.orphans = orphans = [x for x in below if x.key not in self._retired]
-        if orphans:
-            in_background(call)
-        else:
-            case.calls = []
+        for agent in (x for x in below if x.key not in self._retired):
+            self._called[agent.key] = now
+            self._relay.runtime.in_background(call, agent)
 
-    def _adopt_orphans(self, case: _Case, history: History) -> None:
-        """Each is sent all that it may have missed, and gives its latest answers again."""
-        for agent, channel in zip(case.orphans or (), case.calls or (), strict=True):
-            if agent.key in self._retired:
-                if isinstance(channel, Channel):
-                    channel.close()
-                continue
-            if isinstance(channel, OSError):
-                raise MeshError(f"{describe(agent)}, below it, could not be reached: {channel}")
-            ranks = ranks_from(agent, self._start, self._retired)
-            child = Child(describe(agent), channel, ranks, *agent.key)
-            child.finished = child.repeats = history.finished
-            self._relay.adopt(child)
-            for other in (x for x in self._cases.values() if x.handover):
-                self._relay.broadcast(other.order, [child])
+    def _note_call(self, agent: AgentInfo, channel: Channel | Exception) -> Failed | None:
+        """Adopt an orphan, or report it lost. It is sent all that it may have missed, and gives
+        its latest answers again."""
+        if self._is_closed or agent.key in self._retired:
+            if not isinstance(channel, Exception):
+                channel.close()
+            return None
+        del self._called[agent.key]
+        if isinstance(channel, Exception):
+            reason = f"{describe(agent)}, below a lost one, could not be reached: {channel}"
+            return Failed(reason, suspect=agent.machine, about=agent.key)
+        history = self.history
+        assert history
+        ranks = ranks_from(agent, self._start, self._retired)
+        child = Child(describe(agent), channel, ranks, *agent.key)
+        child.finished = child.repeats = history.finished
+        self._relay.adopt(child)
+        for case in (x for x in self._cases.values() if x.handover):
+            self._relay.broadcast(case.order, [child])
+        try:
             for number in range(history.finished + 1, history.sent + 1):
                 self._relay.broadcast(history.work(number), [child])
+        except OSError as error:
+            return Failed(f"{child.name} could not be sent the batches that it lacks: {error}")
+        return None
 
     def _promote(self, case: _Case, cause: Failed) -> None:
         history = self.history
         assert history
         if history.awaits_verdict or not history.is_whole:
             raise MeshError("a function was being audited, or a log has been lost")
-        self._adopt_orphans(case, history)
         _tell(case, cause)
-        case.repeats, case.times["promoted"] = history.sent, time.monotonic()
+        case.repeats, case.times["promoted"] = history.sent, watchdog.now()
         case.successors = {k: _repeating(x, history.sent) for k, x in case.successors.items()}
         self.agents, new = self._agents_with(case), list(case.successors.values())
         self._retire(case.old)
@@ -409,7 +480,7 @@ class Successions:
         if self._is_behind(case):
             return
         del self._cases[case.old.key]
-        now, times = time.monotonic(), case.times
+        now, times = watchdog.now(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
         if not self.pending:  # Not before, or a restart would count the same fault again.
@@ -432,7 +503,7 @@ class Successions:
             self._failure = cause if case.repeats is None else cause._replace(suspect=suspect)
 
     def _call_off(self, case: _Case, kind: str | None = "false alarms") -> None:
-        del self._cases[case.old.key]  # The thread that starts them looks here when it has ended.
+        del self._cases[case.old.key]
         if kind and not isinstance(case.started, Exception):
             self.counts[kind] += 1
         for child in case.successors:
@@ -444,6 +515,7 @@ class Successions:
 
     def _retire(self, agent: AgentInfo) -> None:
         self._retired.add(agent.key)
+        self._called.pop(agent.key, None)
         for case in self._cases.values():
             case.awaited.difference_update(_workers_of(agent))
 
@@ -451,11 +523,17 @@ class Successions:
         others = (agent for agent in self.agents if agent.key != case.old.key)
         return tuple(sorted([*others, *case.successors.values()], key=lambda x: x.machine))
 
+    def _ranks_in_doubt(self) -> set[int]:
+        """Those of silent or lost machines, and those below them, of which nothing is heard."""
+        cases = [x for x in self._cases.values() if x.cause or not x.trial]
+        silent = [x.old for x in cases if x.repeats is None]
+        silent += [x for x in self.agents if x.key in self._called]
+        below = (ranks_from(x, self._start) for x in silent if not x.generation)
+        return {rank for x in cases for rank in x.old.workers}.union(*below)
+
     def _without_explained_cuts(self, readings: Sequence[Reading]) -> Sequence[Reading]:
-        ranks = {
-            rank for x in self._cases.values() if x.cause or not x.trial for rank in x.old.workers
-        }
-        lately = time.monotonic() - _STALE
+        ranks = self._ranks_in_doubt()
+        lately = watchdog.now() - _STALE
 
         def is_explained(rank: int) -> bool:
             return rank in ranks or self._replaced_at.get(rank, -math.inf) > lately

@@ -14,12 +14,13 @@ import numpy as np
 import xarray.core.missing
 
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, has_chunks, sees_one_place
+from skerry.api.black_boxes import by_chunks, goes_by_chunks, sees_one_place
 from skerry.api.calls import running
-from skerry.api.chunks import in_parts, labels_of, set_labels
+from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
+from skerry.driver.program import sites
 from skerry.errors import MeshError, PlanError
 from skerry.integrations import points
 from skerry.integrations.wrapping import Function, array_in, count_import, sk
@@ -32,10 +33,20 @@ _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 # Other packages' functions that treat each line by itself, whatever block they are given.
 _OF_LINES = [("xclim.core.utils", "calc_perc")]
-_XGCMS = [("xgcm.transform", "interp_1d_linear"), ("xgcm.transform", "interp_1d_conservative")]
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
+    """To make a core dimension whole, Dask cuts the others anew, so their chunks are a guess."""
+    results = _by_its_kind(func, signature, args, options)
+    depths = [len(re.findall(r"\w+", core)) for core in re.findall(r"\([^)]*\)", signature)]
+    cores = (own for x, depth in zip(args, depths) for own in labels_of(x)[::-1][:depth])
+    if any(len(own or ()) > 1 for own in cores):
+        for x in arrays_among([results]):
+            set_labels(x, guessed(labels_of(x)))
+    return results
+
+
+def _by_its_kind(func: Function, signature: str, args: Sequence[Any], options: Any) -> Any:
     if _is_interpolation(func) and args[0].dtype.kind in "fc" and not options.get("vectorize"):
         options["output_dtypes"] = [_interpolated_dtype(func, *args)]
     if not options.get("vectorize") and _is_at_points(func, *args):
@@ -51,8 +62,6 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
         func = OnPythonNumbers(func, is_real)
     if not options.get("vectorize") and _spreads_gaps(func, *args):
         return _spline_with_gaps(func, signature, args, options)
-    if not options.get("vectorize") and (stated := options.get("output_dtypes")) is not None:
-        options["output_dtypes"] = _widened(stated, _known_dtype(func, args))
     return _applied(func, signature, args, options)
 
 
@@ -99,29 +108,31 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
         return apply()
     if not _ignores_chunks(func, call.kwargs, whole, args[0]):
         apply = functools.partial(apply, runner=_as_dask_would)
-    return _with_true_dtypes(apply, stated)
+    is_packages = _is_a_packages(func, [*constants.values(), *call.kwargs.values()])
+    return _with_true_dtypes(apply, stated, [x.dtype for x in arrays] if is_packages else [])
 
 
-def _known_dtype(func: Any, args: Sequence[Any]) -> np.dtype | None:
-    """The floats that a library's function returns. A user's cannot safely be tried, once they
-    have stated a dtype (journal/bugs/doubles-rounded-to-stated-singles.md)."""
-    bare, dtypes = _without_keywords(func), [getattr(x, "dtype", type(x)) for x in args]
-    if _is_among(bare, _XGCMS):
-        return np.dtype("f4" if all(x == "f4" for x in dtypes) else "f8")
-    name = str(getattr(bare, "__name__", ""))
-    if _is_among(bare, [("gsw", name)]) and hasattr(sys.modules.get("gsw._gsw_ufuncs"), name):
-        return np.dtype("f8")  # Its compiled routines have no other loops.
-    if isinstance(func, np.ufunc):
-        with contextlib.suppress(TypeError):  # The real call will say what is wrong.
-            return func.resolve_dtypes((*dtypes, *[None] * func.nout))[func.nin]
-    return None
+def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:
+    """Whether it is an installed package's function, and is given none of the user's to call. Those
+    cannot safely be tried (journal/bugs/doubles-rounded-to-stated-singles.md)."""
+    if isinstance(func, functools.partial):
+        return _is_a_packages(func.func, [*arguments, *func.args, *func.keywords.values()])
+    code = getattr(unwrap(func), "__code__", None)
+    is_installed = sites.is_library(code.co_filename) if code else isinstance(func, np.ufunc)
+    return is_installed and not any(callable(x) and not isinstance(x, type) for x in arguments)
 
 
-def _widened(stated: Any, known: np.dtype | None) -> Any:
-    if known is None or known.kind not in "fc":
-        return stated
-    dtypes = map(np.dtype, stated if isinstance(stated, (list, tuple)) else [stated])
-    return [np.promote_types(x, known) if x.kind == known.kind else x for x in dtypes]
+def _with_true_dtypes(apply: Function, stated: Any, operands: Sequence[np.dtype]) -> Any:
+    """Packages often state an input's dtype for a result that is a fraction or a double, and Dask
+    gives what the function returns. So a trial's dtype is preferred to `stated` integers. For a
+    package's function, which has `operands`, it is preferred to singles too, or else theirs is."""
+    dtypes = [] if stated is None else list(map(np.dtype, np.ravel(stated)))
+    if any(x.kind in "biu" or (operands and x.char in "efF") for x in dtypes):
+        with _trial_may_fail():
+            return apply(output_dtypes=None)
+    reals = [x for x in operands if x.kind in "iuf"]
+    dtypes = [np.result_type(x, *reals) if x.kind in "fc" else x for x in dtypes]
+    return apply(output_dtypes=dtypes or None, casting="same values")
 
 
 def _without_keywords(func: Any) -> Any:
@@ -130,16 +141,6 @@ def _without_keywords(func: Any) -> Any:
 
 def _is_among(func: Any, places: Sequence[tuple[str, str]]) -> bool:
     return any(func is getattr(sys.modules.get(module), name, None) for module, name in places)
-
-
-def _with_true_dtypes(apply: Function, stated: Any) -> Any:
-    """Apply a function whose results' dtypes have been `stated`."""
-    if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
-        # Packages often state an integer input's dtype for a result that is a fraction, and Dask
-        # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-        with _trial_may_fail():
-            return apply(output_dtypes=None)
-    return apply()
 
 
 @contextlib.contextmanager
@@ -334,10 +335,8 @@ def _as_dask_would(
     batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
     results = (math.prod(batch + shape) * dtype.itemsize for shape, dtype in wanted)
     size = max(*results, *(x.nbytes for x in arrays))
-    parts = list(map(in_parts, arrays))
-    must_go_by_parts = not any(cores) and has_chunks(parts, cores)
-    if has_chunks(arrays, cores) or size <= running().policy.large or must_go_by_parts:
-        return by_chunks(function, parts, cores, wanted)
+    if size <= running().policy.large or goes_by_chunks(arrays, cores, wanted):
+        return by_chunks(function, arrays, cores, wanted)
     if not any(cores):
         raise PlanError(
             f"{function.function.name} would get all {format_bytes(size)} at once, as its operands "

@@ -44,8 +44,8 @@ def numbers_of(array: Any, key: Key) -> np.ndarray:
     elements, dtype = _unmasked(array[key]), array.dtype
     if dtype.kind in "mM":
         return _as_numbers(elements.copy(), dtype)
-    declared, may_round = elements.astype(dtype), elements.dtype.kind == dtype.kind in "fc"
-    if may_round or np.can_cast(elements.dtype, dtype) or np.array_equal(declared, elements):
+    declared = elements.astype(dtype)
+    if np.can_cast(elements.dtype, dtype) or np.array_equal(declared, elements, dtype.kind in "fc"):
         return declared
     raise TypeError(
         f"a lazy array says that it holds {dtype}, but gives {elements.dtype} values which that "
@@ -107,6 +107,12 @@ def objects_in(array: Any) -> list[Any]:
     for layer in array.dask.layers.values():
         _without_objects(layer, held)
     return list({id(x): x for x in held}.values())
+
+
+def reads_files(array: Any) -> bool:
+    """Whether a Dask array's tasks hold a lazy array of zarr's or xarray's, which can change."""
+    kinds = {type(x) for x in objects_in(array) if hasattr(type(x), "__array__")}
+    return any(kind.__module__ in ("zarr.core.array", "xarray.core.indexing") for kind in kinds)
 
 
 def has_separate_chunks(array: Any) -> bool:
