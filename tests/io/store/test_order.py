@@ -228,3 +228,12 @@ def test_a_buckets_records_are_read_together(s3, monkeypatch, fails):
         monkeypatch.setattr(Bucket, "read", read)
         assert store._note_saves() != fails and not together.broken
         assert [store.call(name).seen.highest for name in names] == ([""] * 4 if fails else stamps)
+
+
+def test_a_mesh_that_opens_before_its_drive_is_mounted_looks_again(tmp_path):
+    save(open_store(begun(tmp_path / "drive")), 0)
+    with contextlib.closing(open_store(tmp_path / "lab")) as store:
+        store.watch()
+        (tmp_path / "drive").rename(tmp_path / "lab")
+        eventually(lambda: store.call("x").seen.version)
+        assert not is_refused(store, 1) and load(store) == 1
