@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 
 import skerry as sk
+from skerry.io.store import kinds
 from skerry.io.store.places import open_store
 from tests.io.store.support import is_whole
 from tests.io.store.test_crashes import load, save
@@ -103,3 +104,31 @@ def test_a_dry_run_begins_none_and_finds_it_empty(tmp_path):
         with pytest.raises(FileNotFoundError):
             sk.load("progress")
     assert not os.listdir(tmp_path)
+
+
+def test_a_store_may_become_stand_in_disks_while_another_script_begins_it_again(
+    tmp_path, monkeypatch
+):
+    def begin(store):
+        monkeypatch.undo()
+        sk.Mesh(2, machines=2, store=tmp_path).close()
+        store.begin()
+
+    sk.init_store(tmp_path)
+    monkeypatch.setattr("skerry.io.store.places.InFolder.begin", begin)
+    sk.init_store(tmp_path)
+    assert sorted(os.listdir(tmp_path)) == ["machine-0", "machine-1"]
+
+
+def test_a_script_begins_no_plain_store_in_one_that_is_becoming_stand_in_disks(
+    tmp_path, monkeypatch
+):
+    def remove(*arguments, real=kinds.remove_unused):
+        real(*arguments)
+        sk.init_store(tmp_path)
+
+    sk.init_store(tmp_path)
+    monkeypatch.setattr(kinds, "remove_unused", remove)
+    with sk.Mesh(2, machines=2, store=tmp_path):
+        sk.save(sk.ones(3), "x")
+    assert sorted(os.listdir(tmp_path)) == ["machine-0", "machine-1"]
