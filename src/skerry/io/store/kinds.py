@@ -103,9 +103,13 @@ def is_unused(root: str) -> bool:
     return _is_unused(f"{root}/{INSIDE}")
 
 
-def remove_unused(root: str) -> None:
-    """Remove a plain store if it is unused. Several may try at once."""
-    inside = f"{root}/{INSIDE}"
+def remove_unused(root: str, names: Collection[str]) -> None:
+    """Remove a plain store if it is unused, and leave folders for stand-in disks of these names.
+    Several may try at once."""
+    if not _is_unused(inside := f"{root}/{INSIDE}"):
+        return
+    for name in names:  # first, or a script could find the folder empty and begin a plain store
+        Folder(f"{root}/{name}").make_folder("")
     with contextlib.suppress(FileNotFoundError, NotADirectoryError):
         os.rename(f"{inside}/", aside := f"{inside}-{secrets.token_hex(4)}")
         if _is_unused(aside):
