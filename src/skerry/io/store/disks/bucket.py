@@ -1,4 +1,5 @@
-"""A volume in an S3 bucket. The usual AWS_* variables give the endpoint and the credentials."""
+"""A volume in a bucket, S3's or Google's. The usual variables, AWS_* or GOOGLE_*, give the endpoint
+and the credentials."""
 
 import contextlib
 import errno
@@ -12,7 +13,7 @@ from typing import Any, ParamSpec, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
-from obstore.store import S3Store
+from obstore.store import GCSStore, S3Store
 
 from skerry.io.store.disks.keys import HEADER, VERSION
 from skerry.io.store.disks.stalls import advance
@@ -24,7 +25,9 @@ _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
-_RETRYING = 15.0  # seconds for which a bucket may say "Slow Down", or take no connection
+# Seconds for which a bucket may say "Slow Down", or take no connection. Google's takes one write a
+# second to each name, so each step of a commit may be retried a few times.
+_RETRYING = 15.0
 
 
 def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -58,8 +61,11 @@ class Bucket:
     """There are no locks: a replacement is conditional on the blob being as it was last read."""
 
     def __init__(self, url: str) -> None:
+        is_googles = url.startswith("gs://")
+        # Google would otherwise serve a public bucket's records from caches, up to an hour old.
+        self._attributes: Any = {"Cache-Control": "no-store"} if is_googles else None
         with _as_os_errors():
-            self._store = S3Store.from_url(
+            self._store = (GCSStore if is_googles else S3Store).from_url(
                 url,
                 client_options={"allow_http": True, "timeout": timedelta(seconds=20)},
                 retry_config={
@@ -80,7 +86,9 @@ class Bucket:
         try:
             with _as_os_errors():
                 result = obstore.get(self._store, key)
-                seen.setdefault(key, {"e_tag": result.meta["e_tag"]})
+                # S3's conditions go by the first, and Google's by the second.
+                meta: Any = result.meta
+                seen.setdefault(key, {x: meta[x] for x in ("e_tag", "version")})
                 return result.bytes().to_bytes()
         except FileNotFoundError:
             seen.setdefault(key, "create")
@@ -145,11 +153,19 @@ class Bucket:
     def remove(self, key: str) -> None:
         with _as_os_errors():
             if VERSION.fullmatch(key.removeprefix("versions/")):
-                obstore.delete(self._store, f"{key}/{HEADER}")
+                self._delete([f"{key}/{HEADER}"])
             for blobs in obstore.list(self._store, key, chunk_size=1000):
-                obstore.delete(self._store, [blob["path"] for blob in blobs])
-                advance()
-            obstore.delete(self._store, key)
+                self._delete([blob["path"] for blob in blobs])
+            self._delete([key])
+
+    def _delete(self, keys: list[str]) -> None:
+        """Delete those that exist. In Google's buckets, an absent one ends a batch."""
+        try:
+            obstore.delete(self._store, keys)
+        except FileNotFoundError:
+            for key in keys if len(keys) > 1 else ():
+                self._delete([key])
+        advance()
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
@@ -162,7 +178,8 @@ class Bucket:
     @_outlasting_pauses
     def _put(self, key: str, data: Bytes, mode: Any) -> None:
         with _as_os_errors():
-            obstore.put(self._store, key, memoryview(data), mode=mode, use_multipart=False)
+            options = {"mode": mode, "attributes": self._attributes}
+            obstore.put(self._store, key, memoryview(data), use_multipart=False, **options)
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ from typing import Any
 from skerry.io.store.disks.documents import READERS, RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
+    BUCKETS,
     DRAFT,
     IN_VERSION,
     PIN,
@@ -459,7 +460,7 @@ def _manifest(version: str) -> str:
 
 
 def _volume_at(where: str, is_private: bool) -> Volume:
-    if not where.startswith("s3://"):
+    if not where.startswith(BUCKETS):
         return Folders(where, is_private)
     from skerry.io.store.disks.bucket import Bucket
 

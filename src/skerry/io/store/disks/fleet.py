@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from skerry.io.store.disks.hurry import LAG, USUAL_LAG, Hurry
+from skerry.io.store.disks.keys import BUCKETS
 from skerry.io.store.disks.link import MANY, DiskAddress, Links
 from skerry.io.store.protocol import membership
 from skerry.io.store.protocol.terms import Document, Procedure
@@ -99,7 +100,7 @@ class Fleet:
 
     def try_reading(self) -> None:
         """A bucket that refuses writes is retried until it counts as silent, but may be read."""
-        buckets = [x for x in self.addresses.values() if x.where.startswith("s3://")]
+        buckets = [x for x in self.addresses.values() if x.where.startswith(BUCKETS)]
         self.silent -= self._back(buckets)
 
     def _back(self, addresses: Iterable[DiskAddress]) -> set[str]:

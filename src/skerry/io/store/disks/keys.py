@@ -20,6 +20,7 @@ _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 # The files of a version. In a folder that others may use, no file of another name is ever removed.
 VERSION_FILE = re.compile(r"zarr\.json|c(\.\d+)*")
+BUCKETS = "s3://", "gs://"  # how their URLs begin
 HEADER = "zarr.json"  # is removed first, since Zarr takes a missing chunk for zeros
 DRAFT, _NONCE = ".draft", re.compile("[0-9a-f]{8}")
 CHECKPOINTS = "skerry-checkpoints"  # A mesh's own saves have names in this folder.
