@@ -328,7 +328,9 @@ class Array(Handle, Methods):
         return self.copy("K")
 
     def __reduce__(self) -> Any:
-        raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
+        from skerry.api import pickling  # which needs this module
+
+        return pickling.reduced(self)
 
 
 Array.__name__ = TYPE_NAME
