@@ -2,22 +2,35 @@
 
 import contextlib
 import os
+import sys
 from collections.abc import Iterable, Mapping
 from functools import partial
-from typing import Any, SupportsIndex, cast
+from typing import Any, Protocol, SupportsIndex, cast
 
+import msgspec
 import numpy as np
 
 from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, program_among, publish, running, value_of
+from skerry.api.functions.creation import asarray
 from skerry.api.placing import Placements, layout_for
 from skerry.api.time_array import in_native_order, ticks_of, time_dtype, with_dtype
+from skerry.api.wrappers import is_dasks
 from skerry.driver import dry_run, operations
 from skerry.driver.data import saving
+from skerry.driver.data.labelled import Description
 from skerry.driver.mesh import Mesh
 from skerry.io.store.cluster import store_at
+from skerry.io.store.format.labels import Labels
 from skerry.io.store.knowledge import Call
 from skerry.layout import Layout
+
+
+class _Labelled(Protocol):
+    """xarray's `Dataset` or `DataArray`."""
+
+    @property
+    def coords(self) -> Any: ...
 
 
 def init_store(path: str | os.PathLike[str]) -> None:
@@ -39,8 +52,10 @@ def init_store(path: str | os.PathLike[str]) -> None:
             store.begin()
 
 
-def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None) -> None:
-    """Save an array, or a dict of arrays as one unit, in place of what had this name.
+def save(
+    x: Array | Mapping[str, Array] | _Labelled, name: str, *, copies: int | None = None
+) -> None:
+    """Save an array, a dict of arrays, a `Dataset` or a `DataArray`, as one unit under a name.
 
     It replaces a version that was there when the mesh opened, or that the mesh has saved or loaded.
     If another script has saved the name since, it raises `StoreError`, and keeps the arrays under a
@@ -55,6 +70,11 @@ def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None
         if isinstance(copies, bool) or not isinstance(copies, SupportsIndex):
             raise TypeError(f"copies must be 2 or 3; got {copies!r}")
         copies = int(copies)
+    description = None
+    if (xarray := sys.modules.get("xarray")) and isinstance(x, (xarray.Dataset, xarray.DataArray)):
+        from skerry.api.datasets import conversion
+
+        x, description = conversion.taken_apart(x)
     items = (x, *x.values()) if isinstance(x, Mapping) else (x,)
     for item in items:
         _refuse_labels(item)  # here, since an operation is given only a DataArray's data
@@ -66,22 +86,29 @@ def save(x: Array | Mapping[str, Array], name: str, *, copies: int | None = None
     program, call = program_among(items), None
     if program and isinstance(name, str) and (store := program.owner._store):
         call = store.call(_plain(name))  # before the lock, which a recovery holds
-    _save({label: ticks_of(array) for label, array in arrays.items()}, name, times, call, copies)
+    ticks = {label: ticks_of(array) for label, array in arrays.items()}
+    _save(ticks, name, times, call, copies, description)
 
 
 @operation
 def _save(
-    arrays: dict[Any, Any], name: str, times: saving.Times, call: Call | None, copies: int | None
+    arrays: dict[Any, Any],
+    name: str,
+    times: saving.Times,
+    call: Call | None,
+    copies: int | None,
+    description: Description | None,
 ) -> None:
-    values = {label: value_of(array) for label, array in arrays.items()}
+    values = {label: value_of(asarray(x) if is_dasks(x) else x) for label, x in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
     program, name = running(), _plain(name)
     if not (values and call) and (store := program.owner._store):  # No array has named the mesh.
         call = store.call(name)
-    save = partial(saving.save, program, name, values, times, call, copies)
+    save = partial(saving.save, program, name, values, times, call, copies, description)
     if program.job and not dry_run.here():
-        program.job.save(name, values, (times, copies), save)
+        labels = msgspec.json.encode(description.labels if description else None)
+        program.job.save(name, values, (times, copies, labels), save)
     else:
         save()
 
@@ -92,25 +119,24 @@ def _bare(x: Any) -> Any:
 
 
 def _refuse_labels(x: Any) -> None:
-    """A save keeps only elements, and a dataset would pass for a dict of its data variables."""
+    """Refuse a tree, a bare variable or a dict's entry that has labels, which would be lost."""
     if not any(kind.__module__.startswith("xarray.") for kind in type(x).__mro__):
         return
     if lost := [name for name in ("coords", "attrs", "children") if getattr(x, name, None)]:
         raise TypeError(
-            f"sk.save keeps only arrays, so the {' and '.join(lost)} of this {type(x).__name__} "
-            f"would be lost. Write it with its to_zarr(), or save the arrays that you want, as "
-            f"sk.save(ds.sst.data, name) or sk.save({{'sst': ds.sst.data, ...}}, name)"
+            f"the {' and '.join(lost)} of this {type(x).__name__} would be lost, since sk.save "
+            f"keeps those only of one Dataset or DataArray. Make one, as with "
+            f"xr.Dataset({{'sst': sst, ...}}), or write a tree with its to_zarr()"
         )
 
 
-@operation
 def load(
     name: str,
     *,
     placements: Placements | Mapping[str, Placements] = None,
     device: Mesh | None = None,
 ) -> Loaded:
-    """The array, or dict of arrays, that was last saved under `name`.
+    """The array, dict, `Dataset` or `DataArray` that was last saved under `name`.
 
     On machines' own disks, `"~ann/name"` is one that Ann has shared with you.
 
@@ -119,21 +145,36 @@ def load(
     name
         The name in the mesh's store, such as "run-7/analysis".
     placements
-        For a dict, either those of every array, or a dict with some of its keys.
+        For a dict or a dataset, either those of every array but the coordinates, or a dict with
+        some of their names.
     device
         The mesh to use, in place of the default one.
     """
+    arrays, description = _load(name, placements=placements, device=device)
+    if description is None:
+        return cast(Loaded, arrays.get(None, arrays))
+    from skerry.api.datasets import conversion
 
-    def choose(label: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
-        asked = placements.get(label) if isinstance(placements, Mapping) else placements
-        return layout_for(shape, dtype, asked)
+    return cast(Loaded, conversion.put_together(arrays, description))
+
+
+@operation
+def _load(
+    name: str, *, placements: Placements | Mapping[str, Placements], device: Mesh | None
+) -> tuple[dict[Any, Array], Description | None]:
+    def choose(labels: Labels | None, key: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
+        if isinstance(placements, Mapping):
+            return layout_for(shape, dtype, placements.get(key))
+        own = labels.variables[key] if labels else None
+        is_data = not (own and (own.is_coordinate or own.is_for_driver))
+        return layout_for(shape, dtype, placements if is_data else None)
 
     name = _plain(name)
-    loaded = saving.load(running(), name, choose)
+    loaded, description = saving.load(running(), name, lambda labels: partial(choose, labels))
     arrays = {label: with_dtype(Array(value), dtype) for label, (value, dtype) in loaded.items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
-    return cast(Loaded, arrays.get(None, arrays))
+    return arrays, description
 
 
 @operation

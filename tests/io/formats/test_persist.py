@@ -173,7 +173,8 @@ def test_dates_on_the_driver_are_kept_by_persist_and_never_made_up(mesh, tmp_pat
 
 def test_a_save_refuses_to_drop_labels(mesh):
     sst = xr.DataArray(sk.ones(2), {"x": [1, 2]}, "x")
-    for labelled in (sst, {"sst": sst}, xr.Variable("x", sst.data, {"units": "K"})):
+    tree = xr.DataTree.from_dict({"run": sst.to_dataset(name="sst")})
+    for labelled in (tree, {"sst": sst}, xr.Variable("x", sst.data, {"units": "K"})):
         with pytest.raises(TypeError, match="would be lost"):
             sk.save(labelled, "never")
 

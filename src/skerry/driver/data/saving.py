@@ -15,6 +15,8 @@ import numpy as np
 
 from skerry.cluster.session import Session
 from skerry.driver import dry_run, operations
+from skerry.driver.data import labelled
+from skerry.driver.data.labelled import Description
 from skerry.driver.display import progress
 from skerry.driver.memory import residency
 from skerry.driver.program.graph import Node, Value, ancestors
@@ -26,6 +28,7 @@ from skerry.io.store import chunks, reading
 from skerry.io.store.disks.keys import split_version
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
+from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.knowledge import Call
 from skerry.io.store.pins import Pin
@@ -52,7 +55,7 @@ _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into s
 _UNPINNED_SHARE = 0.25  # of a worker's free memory, which a load with no pin may fill at once
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
-_Saves = dict[str, dict[Label, Spec]]  # by name
+_Saves = dict[str, tuple[dict[Label, Spec], Description | None]]  # by name
 _imagined = weakref.WeakKeyDictionary[object, dict[object, _Saves]]()
 _begun = weakref.WeakKeyDictionary[object, set[str]]()  # the stores that it has pretended to begin
 
@@ -92,6 +95,7 @@ def save(
     times: Times,
     call: Call | None,
     copies: int | None = None,
+    description: Description | None = None,
 ) -> Version | None:
     """It returns the version that it has committed, unless it is a dry run."""
     specs = {label: _reduced(value) for label, value in values.items()}
@@ -104,7 +108,7 @@ def save(
         for labels in batches(specs):
             for slab in _slabs(batch := [values[label] for label in labels]):
                 program.tell(*_aligned(batch, slab))
-        _imagined_by(program)[name] = _with_times(specs, times)
+        _imagined_by(program)[name] = _with_times(specs, times), description and description.copy()
         dry_run.end_write(program)
         return None
     store = store_of(program)
@@ -121,7 +125,7 @@ def save(
     stamps, committed = list[str](), list[Version]()
 
     def attempt(pinned: bool) -> list[Source]:
-        version = _commit(program, name, values, stamps, call, times, copies)
+        version = _commit(program, name, values, stamps, call, times, copies, description)
         committed.append(version)
         pin = pin_if_current(program, version) if pinned else None
         places = ((version, label, x.layout) for label, x in values.items())
@@ -225,6 +229,7 @@ def _commit(
     call: Call | None = None,
     times: Times | None = None,
     copies: int | None = None,
+    description: Description | None = None,
 ) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
@@ -238,11 +243,11 @@ def _commit(
         store, check = store_of(program), _check(program)
         how = _machines(program), write, check, [] if stamps is None else stamps, call, copies
         try:
-            return store.save(name, specs, *how)
+            return store.save(name, specs, *how, description.labels if description else None)
         except StoreError as error:
             if "No space" not in str(error) or not _drop_logs(program):
                 raise
-        return store.save(name, specs, *how)
+        return store.save(name, specs, *how, description.labels if description else None)
 
 
 def _drop_logs(program: Program) -> bool:
@@ -278,32 +283,48 @@ def imagine_begun(scope: dry_run.Scope, store: Store) -> None:
         _begun.setdefault(scope, set()).add(store.where)
 
 
-def load(program: Program, name: str, choose: Choose) -> dict[Label, tuple[Value, np.dtype]]:
+def load(
+    program: Program, name: str, chooser: Callable[[Labels | None], Choose]
+) -> tuple[dict[Label, tuple[Value, np.dtype]], Description | None]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it. Each value comes with the dtype that it was saved as."""
-    if specs := _imagined_by(program).get(name):
-        return _restore_all(program, {label: _imagine(x) for label, x in specs.items()}, choose)
+
+    def restored(
+        sources: Mapping[Label, reading.Source], about: Description | None, pin: Pin | None = None
+    ) -> dict[Label, tuple[Value, np.dtype]]:
+        rest = {k: x for k, x in sources.items() if not (about and k in about.elements)}
+        return _restore_all(program, rest, chooser(about.labels if about else None), pin)
+
+    if imagined := _imagined_by(program).get(name):
+        specs, about = imagined
+        return restored({k: _imagine(x) for k, x in specs.items()}, about), about and about.copy()
     store, machines, check = store_of(program), _machines(program), _check(program)
 
-    def find() -> tuple[Pin | None, dict[Label, reading.Source]]:
+    def find() -> tuple[Pin | None, Version, dict[Label, reading.Source]]:
         if program.checkpoints is None:
             if store.where in _begun.get(dry_run.here() or program, ()):
                 raise NotSavedError(f"nothing is saved as {name!r} in this store")
             version = store.find(name, dry_run=True)
-            return None, {x: store.source(version, x, machines, check) for x in version.arrays}
+            sources = {x: store.source(version, x, machines, check) for x in version.arrays}
+            return None, version, sources
         program.owner._cleanup.arm()
         pin = store.pin(name, check)
         store.knowledge.note_version(*split_version(pin.version.folder))
         program.checkpoints.note_replaced(store.pins.replaced())
-        _go_to_chunks(program, pin.version, choose)
+        _go_to_chunks(program, pin.version, chooser(pin.version.labels))
         hold(program, pin.version, pin)
-        return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
+        sources = {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
+        return pin, pin.version, sources
 
-    pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
-    loaded = _restore_all(program, sources, choose, pin)
+    def read() -> tuple[Pin | None, dict[Label, reading.Source], Description | None]:
+        pin, version, sources = find()
+        return pin, sources, labelled.read(version.labels, sources, check)
+
+    pin, sources, about = program.checkpoints.restartable(read) if program.checkpoints else read()
+    loaded = restored(sources, about, pin)
     if pin and not pin.is_held:  # Nothing keeps the version.
         _read_if_roomy(program, [value for value, _ in loaded.values()])
-    return loaded
+    return loaded, about
 
 
 def _read_if_roomy(program: Program, values: Sequence[Value]) -> None:

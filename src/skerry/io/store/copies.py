@@ -122,7 +122,7 @@ class _Copier:
                 alike = version.by_folded_case()[saved.folder.lower()]
                 try:
                     self._metadata[saved.folder] = metadata_files(
-                        version.name, version.folder, alike
+                        version.name, version.folder, alike, version.labels
                     )
                 except Exception as error:  # such as a dtype that its owner has made up
                     _log.warning("%r cannot be repaired: %r", version.name, error)

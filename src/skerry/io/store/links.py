@@ -11,11 +11,12 @@ import os
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.keys import VERSION, checked, key_of, version_folder
 from skerry.io.store.disks.volume import Folder, atomically
+from skerry.io.store.format.labels import MOST_ATTRIBUTES
 from skerry.io.store.format.schema import name_in_header
 from skerry.io.store.kinds import INSIDE
 from skerry.io.store.protocol.records import NOTHING
 
-_LONGEST_HEADER = 2**16  # bytes of a version's own metadata
+_LONGEST_HEADER = 2**16 + MOST_ATTRIBUTES  # bytes of a version's own metadata
 _log = logging.getLogger("skerry")
 
 

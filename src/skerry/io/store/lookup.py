@@ -81,7 +81,7 @@ class Lookup(Retention):
 
     def open(self, version: Version) -> Version:
         """The version with its arrays. Raises `NoManifest`."""
-        if not self._opened or self._opened._replace(arrays={}) != version:
+        if not self._opened or self._opened._replace(arrays={}, labels=None) != version:
             view = self._view or (self._survey() if self.is_dry_run else self.view())
             self._opened = read_manifest(self.fleet, view, version)
         return self._opened

@@ -189,7 +189,7 @@ def _mend_metadata(catalog: Catalog, version: Version) -> None:
     from skerry.io.store.format.zarr3 import metadata_files
 
     fleet, disks = catalog.fleet, catalog.answering()
-    metadata = metadata_files(version.name, version.folder, version.arrays.values())
+    metadata = metadata_files(version.name, version.folder, version.arrays.values(), version.labels)
     fleet.ask(disks, "begin", {key: metadata[key] for key in bad})
     for key in bad:
         fleet.ask(disks, "finish", key.rpartition("/")[0])

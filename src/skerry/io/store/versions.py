@@ -11,6 +11,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import kept_name, split_version, version_folder
 from skerry.io.store.disks.link import MANY
 from skerry.io.store.format import format2
+from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Digest, Record, TooNew
 from skerry.io.store.protocol import manifests
@@ -50,6 +51,7 @@ class Version(NamedTuple):
     arrays: dict[Label, Saved]
     ticket: str = ""  # shows the disks that its owner has shared it with whoever found it
     manifest: Digest | None = None  # None in format 1, whose record lists the arrays itself
+    labels: Labels | None = None  # of a dataset. They come with the arrays.
 
     @classmethod
     def of(cls, name: str, key: str, record: Document) -> "Version":
@@ -65,6 +67,11 @@ class Version(NamedTuple):
             folder = parsed.arrays[0][1].folder.partition("/")[0]
         arrays = {label: saved.with_recorded_cuts() for label, saved in parsed.arrays or ()}
         return cls(name, folder, arrays, parsed.ticket)
+
+    def opened(self, manifest: bytes) -> "Version":
+        """Return this version with what its manifest holds. Raises `ValueError`."""
+        arrays = format2.decode(manifest, self.folder)
+        return self._replace(arrays=arrays, labels=format2.labels_in(manifest))
 
     @property
     def is_set_aside(self) -> bool:
@@ -98,7 +105,7 @@ class Version(NamedTuple):
 def write_manifest(
     fleet: Fleet, roster: Roster, version: Version, copies: int, racks: Mapping[str, str]
 ) -> Digest:
-    text = format2.encode(roster.store, version.folder, copies, version.arrays)
+    text = format2.encode(roster.store, version.folder, copies, version.arrays, version.labels)
     try:
         format2.decode(text, version.folder)
     except ValueError as error:
@@ -116,7 +123,7 @@ def read_manifest(fleet: Fleet, view: View, version: Version) -> Version:
         return version
     text = _sound_copy(fleet, view, version, version.manifest)
     try:
-        return version._replace(arrays=format2.decode(text, version.folder))
+        return version.opened(text)
     except ValueError as error:
         raise Unreadable.of(version.name, error) from None
 
@@ -144,7 +151,7 @@ def read_manifests(fleet: Fleet, view: View, batch: Sequence[Version]) -> dict[s
         for x, text in zip(left, texts[disk], strict=True):
             if text and format2.digest_of(text) == x.manifest:
                 with contextlib.suppress(ValueError):
-                    opened[x.folder] = x._replace(arrays=format2.decode(text, x.folder))
+                    opened[x.folder] = x.opened(text)
         if disk in fleet.silent or not (left := [x for x in left if x.folder not in opened]):
             break
     return opened

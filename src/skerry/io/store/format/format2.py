@@ -7,6 +7,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import FORMAT, ITEM_SIZES, Digest, TooNew, check_array
 from skerry.units import MiB
@@ -14,6 +15,7 @@ from skerry.units import MiB
 PART = 4 * MiB  # A manifest is sent and kept in parts, so that no message limits its length.
 # Each has the field of an array that uses it.
 _FEATURES = {"sharding": "inner", "blosc": "codec", "times": "times"}
+_LABELS = "labels"  # the feature of a version that has them
 
 
 class _Array(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,15 +41,26 @@ class _Head(msgspec.Struct):
     features: list[str]  # what a reader must know, beyond files that are each one bare chunk
 
 
-class _Manifest(_Head, forbid_unknown_fields=True):
+class _Manifest(_Head, forbid_unknown_fields=True, omit_defaults=True):
     store: str
     version: str
     copies: int
     disks: list[str]
     arrays: list[_Array]
+    labels: Labels | None = None
 
 
-def encode(store: str, folder: str, copies: int, arrays: Mapping[str | None, Saved]) -> bytes:
+class _Labelled(msgspec.Struct):
+    labels: Labels | None = None
+
+
+def encode(
+    store: str,
+    folder: str,
+    copies: int,
+    arrays: Mapping[str | None, Saved],
+    labels: Labels | None = None,
+) -> bytes:
     disks = sorted({disk for saved in arrays.values() for homes in saved.homes for disk in homes})
     numbers = {disk: number for number, disk in enumerate(disks)}
 
@@ -59,21 +72,31 @@ def encode(store: str, folder: str, copies: int, arrays: Mapping[str | None, Sav
 
     entries = [entry(label, saved) for label, saved in arrays.items()]
     used = [k for k, x in _FEATURES.items() if any(getattr(y, x) is not None for y in entries)]
-    return msgspec.json.encode(_Manifest(FORMAT, used, store, folder, copies, disks, entries))
+    used += [_LABELS] if labels else []
+    manifest = _Manifest(FORMAT, used, store, folder, copies, disks, entries, labels)
+    return msgspec.json.encode(manifest)
 
 
 def decode(text: bytes, folder: str) -> dict[str | None, Saved]:
     """Anybody may have written it. Raises `ValueError` if no save could have."""
     try:
         for feature in msgspec.json.decode(text, type=_Head).features:
-            if feature not in _FEATURES:
+            if feature not in (*_FEATURES, _LABELS):
                 raise TooNew(f"the feature {feature[:40]!r}")
         manifest = msgspec.json.decode(text, type=_Manifest)
         if manifest.version != folder:
             raise ValueError("it is another version's")
-        return {x.label: _saved(x, folder, manifest.disks) for x in manifest.arrays}
+        arrays = {x.label: _saved(x, folder, manifest.disks) for x in manifest.arrays}
+        if manifest.labels:
+            manifest.labels.check(arrays)
+        return arrays
     except (msgspec.MsgspecError, IndexError, RecursionError) as error:
         raise ValueError(str(error)) from None
+
+
+def labels_in(text: bytes) -> Labels | None:
+    """Return the labels in a manifest that `decode` has accepted."""
+    return msgspec.json.decode(text, type=_Labelled).labels
 
 
 def _saved(x: _Array, folder: str, disks: Sequence[str]) -> Saved:

@@ -18,6 +18,8 @@ ITEM_SIZES = {"bool": 1} | {
     for kind in kinds.split()
     for size in sizes
 }
+# Zarr's type for the bytes of a dataset's strings.
+CHARACTER = {"name": "null_terminated_bytes", "configuration": {"length_bytes": 1}}
 _TIMES = re.compile(r"(datetime64|timedelta64)(?:\[([1-9]\d{0,9})?([YMWDh]|[munpfa]?s|m)\])?")
 
 
@@ -116,7 +118,8 @@ def is_header_of(saved: Saved | None, header: Any) -> bool:
         described = tuple(shape), tuple(chunk), fields["data_type"]
     except (ValueError, LookupError, TypeError, RecursionError):
         return False
-    return described == (saved.shape, saved.chunk, _data_type(saved))
+    types = [_data_type(saved), *[CHARACTER] * (saved.dtype == "uint8")]
+    return any(described == (saved.shape, saved.chunk, x) for x in types)
 
 
 def _layout(saved: Saved) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 """A version's Zarr metadata, which zarr-python makes. `codec` codes the chunks as it says."""
 
+import json
 import re
 from collections.abc import Iterable
 from functools import partial
@@ -9,7 +10,9 @@ import zarr
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
+from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.schema import CHARACTER
 from skerry.system.threads import attended
 
 
@@ -27,9 +30,25 @@ def member_name(label: str | None) -> str:
     return name if name[:1].isalnum() else f"_{name}" if name[:1] != "_" else f"_%5F{name[1:]}"
 
 
-def metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
+def metadata_files(
+    name: str, version: str, arrays: Iterable[Saved], labels: Labels | None = None
+) -> dict[str, str]:
     """It is made on a thread. Ctrl-C within a wait for zarr's loop could stop that for good."""
-    return attended(partial(_metadata_files, name, version, arrays), bool)
+    files = attended(partial(_metadata_files, name, version, arrays), bool)
+    for path, fields in _labelled_fields(name, labels).items() if labels else ():
+        if text := files.get(key := f"{version}/{path}"):
+            files[key] = json.dumps(json.loads(text) | fields, indent=2)
+    return files
+
+
+def _labelled_fields(name: str, labels: Labels) -> dict[str, dict[str, Any]]:
+    """Return the fields that a dataset's labels replace, by their files."""
+    fields = {"zarr.json": {"attributes": json.loads(labels.attributes) | {"skerry_name": name}}}
+    for label, x in labels.variables.items():
+        own = {"attributes": json.loads(x.attributes), "dimension_names": x.dims}
+        text = {"data_type": CHARACTER, "fill_value": ""} if x.is_text else {}
+        fields[f"{member_name(label)}/zarr.json"] = own | text
+    return fields
 
 
 def _metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
