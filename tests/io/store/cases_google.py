@@ -8,7 +8,7 @@ import skerry as sk
 from skerry.io.store.disks.bucket import Bucket
 from skerry.io.store.disks.volume import atomically
 from skerry.tools.cli import main as command
-from tests.io.store.google import Google
+from tests.io.store.googles_buckets import Google
 from tests.support.cases import case, main, own_network
 
 URL = "gs://ocean/lab"

@@ -95,7 +95,7 @@ def _indexed(x: xr.Dataset | xr.DataArray) -> list[Any]:
 def _encoded(x: xr.Dataset, name: str, variable: Any) -> tuple[Any, Variable, dict[str, Any]]:
     """Return a variable's array, its labels for the store, and those that only xarray needs."""
     metadata, shown = _metadata(variable), attributes.for_zarr(variable.attrs)
-    data, dtype, form = variable.data, variable.dtype, {}
+    data, dtype, form = variable.data, variable.dtype, dict[str, Any]()
     refuse([data])
     if not (isinstance(dtype, np.dtype) or dtype.name in ("str", "string")):
         raise TypeError(f"a save cannot hold pandas' {dtype}. Convert it with astype(), or drop it")
@@ -120,7 +120,7 @@ def _encoded(x: xr.Dataset, name: str, variable: Any) -> tuple[Any, Variable, di
 def _metadata(x: Any) -> dict[str, Any]:
     """Return the attributes and encoding of a dataset or a variable. An encoding only advises a
     later writer, so what JSON cannot hold of it is left out."""
-    encoding = {}
+    encoding: dict[Any, Any] = {}
     for key, value in x.encoding.items():
         if isinstance(value, type) and issubclass(value, np.number):
             value = np.dtype(value)
