@@ -88,7 +88,7 @@ class Bucket:
                 result = obstore.get(self._store, key)
                 # S3's conditions go by the first, and Google's by the second.
                 meta: Any = result.meta
-                seen.setdefault(key, {x: meta[x] for x in ("e_tag", "version")})
+                seen.setdefault(key, {x: meta[x] for x in ("e_tag", "version") if meta[x]})
                 return result.bytes().to_bytes()
         except FileNotFoundError:
             seen.setdefault(key, "create")
