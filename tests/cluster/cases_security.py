@@ -23,6 +23,7 @@ from pathlib import Path
 import psutil
 
 from tests.support.cases import Skipped, case, main
+from tests.support.clock import stop_in_new_processes
 
 STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
 NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
@@ -874,6 +875,7 @@ def one_persons_dicts_of_many_arrays_cost_the_others_nothing():
         assert "thesis" in lab.skerry(ANN, "store", "ls", URL)
         return sum(sum(server.cpu_times()[:2]) for server in servers) - before
 
+    stop_in_new_processes("repair")  # or a timed pass could be counted as part of a listing
     with Lab() as lab:
         usual = lab.with_disks() and cost_of_listing()
         code = """
@@ -1033,7 +1035,7 @@ def sandbox_imports_nothing_from_the_current_folder():
     with Lab() as lab:
         code = f"""
             explain = sk.explain
-            with sk.Mesh(1, dry_run=True):
+            with sk.Mesh(1, dry_run=True, sandbox=False):
                 sys.path.insert(0, ""), os.chdir("{plant(lab, "ctypes")}")
                 os.system("echo new > ~/new.txt")
                 explain(os.system, "rm ~/old.txt; ls ~", show=False)

@@ -192,7 +192,7 @@ def unique_and_isin_are_refused_where_they_should_spill():
 @case("promise", seconds=90)
 def a_qr_is_refused_for_the_factor_that_was_dropped():
     """docs/memory.md: "Memory limits how fast a program runs, and not whether it can"."""
-    with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True):
+    with sk.Mesh((2, 2), memory_limit=64 * MiB, dry_run=True, sandbox=False):
         sk.linalg.qr(noise((8_000_000, 8)))[1].persist()
 
 
@@ -330,7 +330,10 @@ def unique_of_a_small_array_holds_more_than_its_dry_run():
     """docs/memory.md: a dry run's `peak_bytes` "is never below theirs". This is seed 24200689."""
     peaks = []
     for dry_run in (True, False):
-        with sk.Mesh(1, dry_run=dry_run) as mesh, warnings.catch_warnings(action="ignore"):
+        with (
+            sk.Mesh(1, dry_run=dry_run, sandbox=False) as mesh,
+            warnings.catch_warnings(action="ignore"),
+        ):
             x = sk.asarray(np.arange(100_000))
             distinct = sk.unique(x)
             peaks.append(mesh.stats().peak_bytes)
@@ -343,7 +346,12 @@ def refused_under(limits, program, workers, **options):
     refused, is_accepted = [], False
     for limit in limits:
         with sk.Mesh(
-            workers, dry_run=True, past_writes=True, memory_limit=limit * MiB, **options
+            workers,
+            dry_run=True,
+            sandbox=False,
+            past_writes=True,
+            memory_limit=limit * MiB,
+            **options,
         ) as mesh:
             try:
                 program(mesh)
@@ -411,7 +419,7 @@ def more_room_leaves_a_file_to_be_copied_with_more_buffers():
     from tests.programs import campaign  # which adds a verifier that other cases do not want
 
     kind, shape, program, _ = campaign.parse(Path(campaign.__file__).parent / "open/57000079.txt")
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         campaign.KINDS[kind].checks["more room"](mesh, mesh, program)
 
 
@@ -430,7 +438,7 @@ def a_large_chunk_is_refused_under_a_tiny_limit():
 @case("promise", seconds=60)
 def values_can_be_assigned_at_two_points_of_a_spilled_array():
     """Cause: the table of which write is the latest has an entry for every element."""
-    with sk.Mesh(2, memory_limit=64 * MiB, dry_run=True) as mesh:
+    with sk.Mesh(2, memory_limit=64 * MiB, dry_run=True, sandbox=False) as mesh:
         x = sk.ones((400, 500, 500)).persist()
         x[[1, 2], [3, 4], [5, 6]] = [7.0, 8.0]
         mesh.wait()
@@ -521,7 +529,7 @@ def a_mesh_that_recovers_without_its_spill_disk_never_spills_again():
 def saving_a_line_that_was_flattened_from_many_parts_holds_a_second_copy():
     """The bound. docs/memory.md gives "About one shard" for a save. That holds for an array that
     is split both ways over 128 workers, and then flattened."""
-    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, sandbox=False, past_writes=True) as mesh:
         x = noise((16_384, 32_768), (sk.Shard(0), sk.Shard(1))).persist()
         sk.save(x.ravel(), "line")
         shards = mesh.stats().peak_bytes / (x.nbytes / mesh.size)
@@ -542,18 +550,40 @@ def adding_the_transposes_of_a_stack_passes_two_shards():
     assert shards < 1.5, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_write_of_one_chunk_for_each_worker_passes_two_shards():
-    """The bound, for a write in which each chunk takes a part of every shard, and is as large.
-
-    Cause: a chunk must be whole to be encoded, so `_slabs` in driver/data/sinks.py cannot cut it.
-    """
+    """The bound, for a write in which each chunk takes a part of every shard, and is as large."""
     with sk.Mesh(2) as mesh:
         sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), compressors=None)
         base, x = idle(mesh), noise((4000, 4000), ROWS[:1])
         mesh.wait()
         sk.to_zarr(x, "second", chunks=(4000, 2000), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 2)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@case("promise", seconds=120, measured=True)
+def a_write_of_huge_chunks_that_are_compressed_passes_two_shards():
+    """The same if each worker keeps its own, has two, or has them all, and for Zarr's shards."""
+    ways = [{"chunks": x} for x in ((4000, 2000), (2000, 4000), (4000, 1000), (4000, 4000))]
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300))
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        for options in (*ways, {"shards": (4000, 2000), "chunks": (200, 200)}):
+            sk.to_zarr(x, "second", overwrite=True, **options)
+            shards = grown(mesh, base) / (x.nbytes / 2)
+            assert shards < 1.6, f"{shards:.2f} shards for {options}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_write_of_one_blosc_chunk_for_each_worker_passes_two_shards():
+    """Cause: Blosc can compress only a whole chunk."""
+    options = {"compressors": zarr.codecs.BloscCodec(cname="lz4")}
+    with sk.Mesh(2) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS[:1]), "first", chunks=(600, 300), **options)
+        base, x = idle(mesh), noise((4000, 4000), ROWS[:1]).persist()
+        sk.to_zarr(x, "second", chunks=(4000, 2000), **options)
         shards = grown(mesh, base) / (x.nbytes / 2)
     assert shards < 2, f"{shards:.2f} shards"
 
@@ -675,7 +705,9 @@ def a_dry_run_counts_each_pass_of_a_writer_over_a_file():
     zarr.create_array("maps", data=np.ones((48, 64, 512)), chunks=(2, 64, 512), compressors=None)
 
     def bytes_read(dry_run):
-        with sk.Mesh(2, dry_run=dry_run, past_writes=dry_run, memory_limit=4 * MiB) as mesh:
+        with sk.Mesh(
+            2, dry_run=dry_run, sandbox=False, past_writes=dry_run, memory_limit=4 * MiB
+        ) as mesh:
             x = sk.open_zarr("maps")
             sk.to_zarr(sk.stack([x, x * 2, x + 1]), "out", chunks=(1, 2, 64, 512))
             return mesh.stats().bytes_read
@@ -757,7 +789,36 @@ def a_limit_just_under_a_cap_on_data_leaves_room_for_code():
         assert sk.ones(4).sum() == 4
 
 
-@known_bug
+@case("promise", seconds=90, measured=True)
+def combining_a_transpose_that_is_split_both_ways_passes_two_shards():
+    """The same, whichever way the result lies, and whatever its dtype."""
+    shape, both = (1000, 7, 1000), (sk.Shard(0), sk.Shard(2))
+    with sk.Mesh((2, 2)) as mesh:
+        for combine in (lambda x: x + x.T, lambda x: x.T - x, lambda x: x / x.T, lambda x: x > x.T):
+            base, x = idle(mesh), sk.random.default_rng(0).integers(1, 99, shape, placements=both)
+            data = x.persist().to_numpy()
+            x = combine(x)
+            mesh.wait()
+            shards = grown(mesh, base) / (data.nbytes / mesh.size)
+            assert shards < 2, f"{shards:.2f} shards"
+            assert np.array_equal(x.to_numpy(), combine(data))
+            del x
+            mesh.stats()  # which frees the spares
+
+
+@case("promise", seconds=180, measured=True)
+def an_all_to_all_that_is_forwarded_at_once_passes_the_floor():
+    """The bound's floor is two of these shards, the largest that go along the mesh's axes."""
+    with sk.Mesh((8, 9)) as mesh:
+        noise((4320, 4320), ROWS).persist()
+        mesh.stats()
+        base, x = idle(mesh), noise((4320, 4320), ROWS).persist()
+        x = x.redistribute(COLUMNS)
+        mesh.wait()
+        peak, shard = grown(mesh, base), x.nbytes / mesh.size
+    assert peak < 3 * shard, f"{peak / MiB:.1f} MiB"
+
+
 @case("promise", seconds=120, measured=True)
 def adding_a_transpose_on_two_by_eight_passes_two_shards():
     """The bound, for blocks that are split both ways and are not square."""
@@ -777,7 +838,7 @@ def lagged_products_send_several_times_what_one_move_would():
     """P82. Each lag sends its own shift, where one move to whole series would serve them all."""
 
     def moved(placements):
-        with sk.Mesh(16, dry_run=True) as mesh:
+        with sk.Mesh(16, dry_run=True, sandbox=False) as mesh:
             x = noise((8760, 40_000), ROWS[:1]).persist().redistribute(placements)
             _means = [(x[k:] * x[:-k]).mean(0) for k in range(730, 8760, 730)]
             mesh.wait()

@@ -3,6 +3,7 @@ source goes before its last use. A page that has gone reads as zeros, and raises
 
 import contextlib
 import gc
+import itertools
 import threading
 import time
 from concurrent.futures import CancelledError
@@ -207,7 +208,7 @@ def test_slabs_fill_just_the_region_that_is_written(meshes, monkeypatch, tmp_pat
 def test_a_line_that_was_flattened_from_many_parts_is_written_in_slabs(
     meshes, monkeypatch, tmp_path
 ):
-    with sk.Mesh((8, 16), dry_run=True, past_writes=True) as mesh:
+    with sk.Mesh((8, 16), dry_run=True, sandbox=False, past_writes=True) as mesh:
         x = sk.random.default_rng(0).random((16_384, 32_768), placements=[S0, S1]).persist()
         sk.to_zarr(x.ravel(), tmp_path / "planned", chunks=(100_000,))
         assert mesh.stats().peak_bytes < 1.6 * shard_bytes(x)
@@ -257,7 +258,7 @@ def test_a_function_runs_once_however_many_slabs_are_written(meshes, monkeypatch
 @pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
 @pytest.mark.parametrize("side", [512 * 24, 512 * 45, 512 * 200])
 def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a_time(shape, side):
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random((side, side), placements=[S0] * len(shape)).persist()
         with watching(mesh) as seen:
             x = x.redistribute([S1] * len(shape)).persist()
@@ -268,7 +269,7 @@ def test_each_of_hundreds_of_workers_receives_just_what_it_lacks_from_a_few_at_a
 
 @pytest.mark.parametrize("shape", [(16, 32), (512,)], ids=str)
 def test_shards_that_are_small_enough_to_forward_cross_once_on_each_of_two_axes(shape):
-    with sk.Mesh(shape, dry_run=True) as mesh:
+    with sk.Mesh(shape, dry_run=True, sandbox=False) as mesh:
         x = sk.random.default_rng(0).random((8192, 8192), placements=[S0] * len(shape)).persist()
         x = x.redistribute([S1] * len(shape)).persist()
         assert mesh.stats().bytes_moved / x.nbytes == 15 / 16 + 31 / 32
@@ -299,3 +300,18 @@ def test_a_transpose_of_short_rows_is_combined_in_place(meshes, monkeypatch, sha
         assert np.array_equal(x.to_numpy(), data / data.T)
     assert np.array_equal(y.to_numpy(), data - data.T)
     assert {step.swaps for found in seen for step in steps(found, CombiningExchange)} == {True}
+
+
+@pytest.mark.parametrize("shape", [(301, 301), (161, 5, 161), (5, 61, 61, 5)], ids=str)
+def test_a_transpose_is_combined_in_place_however_it_is_split(meshes, monkeypatch, shape):
+    mesh, data = meshes((2, 3)), np.random.default_rng(6).integers(1, 10**6, shape)
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, floor=KiB, tile=256))
+    options, last = [*map(sk.Shard, range(len(shape))), sk.Replicate()], sk.Shard(len(shape) - 1)
+    for placements in itertools.product(options, repeat=2):
+        for combine in (lambda x: x - x.T, lambda x: x.T / x):
+            x = sk.asarray(data, device=mesh, placements=placements).persist()
+            with watching(mesh) as seen, mesh._program.lock:
+                x = combine(x)
+                assert np.array_equal(x.to_numpy(), combine(data)), placements
+            swaps = [step.swaps for found in seen for step in steps(found, CombiningExchange)]
+            assert swaps == [True] or placements != (S0, last)

@@ -11,7 +11,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.mishaps import (
     noise,
 )
@@ -59,9 +59,6 @@ def file_that_a_function_has_cached_is_no_longer_watched():
     P113, P8. It takes plain use. With the file there from the start, the second read raises.
 
     Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: `_merge` in shipping/checks/opened_files.py marks a path as written for good, and
-    `OpenedFiles.note` keeps no version of those, though every later block only reads it.
     """
     table = Path("table.txt")
 
@@ -102,9 +99,6 @@ def older_kernel_misses_a_file_in_c_beside_one_in_python():
 
     P145, P113. It takes plain use, before Linux 5.5 or wherever `seccomp` is refused, as it is
     here. Expected: one table's values, or an error. Got: half of the result from each.
-
-    Cause: with no trace, `Opener.call` in shipping/checks/opened_files.py takes it that a block
-    which has opened any file in Python has opened no other.
     """
     import pyarrow
 
@@ -118,17 +112,22 @@ def older_kernel_misses_a_file_in_c_beside_one_in_python():
     assert_of_one_table(look_up, lambda: Path("table.txt").write_text("3"))
 
 
-@known_bug
+@case("wrong")
+def older_kernel_runs_a_function_on_its_line():
+    """Nothing there would show what it reads later."""
+    refuse_seccomp()
+    zarr.create_array("ones", data=np.ones((40, 200_000)), chunks=(1, 200_000))
+    with sk.Mesh(2, audit=0):
+        x, results = sk.open_zarr("ones").rechunk((1, -1)), []
+        for gain in 1, 2, 3:
+            Path("gain").write_text(str(gain))
+            results.append(sk.map_blocks(lambda a: a * int(Path("gain").read_text()), x))
+        assert [float(y.mean()) for y in results] == [1, 2, 3]
+
+
 @case("wrong")
 def collectives_in_a_loop_are_swapped_with_no_error():
-    """K22. Two ranks go through one loop in different orders, and a mean of hundreds is 1.
-
-    P10. It takes a mistake in the user's function, of just the kind that P10 is about. Expected:
-    100, or `MeshError`. local-map.md admits it, and no check can see every such swap.
-
-    Cause: worker/spmd/collective_check.py knows a call by its lines, and not by the loop's
-    variable.
-    """
+    """P10. Ranks go through one loop in different orders. Expected: 100, or `MeshError`."""
 
     def mean(comm, shard):
         parts = {"total": shard.sum(keepdims=True), "count": np.array([float(shard.size)])}

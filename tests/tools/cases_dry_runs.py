@@ -3,16 +3,20 @@
 import contextlib
 import os
 import re
+import runpy
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.sites import (
     SKERRY,
     last_line,
     need,
+    python,
     run,
     script,
 )
@@ -21,18 +25,7 @@ from tests.support.stores import begun
 
 @case("lost", seconds=60)
 def dry_runs_block_destroys_older_parquet_files():
-    """P42 and P117: a block refuses to overwrite or remove an older file through pandas or Arrow's
-    Parquet writer. Plain use.
-
-    A `ParquetWriter` is opened on "~/means.parquet". It empties last week's file, and the block
-    then stops at its first read, so the table is gone. With the same path spelt out, it is refused.
-    And `DataFrame.to_parquet` with `partition_cols` and "delete_matching" removes the older files.
-
-    Cause: `_open` in integrations/for_parquet.py reports the text of the path, whereas Arrow
-    expands "~" and takes "file://". `_to_parquet` in integrations/pandas/dry_writing.py reports a
-    folder, which `OldFiles.audit` in driver/old_files.py passes as having nothing to lose. Other
-    writers of the listed libraries that work in C are not seen either.
-    """
+    """Arrow would empty last week's files, and the job would then stop at its first read."""
     need("pandas", "pyarrow")
     import pandas as pd
     import pyarrow as pa
@@ -54,12 +47,64 @@ def dry_runs_block_destroys_older_parquet_files():
         options = {"existing_data_behavior": "delete_matching"} if TRIGGER else {}
         frame.assign(mean=0.0).to_parquet("by-year", partition_cols=["year"], **options)
 
-    before = {x: x.read_bytes() for x in Path().rglob("*.parquet")}
-    for job in means, by_year:
+    assert_sizing_spares(Path().rglob("*.parquet"), means, by_year)
+
+
+@case("lost", seconds=60)
+def dry_runs_block_replaces_a_table_through_pandas():
+    """SQLite would drop the older table, and Arrow would write over the file at a URL."""
+    need("pandas", "pyarrow")
+    script(
+        "job.py",
+        """
+        import contextlib, pathlib, sqlite3, pandas, pyarrow.parquet
+        frame = pandas.DataFrame({"mean": [14.1, 14.3]})[: 0 if os.path.exists("means.db") else 2]
+        with contextlib.closing(sqlite3.connect("means.db")) as base:
+            frame.to_sql("means", base, if_exists="replace")
+        url = pathlib.Path("means.parquet").absolute().as_uri()
+        pyarrow.parquet.write_table(pyarrow.Table.from_pandas(frame), url)
+        """,
+    )
+    assert_sizing_a_script_spares("means.*")
+
+
+@case("lost", seconds=120)
+def a_dry_run_keeps_the_geotiff_of_the_last_real_run():
+    """GDAL puts a blank file in the old one's place before it asks for any values."""
+    need("rioxarray")
+    script(
+        "job.py",
+        """
+        import rioxarray, xarray
+        coords = {"y": 50 - np.arange(300) / 100, "x": np.arange(400) / 100}
+        with sk.Mesh(2):
+            depth = xarray.DataArray(sk.ones((300, 400), dtype="f4"), coords)
+            depth.rio.write_crs(4326).rio.to_raster("result.tif")
+        """,
+    )
+    assert_sizing_a_script_spares("result.tif")
+
+
+def assert_sizing_a_script_spares(pattern):
+    assert run(sys.executable, "job.py")[0] == 0
+    before = {x: x.read_bytes() for x in Path().glob(pattern)}
+    status, said = run(*SKERRY, "explain", "job.py", "--mesh=4x4")
+    assert status == 0, said
+    assert before == {x: x.read_bytes() for x in before}
+    assert_sizing_spares(before, lambda: runpy.run_path("job.py", run_name="__main__"))
+
+
+def assert_sizing_spares(paths, *jobs):
+    """A bare block is refused, and in the sandbox each job runs."""
+    import skerry as sk
+
+    before = {x: x.read_bytes() for x in paths}
+    for job in jobs:
         with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True):
             job()
+        assert not sk.explain(job, show=False).refused
     harmed = [str(x) for x in before if not (x.exists() and x.read_bytes() == before[x])]
-    assert not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
+    assert before and not harmed, f"the dry run has destroyed {len(harmed)} files: {harmed}"
 
 
 @case("promise", seconds=60)
@@ -147,7 +192,7 @@ def dry_run_gives_figures_as_exact_that_the_real_run_does_not_have():
 
     untrue = []
     for job in smooth, write:
-        said, real = stats_of(job, dry_run=True, past_writes=True), stats_of(job)
+        said, real = stats_of(job, dry_run=True, sandbox=False, past_writes=True), stats_of(job)
         is_bound = said.upper_bound and said.bytes_moved >= real.bytes_moved
         if not (is_bound or said.bytes_moved == real.bytes_moved) or said[1] < real[1]:
             untrue.append(f"{job.__name__}: said {said[:2]}, really {real[:2]}")
@@ -197,10 +242,75 @@ def program_started_in_a_dry_runs_block_removes_the_old_result():
 
     with sk.Mesh(1):
         sk.to_zarr(sk.ones(10), "out.zarr")
-    with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True):
+    with contextlib.suppress(sk.PlanError), sk.Mesh(2, dry_run=True, sandbox=False):
         subprocess.run(["rm", "-r", "out.zarr"]) if TRIGGER else shutil.rmtree("out.zarr")
         sk.to_zarr(sk.ones(10), "out.zarr")
     assert Path("out.zarr/zarr.json").exists(), "the dry run has removed the old result"
+
+
+@case("promise", seconds=120)
+def a_groupby_is_explained_though_no_cache_can_be_written():
+    """The environment and the user's cache are both outside the folders that the sandbox lends."""
+    need("xarray", "flox")
+    code = """
+        def job():
+            import xarray as xr
+            days = {"time": xr.date_range("2001", periods=730)}
+            with sk.Mesh((16, 32)):
+                return xr.DataArray(sk.ones(730), days).groupby("time.month").mean()
+
+        print(sk.explain(job, show=False).stopped)
+    """
+    os.environ.pop("NUMBA_CACHE_DIR", None)
+    said = python("job.py", code, HOME=os.getcwd(), XDG_CACHE_HOME="/proc/cache")
+    assert last_line(said) == "False", said
+
+
+@case("promise", seconds=60)
+def an_error_leaves_the_sandbox_though_the_job_has_changed_how_errors_are_pickled():
+    """Dask's client does that as it is imported."""
+    need("tblib")
+    import skerry as sk
+
+    def job():
+        from tblib import pickling_support
+
+        pickling_support.install()
+        raise LookupError("no such year")
+
+    with pytest.raises(LookupError, match="no such year"):
+        sk.explain(job)
+
+
+@case("promise", seconds=60)
+def explaining_starts_no_workers():
+    import skerry as sk
+    from skerry.driver import current
+
+    assert sk.explain(lambda: sk.ones(10**6).cumsum(), show=False).peak_bytes
+    assert not current.all_open()
+
+
+@case("promise", seconds=60)
+def a_job_is_sized_without_linuxs_own_calls():
+    """This only takes away names that macOS lacks."""
+    import mmap
+    import select
+    import socket
+
+    for module, names in {
+        os: "O_PATH O_TMPFILE O_DIRECT sched_getaffinity memfd_create eventfd pidfd_open pipe2",
+        select: "epoll POLLRDHUP",
+        socket: "SO_PEERCRED TCP_KEEPIDLE TCP_USER_TIMEOUT TCP_INFO",
+        mmap: "MADV_HUGEPAGE MADV_NOHUGEPAGE MADV_DONTFORK MADV_REMOVE MAP_POPULATE",
+    }.items():
+        for name in names.split():
+            vars(module).pop(name, None)
+    import skerry as sk
+
+    with sk.Mesh((16, 32), dry_run=True, sandbox=False) as mesh:
+        mean = sk.random.default_rng(0).random((3650, 2700, 3600)).mean(0)
+        assert mesh.stats().peak_bytes >= mean.nbytes / mesh.size
 
 
 if __name__ == "__main__":

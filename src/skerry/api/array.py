@@ -22,7 +22,7 @@ from skerry.api import chunks as labels
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
-from skerry.api.wrappers import PLAIN
+from skerry.api.wrappers import PLAIN, refuse_masks
 from skerry.driver import operations, powers
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
@@ -239,11 +239,11 @@ class Array(Handle, Methods):
             raise ValueError("can only convert an array of size 1 to a Python scalar")
         return self.to_numpy().item()
 
-    def _scalar(self) -> np.ndarray:
+    def _scalar(self, as_double: bool = False) -> np.ndarray:
         if self.ndim:
             raise TypeError("only 0-dimensional arrays can be converted to Python scalars")
         try:
-            return self.to_numpy()
+            return _unrounded(self.to_numpy()) if as_double else self.to_numpy()
         except BaseException as error:
             _keep_from_numpys_conversions(error)
             raise
@@ -265,10 +265,10 @@ class Array(Handle, Methods):
         return int(self._scalar())
 
     def __float__(self) -> float:
-        return float(self._scalar())
+        return float(self._scalar(as_double=True))
 
     def __complex__(self) -> complex:
-        return complex(self._scalar())
+        return complex(self._scalar(as_double=True))
 
     def __index__(self) -> int:
         if self.dtype.kind not in "iu":
@@ -352,7 +352,10 @@ else:
 
 def as_array(x: Any) -> Array:
     """An operand as one of our arrays. Only inside an @operation."""
-    return x if isinstance(x, Array) else Array(value_of(x))
+    if isinstance(x, Array):
+        return x
+    refuse_masks([x])
+    return Array(value_of(x))
 
 
 def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: Any = ()) -> Array:
@@ -378,32 +381,22 @@ def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any)
     """A result whose dimensions inherit the chunks of the operands' that have the same labels."""
     if not labels.in_use:
         return Array(value)
-    call = value.shape, operands, inputs, output
-    result = labels.set_labels(Array(value), labels.labelled(*call))
-    return labels.inherit_parts(result, operands, labels.labelled, *call)
+    return labels.set_labels(Array(value), labels.labelled(value.shape, operands, inputs, output))
 
 
 def batch_result(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Array:
     """A result of a function of each operand's last `cores` dimensions. Its batch inherits the
     operands' chunks. If they have any, its last `own` dimensions are one chunk each, as in Dask;
     but not if a core dimension was in several, as one chunk might then be too large to write."""
-    if not labels.in_use:
+    if not (labels.in_use and any(getattr(x, "_labels", None) for x in operands)):
         return Array(value)
-    call = value, operands, cores, own
-    result = labels.set_labels(Array(value), _batch_labels(*call))
-    return labels.inherit_parts(result, operands, _batch_labels, *call)
-
-
-def _batch_labels(value: Value, operands: Sequence[Any], cores: Sequence[int], own: int) -> Any:
-    if not any(any(labels.labels_of(x)) for x in operands):
-        return ()
     batches = [range(core - np.ndim(x), 0) for x, core in zip(operands, cores, strict=True)]
     count = len(value.shape) - own
     batch = labels.labelled(value.shape[:count], operands, batches, range(-count, 0))
-    asked = (cut for x, core in zip(operands, cores) for cut in labels.labels_of(x)[::-1][:core])
+    asked = [cut for x, core in zip(operands, cores) for cut in labels.labels_of(x)[::-1][:core]]
     is_whole = all(len(cut or ()) < 2 for cut in asked)
-    rest = [(n,) if is_whole else None for n in value.shape[count:]]
-    return [*batch, *rest]
+    rest = [labels.derived([n], *asked) if is_whole else None for n in value.shape[count:]]
+    return labels.set_labels(Array(value), [*batch, *rest])
 
 
 @operation
@@ -422,6 +415,18 @@ def refuse_overflow(new: Any, dtype: np.dtype) -> None:
     is_scalar = isinstance(new, Array) and new._is_scalar
     if is_scalar and dtype.kind == "i" and not np.can_cast(new.dtype, dtype):
         _refuse_overflow(new, dtype)
+
+
+def _unrounded(scalar: np.ndarray) -> np.ndarray:
+    """`scalar`, unless it is a long double that a double cannot hold. NumPy stores our scalars by
+    `float` and `complex`, even into an array of long doubles, and those cannot tell who asks."""
+    parts = (scalar.real, scalar.imag) if scalar.dtype.char in "gG" else ()
+    if any(float(x) != x and not np.isnan(x) for x in parts):
+        raise TypeError(
+            "this long double would be rounded to a double. Use x.to_numpy() to keep every bit, or "
+            "x.astype(float) or x.astype(complex) to round it on purpose"
+        )
+    return scalar
 
 
 def _is_assigning(frame: FrameType) -> bool:

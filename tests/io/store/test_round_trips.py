@@ -129,6 +129,7 @@ def test_a_dry_run_loads_records_and_counts_a_save(tmp_path):
             store=begun(tmp_path),
             shard_above=0,
             dry_run=dry_run,
+            sandbox=False,
             past_writes=dry_run,
         ) as mesh:
             sk.save(sk.full((301, 703), float(dry_run)), "x")
@@ -260,7 +261,7 @@ def test_a_save_after_a_reshape_takes_about_one_shard(tmp_path):
 def test_a_dry_run_loads_from_the_chunks_that_it_would_have_saved(tmp_path):
     def moved(dry_run):
         with sk.Mesh(
-            2, store=begun(tmp_path.as_uri()), dry_run=dry_run, past_writes=dry_run
+            2, store=begun(tmp_path.as_uri()), dry_run=dry_run, sandbox=False, past_writes=dry_run
         ) as mesh:
             sk.save(sk.ones((61, 61, 13, 40)), "x")
             before = mesh.stats().bytes_moved

@@ -104,6 +104,9 @@ class View(NamedTuple):
         is_odd = len(first) == MOST_MEMBERS - 1 and turns[first[-1]] < turns[last]
         return first if is_odd and _SPARED < turns[last] <= _SPARED + 2 else [*first, last]
 
+    def without(self, disks: Container[str]) -> "View":
+        return View(self.roster, {x: seat for x, seat in self.seats.items() if x not in disks})
+
     def can_vote(self, disk: str) -> bool:
         seat = self.seats[disk]
         return Roster.of(seat["roster"]) == self.roster and seat["caught_up"] and not seat["next"]
@@ -207,14 +210,17 @@ def change(
     view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = (), salvage_at: int = 0
 ) -> Procedure[None]:
     """Move to the next epoch: with `members`, unless another proposal got there first. A new
-    member that cannot write is left out, if two remain.
+    member that cannot write is left out, if two remain. If the roster already has those members,
+    and some have only missed the last change, they are brought up to date instead.
 
     Someone has sworn that the `dead` members will never return, so no quorum counts them. A salvage
     has no roster to start from, and gives the epoch that it will go on with.
     """
     old, present = view.roster, sorted(view.seats)
     succession.check_seats(old, view.seats, dead)  # An emptied disk must not get old records.
-    yield from _catch_up(view)
+    behind = yield from _catch_up(view)
+    if behind and not salvage_at and view.without(behind).is_ready(members):
+        return  # Another epoch would make each save that waits for a refill begin one more.
     voters = [member for member in old.members if member not in dead] if old.epoch else present
     quorum = old._replace(members=voters)
     to_write, to_read = (quorum.to_write, quorum.to_read) if old.epoch else (len(voters), 0)
@@ -260,8 +266,8 @@ def salvaged(replies: Mapping[str, Document], members: Sequence[str]) -> list[Do
     return tables
 
 
-def _catch_up(view: View) -> Procedure[None]:
-    """Finish the last change, for members that missed its end."""
+def _catch_up(view: View) -> Procedure[list[str]]:
+    """Finish the last change for the members that missed its end, and return their names."""
     roster, seats = view
     behind = [m for m in roster.members if m in seats and is_behind(seats[m], roster)]
     if behind:
@@ -270,6 +276,7 @@ def _catch_up(view: View) -> Procedure[None]:
         _need(len(replies) if current else 0, roster.to_read, roster.members)
         entries = merged_by_key(reply["entries"] for reply in replies.values())
         yield from ask(behind, "install", roster, entries)
+    return behind
 
 
 def _need(count: int, least: int, voters: Sequence[str]) -> None:
