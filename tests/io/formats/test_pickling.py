@@ -1,4 +1,4 @@
-"""An opened archive can be pickled, as names of files. Any other array is refused."""
+"""An opened archive can be pickled, as names of files. Most other arrays are refused."""
 
 import pickle
 import subprocess
@@ -97,5 +97,5 @@ def test_a_function_still_cannot_hold_one(mesh, paths):
         lambda f: sst.map_blocks(f, template=sst),
         lambda f: xr.apply_ufunc(f, sst, dask="parallelized", output_dtypes=[float]),
     ):
-        with pytest.raises(TypeError, match=r"operand|cannot be pickled"):
+        with pytest.raises(TypeError, match="cannot be pickled"):
             apply(lambda block: block + held.ndim).compute()
