@@ -5,6 +5,7 @@ alone. `patching` puts the wrappers in place.
 """
 
 import functools
+import inspect
 import sys
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
@@ -66,6 +67,14 @@ def count_import(x: Array, library: str) -> None:
     x._program.count_import(library, _IMPORTS[library])
 
 
+def by_name(function: Function, /, *args: Any, **kwargs: Any) -> dict[str, Any]:
+    """A call's arguments with their defaults, as keywords that would make the same call."""
+    bound = inspect.signature(function).bind(*args, **kwargs)
+    bound.apply_defaults()
+    extra = bound.arguments.pop("kwargs", {})
+    return bound.arguments | extra
+
+
 def setting(variable: ContextVar[Any], value: Any = True) -> Function:
     """A wrapper that makes the call as it is, with `variable` set."""
 
@@ -79,14 +88,14 @@ def setting(variable: ContextVar[Any], value: Any = True) -> Function:
     return wrapper
 
 
-def _has_ours(args: Any, kwargs: Any) -> bool:
+def has_ours(args: Any, kwargs: Any) -> bool:
     return array_in((*args, *kwargs.values())) is not None
 
 
 def wraps(
     *places: str,
     always: bool = False,
-    applies: Function = _has_ours,
+    applies: Function = has_ours,
     name: str | None = None,
     in_place: bool = False,
 ) -> Callable[[Function], Function]:
