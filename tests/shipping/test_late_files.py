@@ -1,10 +1,13 @@
 """A function gives what it would have given on its own line, or raises, whatever becomes of its
 files after the call."""
 
+import contextlib
 import ctypes
 import os
+import runpy
 import shutil
 import signal
+import sqlite3
 import subprocess
 import threading
 import time
@@ -25,6 +28,7 @@ from skerry.shipping.checks.files.history import History
 from skerry.shipping.checks.files.log import CONTENTS, Block, Log
 from skerry.shipping.checks.files.moment import SECOND, Moment
 from skerry.system.file_calls import Use
+from skerry.system.linux import is_in_memory
 
 REFUSED = r"which has changed since.*persist\(\)"
 
@@ -324,3 +328,48 @@ def test_a_worker_and_its_watcher_end_together(tmp_path):
         assert y.sum() == 8 and mesh.recoveries == 1
         (watcher,) = watchers()
     assert not watcher.is_running()
+
+
+def test_a_name_that_only_resembles_numbas_cache_is_an_input(applied):
+    Path("run.nbins.txt").write_text("1")
+    y = applied(optional("run.nbins.txt"))
+    Path("run.nbins.txt").write_text("2")
+    with pytest.raises(RuntimeError, match=REFUSED):
+        y[700, 0].item()
+
+
+def test_a_script_of_settings_is_an_input_though_a_warning_has_quoted_it(applied):
+    text = "import warnings; warnings.warn('It is out of date.'); gain = {}"
+    Path("settings.py").write_text(text.format(1))
+    y = applied(lambda: runpy.run_path("settings.py")["gain"])
+    Path("settings.py").write_text(text.format(2))
+    with pytest.raises(RuntimeError, match=REFUSED):
+        y[700, 0].item()
+
+
+def test_a_second_write_through_the_scripts_map_is_a_change(applied):
+    if is_in_memory("."):
+        pytest.skip("such a file system dates no write through a map")
+    table, results = np.memmap("table", float, "w+", shape=4), []
+    for number in 1, 2:
+        table[:] = number
+        results.append(applied(lambda: np.fromfile("table")[0]))
+    with pytest.raises(RuntimeError, match=REFUSED):
+        results[0][700, 0].item()
+    assert results[1][700, 0] == 702
+
+
+def test_a_database_with_a_write_ahead_log_may_be_read(applied):
+    def read():
+        with contextlib.closing(sqlite3.connect("db")) as own:
+            return own.execute("select max(v) from t").fetchone()[0]
+
+    with contextlib.closing(sqlite3.connect("db", isolation_level=None)) as database:
+        database.executescript("pragma journal_mode=wal; create table t(v)")
+        for number in 1, 2:
+            database.execute("insert into t values(?)", [number])
+            assert applied(read).persist()[1700, 0] == 1700 + number
+        y = applied(read)
+        database.execute("insert into t values(3)")
+        with pytest.raises(RuntimeError, match=REFUSED):
+            y[700, 0].item()
