@@ -22,6 +22,7 @@ from skerry.net import values
 from skerry.plan.instructions import Fault
 from skerry.plan.steps import Task, acting
 from skerry.shipping.checks import checksums
+from skerry.shipping.checks.files import watcher
 from skerry.shipping.checks.files.log import Log
 from skerry.shipping.pickling.owners import attributes_of, users_modules
 from skerry.units import MiB
@@ -115,7 +116,8 @@ class Evidence:
         """A module's source is sent at the call, and is read only to show or to date it."""
         if sources := {x for x in self.files.needed if x[0].endswith(".py")}:
             modules = (attributes_of(x).get("__file__") for x in users_modules())
-            code = {os.path.realpath(x) for x in (*linecache.cache, *modules) if x}
+            quoted = linecache.cache.keys() - watcher.compiled
+            code = {os.path.realpath(x) for x in (*quoted, *modules) if x}
             self.files.needed -= {x for x in sources if x[0] in code}
         self.files.look_again(self.files.needed)
 

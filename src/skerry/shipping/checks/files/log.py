@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import stat
 import zlib
 from collections.abc import Iterable, Iterator
@@ -25,7 +26,8 @@ _LARGEST_CHECKSUMMED, _MOST_CHECKSUMMED = 2**22, 64
 _MOST_LINKS, _MOST_LEFT = 40, 4096
 _SYSTEMS = "/proc/", "/sys/", "/etc/"
 _KINDS = stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK
-_COMPILED = "/__pycache__", "/__init__.", ".nbi", ".nbc"
+# Python's and Numba's compiled code, and SQLite's index of its log, which even readers write to.
+_DERIVED = re.compile(r"/__pycache__|/__init__\.|\.pyc$|\.nb[ic](\.tmp\.\w+)?$|-shm$")
 
 
 @dataclass
@@ -175,7 +177,7 @@ class Block:
         if use is Use.CONNECT:
             self._log.has_connected = True
             return
-        if is_installed(path) or path.endswith(".pyc") or any(x in path for x in _COMPILED):
+        if is_installed(path) or _DERIVED.search(path):
             return
         is_change = use in (Use.EDIT, Use.REPLACE, Use.MAKE)
         *way, (path, status) = _way_to(path, follows, thread)

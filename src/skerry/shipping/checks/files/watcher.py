@@ -25,6 +25,7 @@ from skerry.shipping.importing import is_importing
 from skerry.system import file_calls, seccomp, syscalls, threads
 
 _STARTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.fork", "os.forkpty"))
+compiled: set[str] = set()  # the files whose text a function has run, as `runpy` does
 
 
 class Watcher:
@@ -87,6 +88,8 @@ class Watcher:
             is_search = event == "os.listdir" and any(folder is x for x in searched)
             is_code = is_search or is_importing()  # MetPy's import lists the current folder.
             self._board[Slot.LISTS_CODE] = threading.get_native_id() * is_code
+        elif event == "compile" and self._board[Slot.APPLICATION]:
+            compiled.add(str(arguments[1]))
         elif event in _STARTS and not threading.current_thread().name.startswith("skerry"):
             self._has_started |= bool(self._board[Slot.APPLICATION])
 
