@@ -58,6 +58,7 @@ A held call fails with `EINTR` under a signal that does not restart it, and an i
 - A flag that comes or goes while all the first calls that test for it are still running.
 - A change within the error of the clock of a file server that holds neither the current folder nor one that has had a function refused.
 - Where times are in whole seconds, a change between the call and its `persist()` in one second. Without `persist()`, all of that second is refused.
+- A write through a map that another process holds, or on `tmpfs`, to a page that it has already written.
 - What a package has kept of a file from an earlier call.
 
 What a lost worker's blocks had written is not known afterwards, so a cache that they made has the replay refused.

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.shipping.checks.files.log import version_of_names
 from skerry.system import syscalls
-from skerry.system.linux import is_local
+from skerry.system.linux import flush_shared_maps, is_local
 
 SECOND = 10**9
 _LONGEST_TICK = 0.05  # seconds, of a clock that counts fractions of them
@@ -67,6 +67,7 @@ class Moment:
     """
 
     def __init__(self, others: Iterable[str]) -> None:
+        flush_shared_maps()
         self.mark = _next_time(_file_in_memory(os.getpid())) or time.time_ns()
         self._marks: dict[int, int] = {}  # by device, of those that may have clocks of their own
         folders = list(others)
