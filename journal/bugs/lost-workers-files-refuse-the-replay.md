@@ -1,0 +1,17 @@
+# What a lost worker's blocks wrote has their replay refused
+
+Kind: promise. State: open.
+
+Found by a model tester who wrote none of the library.
+
+## How it shows, and why
+
+With `on_failure="recover"`, a function writes one NetCDF file or Zarr store for each block, or makes a cache of weights. One worker is killed. The mesh recovers, and the read then raises that the function has read a changed file.
+It does so under `persist()`, which the error advises. All three gave the right answer at 12385896. A scratch file that `np.save` writes still does.
+
+The function's own changes reach the driver only with a verdict, so they are lost with the workers. The writers look at an old output before they replace it, and that then passes for another's change.
+A fix would have the record of a change outlive its worker.
+
+## Tests
+
+Expected to fail, in `tests/shipping/cases_lost_writers.py`: `function_that_writes_a_file_for_each_block_outlives_a_worker` and `function_that_makes_a_cache_outlives_a_worker`.
