@@ -13,6 +13,7 @@ from skerry.shipping.capture import Looped
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.checksums import Grid, Labels
 from skerry.shipping.checks.files import watcher
+from skerry.system import borrowed_threads
 from skerry.worker.evidence import Evidence, docket
 
 Blocks = Sequence[np.ndarray]
@@ -78,14 +79,15 @@ class Observer:
             evidence.files.is_blind |= self.may_read_files
             yield
             return
-        files.begin(self.application)
-        try:
-            yield
-        finally:
-            log = files.end()
-            if docket.worker.is_cancelled():  # Nothing will be made of this block.
-                log.needed.clear()
-            evidence.files.add(log)
+        with borrowed_threads.turn_of("function"):
+            files.begin(self.application)
+            try:
+                yield
+            finally:
+                log = files.end()
+                if docket.worker.is_cancelled():  # Nothing will be made of this block.
+                    log.needed.clear()
+                evidence.files.add(log)
 
     def _due(self, evidence: Evidence, count: int) -> np.ndarray:
         """Which of the next `count` calls of the function are for the audit."""

@@ -17,6 +17,7 @@ from skerry.io.formats.zarr import fetching, filters, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import Encoding, encoding_of
 from skerry.layout.tiles import Box, intersect, relative, whole
+from skerry.system import borrowed_threads
 from skerry.worker.chunked import BLOCK, blocks
 
 _AT_ONCE = 16  # chunks that zarr is writing
@@ -133,5 +134,6 @@ def assign_each(array: Any, key: Key, block: np.ndarray) -> None:
 def _by_zarr(array: Any, chunks: list[tuple[Key, np.ndarray]]) -> None:
     """Many at once. Given them all, zarr would raise at the first that failed and go on writing the
     rest, perhaps over what a second try had written."""
-    with ThreadPoolExecutor(_AT_ONCE) as threads:
-        list(threads.map(lambda chunk: filters.assign(array, *chunk), chunks))
+    if chunks:
+        with borrowed_threads.turn_of("worker"), ThreadPoolExecutor(_AT_ONCE) as threads:
+            list(threads.map(lambda chunk: filters.assign(array, *chunk), chunks))

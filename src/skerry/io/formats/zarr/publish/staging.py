@@ -28,6 +28,7 @@ from skerry.io.formats.zarr import filters, stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk, named_when_whole
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
 from skerry.io.formats.zarr.revalidating import RevalidatingStore
+from skerry.system import borrowed_threads
 from skerry.units import MiB
 
 Region = tuple[range, ...]
@@ -89,7 +90,8 @@ class SyncedStore(RevalidatingStore):
 
         def by_zarr(key: str) -> None:
             is_gone = files[key] is None
-            stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
+            with borrowed_threads.turn_of("worker") if self._root else contextlib.nullcontext():
+                stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
 
         plain = {self._place_of(key): x for key, x in files.items() if x is not None}
         if not (plain and self._root and type(self._store) is LocalStore):
