@@ -1,5 +1,6 @@
 import gc
 import logging
+import signal
 import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -25,6 +26,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     logging.getLogger("skerry.tracebacks").setLevel(logging.DEBUG)  # a failure shows every frame
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's `&` has it ignored.
     schedule.observers.append(verifier.verify)
     if config.getoption("--isolate"):
         config.pluginmanager.register(isolation.Isolation(config))

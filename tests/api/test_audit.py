@@ -263,7 +263,8 @@ def after_a_lead(function, dtype, is_added=False):
 def test_elements_that_are_never_written_may_be_anything(mesh, monkeypatch, made, declared, length):
     monkeypatch.setattr(mesh._program.verdicts, "audit", "all")
     function = after_a_lead(abs, made)
-    y = sk.apply_gufunc(function, "(n)->(n)", x := rows(4, length), output_dtypes=declared)
+    how = {"output_dtypes": declared, "vectorize": made != declared}  # which alone may round
+    y = sk.apply_gufunc(function, "(n)->(n)", x := rows(4, length), **how)
     np.testing.assert_array_equal(y[:, 19:], x[:, 19:])
 
 

@@ -318,17 +318,16 @@ def _was_forestalled(history: History, call: Call) -> bool:
         return False
     own = [x for x in history.calls if _by(x) == _by(call) and x.span[0] < begin]
     opened = next((x for x in reversed(own) if x.begin["job"] == "open"), call)
+    earlier = [x for x in history.of(*_SAVES) if x.begin["name"] == name and x.span[0] < end]
     if not all(fault["harmless"] for fault in history.during(opened)):
-        return True  # It may not have reached the store then.
+        return any(x is not call for x in earlier)  # It may not have reached the store then.
     looks = [x for x in own if x.span[0] > opened.span[0] and x.begin.get("name") == name]
     looks = [x for x in looks if x.succeeded or "have been saved as" in x.end.get("message", "")]
     by_any = max(x.span[0] for x in (opened, *looks))
     by_saves = max(x.span[0] for x in (opened, *looks) if x.begin["job"] not in _LOADS)
-    rivals = (x for x in history.of(*_SAVES) if x.begin["name"] == name and _by(x) != _by(call))
     # A load shows only the saves that were committed.
-    return any(
-        x.span[0] < end and x.span[1] > (by_any if x.succeeded else by_saves) for x in rivals
-    )
+    rivals = (x for x in earlier if _by(x) != _by(call))
+    return any(x.span[1] > (by_any if x.succeeded else by_saves) for x in rivals)
 
 
 def excuse(history: History, call: Call) -> str | None:
