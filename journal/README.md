@@ -117,6 +117,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [Admitting a write on its line](admitting-writes.md)
 - [A folder store is begun on purpose](beginning-on-purpose.md)
 - [The order of saves](order-of-saves.md)
+- [Saving datasets, and pickling opened ones](saving-datasets.md)
+- [Saves in Google's buckets](googles-buckets.md)
 
 ## Clusters and links
 
@@ -489,6 +491,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md). **Open.**
+- [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md). **Open.**
+- [A second write through the script's map went unnoticed](bugs/second-write-through-a-map.md)
+- [An input passed for code, and SQLite's index for an input](bugs/inputs-passed-for-code.md)
 - [`unique_counts` miscounted booleans whose bytes are not 0 or 1](bugs/unique-miscounted-odd-booleans.md)
 - [A subclass of a distribution converted its points twice](bugs/subclass-of-a-distribution-ran-twice.md)
 - [Chunks behind a wrapper that renames them were not watched](bugs/renamed-chunks-were-not-watched.md)
@@ -864,6 +870,12 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A worker's own writes passed for its function's](bugs/workers-writes-passed-for-a-functions.md)
+- [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md). **Open.**
+- [A mesh that opened read a bucket's records one at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md)
+- [A mesh that opened before its drive was mounted never looked at the store](bugs/mesh-before-its-mount-never-looked-again.md)
+- [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md). **Open.**
+- [Beginning a store raced with its change into stand-in disks](bugs/beginning-raced-with-stand-in-disks.md)
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
 - [Stale pins on two disks pass for a reader](bugs/stale-pins-pass-for-a-reader.md). **Open.**

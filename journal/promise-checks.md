@@ -1181,3 +1181,84 @@ The model that led the fixes ran these, the first at 0862d062 and the rest at 23
 | 950002 | Eight of those worlds, with every one that had had an alarm, for 6 minutes | 11,806 | 779 | None of the above. P14 six times and P47 twice, for [a disk whose mount was taken away](bugs/server-refilled-under-a-missing-mount.md). P50 eight times, for [one stale pin](bugs/stale-pins-pass-for-a-reader.md) |
 | 950004 | The outside checker: cluster, racks, stand-ins and bucket, for 6 minutes | 8,727 | 439 | P14 once and P47 twice, for saves that said their name had been removed meanwhile |
 | 950003 | The campaign's 20 lanes on 20 cores, which is under half what they need. It was killed after 18 minutes, so most lanes' last checks never ran | 19,422 | 485 | 56 of `never_hangs`, mostly calls in flight at the kill. The rest were late calls, workers or waits in six lanes, and were not traced. 13 of `no_false_alarm` were the `resume` lane's [full store](bugs/checkpoints-fill-a-small-store.md), and one was not traced. 12 writes' targets were never looked at |
+
+## After the fixes to 12385896
+
+### Strips, transposes in place, refills and the new refusals, on c9f16ff5
+
+A model that wrote none of these read them, and then tried them for twenty minutes on three cores. It found two faults, which are fixed.
+
+| What | Tried | Outcome |
+|---|---|---|
+| Strips, by reading | The checks of the ordinary path | **[Values were wrapped](bugs/strips-wrapped-values.md)** by a `store` into a narrower array |
+| Strips, through xarray | 498 random writes, each also made the ordinary way: appends, regions, packing, narrowing, 12 dtypes, both formats, shards, uneven layouts | The same values, or an error from both. Times on disk as times never go in strips |
+| Strips, under faults | An overwrite and an append, each under a killed writer, a killed sender, a pause, Ctrl-C, a full disk, a limit of 16 MiB, an operand with an error, and a kill while the target is its own source | All old or all new, with no draft left. A limit on file size was first put on a rank that wrote nothing, so a small `tmpfs` replaced it |
+| `x + x.T` and its kin | 1,324 random programs on five meshes, 481 of them in place. Then 4 kills and 8 Ctrl-C in a loop of them | As NumPy |
+| Small exchanges | 889 random moves, 315 of them forwarded | As NumPy |
+| Suspected disks | In the model, lives of moves, emptied disks, new drives and restores, with any majority up, with and without the new ground | **[A sound store was refused](bugs/restored-disk-accused-a-new-one.md)**. The first fix missed one order of starting. After the second, none of 20,479 lives differs |
+| Refills | 344 names, with the server killed in mid-batch twice and paused once. 150 names on a disk out of room, and on one out of inodes | Saves went on. With another disk then off, each name that was sampled loaded rightly. Thousands of names were not reached |
+| A power cut in a refill | Only the order of calls, by `strace` | Each draft is synced before its rename, and the folder before the seat is written |
+| `np.errstate` | 79 expressions under `"raise"` | Three go on where NumPy raises: `where`, `maximum` and `<` of `float32` beside the Python number 1e300 |
+| Masks | 60 uses of a masked array | Each is refused, or gives NumPy's values |
+| Ordinary work | 86 calls of xarray, flox, SciPy and NumPy | `anderson(x, "weibull_min")` is refused, since SciPy traps errors there. So are xarray's `*` and `where` with a masked operand, as intended |
+
+Bare dry runs were only read. `test_a_dry_run_counts_what_the_strips_move_and_hold` had not been given `sandbox=False`, and failed.
+
+### A function's files, and its chunks
+
+A model that wrote neither tried both on local meshes, on ext4, on three cores of a machine with a load of 26 to 42.
+
+| Tried | Outcome |
+|---|---|
+| A table rewritten with 1, 2, 3 by a shell with a fixed date, h5py in place, xarray, Zarr, a flushed map, or `runpy`'s script; a copy for a program; a change of folder or environment | Right, or refused |
+| The same with `.nbi` in its name, a script that warns, or a map that is not flushed | **3, 3, 3 in silence.** Fixed |
+| A table that a declared module caches | **Wrong**, and open |
+| SQLite with a write-ahead log | **Refused under `persist()`.** Fixed |
+| Logs, one output for each block in eight formats, temporary files, threads, a forked pool, and caches of Numba, Matplotlib and pyproj | Right |
+| A child Python, or joblib, while the script writes to the current folder | Refused, as Python lists that folder. `persist()` was tried for the first, and works |
+| A paused watcher, a paused worker, a killed watcher, and Ctrl-C | Right after 22, 20, 4 and 3 s. No process was left |
+| A killed worker whose blocks wrote NetCDF, Zarr or a cache | **Refused**, and open. 12385896 was right |
+| `sk.explain`; root with no capabilities | Right |
+| A user other than root | Not run. That user could not execute this machine's Python |
+| 34 further steps of xarray's, from `open_mfdataset`, `open_zarr` and `chunk`, against Dask | No wrong value. `apply_ufunc`, `map_overlap` and `to_zarr` were never refused. `map_blocks` was, after about a third |
+
+These are medians of three or four runs on two workers. The new code includes the round's other changes.
+
+| | 12385896 | With watchers |
+|---|---|---|
+| Opening a mesh | 1.1 s | 1.2 s, within the noise |
+| The first function, which reads nothing | 0.20 s | 0.29 s |
+| Memory for each worker, from then on | | 10 MiB more, in one more process |
+| Saving 61 MiB; loading it | 0.08 s; 0.03 s | 0.09 s; 0.03 s |
+| Reading 1,000 Zarr chunks of 16 kB | 0.125 s | 0.21 s |
+| Writing them | 0.49 s | 0.54 s, within the noise |
+
+### Beginning on purpose, and the order of saves
+
+A model tester that wrote none of it tried these rules on three busy cores. No confirmed save was lost, and no old version was loaded.
+
+| Run | Outcome |
+|---|---|
+| `tests/history`, `standins`, seed 81301, 3 minutes | **Failed,** with 45 alarms. The tester had edited the source during the run, and each alarm was the error that says so |
+| The same, `bucket`, seed 81302, 3 minutes | No violation in 590 calls under 49 faults |
+| The same, `standins`, seed 81304, 2.5 minutes, after the fixes | No violation in 739 calls under 53 faults |
+| The outside recorder, unchanged, `servers`, seed 81303, 3 minutes | **33 alarms** in 1,669 calls under 57 faults. Each was the new refusal, which it does not know. 31 had an unseen save by another mesh. The other two raced, and refused each other. All 516 loads were right |
+| Three scripts on one name, with clocks an hour apart, in a folder and on stand-in disks | 133 saves returned, and 121 were refused and kept. All 243 loads were right |
+| A loop on one name, three threads, saves with a worker killed, and `resume=` after three deaths | Nothing was refused |
+| 12385896 and this code in turn, on a folder, on stand-in disks, and with `resume=` | Each read the other's saves |
+| `sk.init_store` by four scripts at once, 55 times | No error |
+| The same in a loop, beside a mesh of two machines | [**Failed**](bugs/beginning-raced-with-stand-in-disks.md), and mended |
+| A mesh that opens before its drive is mounted | [**Failed**](bugs/mesh-before-its-mount-never-looked-again.md), and mended |
+| Opening a bucket with 1,000 records, 30 ms away | [**41 s**](bugs/opening-read-a-bucket-one-name-at-a-time.md), against 0.8 s in 12385896. Now 6.4 s |
+| Opening a folder with 10,000 records | Their read takes 0.65 s. With several other jobs on those cores, opening took 28 s, against 4 s |
+| Opening a bucket that is down, or hangs | 17 s and 22 s, against 0.9 s. Not mended |
+| Opening with one of three servers paused | 10 s, against 3 s with none paused. Not mended |
+| Servers that are away as a mesh opens, and back just before its save | The save is refused and kept, as the manual says. The error wrongly blames another script |
+| A mesh of two machines opens an unused store, which a plain mesh has open | The plain mesh's save is refused, and nothing is kept. The manual says so. Not mended |
+
+The old drive's rule was read, and not tried. Nor were NFS or Slurm.
+
+Two changes to the simulator's model were checked too:
+
+- **A cut one way stalls both ways.** Approved. On Linux, with the acknowledgements dropped, 3 of 30 bytes arrived, which were sent 0.1 s apart.
+- **A lasting cut from a parent may always restart the mesh.** Not approved. With that harm put back among `losses`, all 165 seeds in which the two machines held no neighbouring ranks needed no restart. 2 of the 12 in which they did broke that promise. Only those should be exempt.
