@@ -492,7 +492,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### An answer was wrong
 
 - [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md). **Open.**
-- [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md). **Open.**
+- [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md)
 - [A second write through the script's map went unnoticed](bugs/second-write-through-a-map.md)
 - [An input passed for code, and SQLite's index for an input](bugs/inputs-passed-for-code.md)
 - [`unique_counts` miscounted booleans whose bytes are not 0 or 1](bugs/unique-miscounted-odd-booleans.md)
@@ -871,7 +871,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 ### Other broken promises
 
 - [A worker's own writes passed for its function's](bugs/workers-writes-passed-for-a-functions.md)
-- [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md). **Open.**
+- [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md)
 - [A mesh that opened read a bucket's records one at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md)
 - [A mesh that opened before its drive was mounted never looked at the store](bugs/mesh-before-its-mount-never-looked-again.md)
 - [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md). **Open.**

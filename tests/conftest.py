@@ -1,7 +1,7 @@
 import gc
 import logging
-import signal
 import os
+import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
 

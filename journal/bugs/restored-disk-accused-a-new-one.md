@@ -1,6 +1,6 @@
 # A restored disk took one that had been replaced since for a copy's
 
-Kind: promise. State: fixed, before any release had it.
+Kind: promise. State: fixed. No release had it.
 
 Found by running lives of a store in the model, with and without [the third ground for suspicion](left-behind-disk-met-one-that-stayed.md). Each step was a move, an emptied disk, a new drive or a restore, and then a save by any majority.
 The new ground alone refused 34 of 729 lives of two disks and three steps, and 6 of 2,704 lives of three disks and two steps. Every one had a restore.

@@ -1,6 +1,6 @@
 # A write in strips wrapped values that did not fit
 
-Kind: wrong. State: fixed, before any release had it.
+Kind: wrong. State: fixed. No release had it.
 
 Found by reading the new path beside the ordinary one.
 

@@ -45,7 +45,6 @@ BY_PATH = {
     "io/formats/test_sweep.py": FAULTS,
     "io/formats/test_turns.py": FAULTS,
     "test_processes.py": FAULTS,
-    "worker/test_delicate_moments.py": FAULTS,
 }
 
 

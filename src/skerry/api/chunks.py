@@ -20,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.handle import Handle
+from skerry.layout.lengths import Guessed, Unchosen
 from skerry.units import MiB, parse_bytes
 
 Lengths = tuple[int, ...]
@@ -33,14 +34,6 @@ in_use = False
 # The operations that are built from others, and cut a dimension as Dask's do though they change it.
 _AS_IN_DASK = """append apply_gufunc array_ufunc column_stack dstack flip fliplr flipud hstack
 isclose map_overlap rechunk rot90 stack vstack where""".split()  # noqa: SIM905
-
-
-class Unchosen(tuple[int, ...]):
-    """Lengths that the user did not choose, such as those of a file's chunks."""
-
-
-class Guessed(Unchosen):
-    """Lengths that Dask might have cut otherwise. If empty, the dimension has no chunks."""
 
 
 def is_chosen(label: Lengths | None) -> bool:

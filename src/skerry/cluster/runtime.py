@@ -19,11 +19,15 @@ def _dial(agent: AgentInfo, place: int, secret: bytes, deadline: float) -> Chann
     return connections.connect(agent.address, tls.issue(secret, link_name(place)), name, deadline)
 
 
+def _epoll() -> "select.epoll":
+    return select.epoll()  # Only Linux has it, and a dry run must import this anywhere.
+
+
 class Runtime(NamedTuple):
     """Every way in which the driver or an agent waits. The time comes from `watchdog.now`."""
 
     dial: Callable[[AgentInfo, int, bytes, float], Channel] = _dial
-    poller: Callable[[], select.epoll] = select.epoll
+    poller: Callable[[], "select.epoll"] = _epoll
     lock: Callable[[], Any] = threading.Lock
     thread: Callable[..., threading.Thread] = threading.Thread
     in_background: Callable[..., object] = threads.in_background

@@ -32,7 +32,7 @@ from skerry.driver.program.graph import (
     quietest_cut,
 )
 from skerry.driver.verdicts import Verdicts
-from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, Unwinding
+from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
 from skerry.plan.instructions import Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -369,7 +369,10 @@ class Program:
                 self.is_unanswered = True
                 replies, self.is_unanswered = self.wait(), False
                 if fault := self.verdicts.reach(is_errand=self._aside):
-                    return replies | {-1: fault}, []
+                    # A changed dataset that the function holds has an error that says more.
+                    errors = (x.error for x in replies.values() if type(x) is Fault)
+                    is_told = any(isinstance(x, StoreError) for x in errors)
+                    return replies if is_told else replies | {-1: fault}, []
                 return replies, list(results)
             finally:  # a traceback must not keep them, or a recovery would compute them
                 results.clear()

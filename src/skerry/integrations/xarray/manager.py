@@ -21,7 +21,7 @@ from skerry import integrations
 from skerry.api import times, tracebacks
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
-from skerry.api.chunks import AUTO_BYTES, Unchosen, labels_of, normalized, set_labels
+from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file, read_at_once
 from skerry.api.lazy import alias, marked
 from skerry.api.time_array import in_native_order
@@ -43,6 +43,7 @@ from skerry.integrations.xarray import files as xarray_files
 from skerry.integrations.xarray.encoding import narrowed_if_exact
 from skerry.io.formats.reading import packing
 from skerry.io.formats.versions import NoVersion
+from skerry.layout.lengths import Unchosen
 
 _MOST_TIMES = 2**20
 

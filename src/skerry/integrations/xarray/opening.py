@@ -19,7 +19,7 @@ from xarray.backends.common import BACKEND_ENTRYPOINTS, _find_absolute_paths
 from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
-from skerry.api.chunks import Unchosen, is_chosen, labels_of
+from skerry.api.chunks import is_chosen, labels_of
 from skerry.driver import current, foreign, hooks
 from skerry.driver.program import sites
 from skerry.errors import MeshError
@@ -30,6 +30,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import web
 from skerry.io.formats.reading.timeouts import unless_silent
+from skerry.layout.lengths import Unchosen
 from skerry.system import nfs
 from skerry.system.threads import attended
 
