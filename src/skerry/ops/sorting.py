@@ -34,6 +34,7 @@ _INTP = np.dtype(np.intp)
 _MOST_STEPS = 3000  # of a quickselect: far more than it takes, unless its runs are damaged
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.
 _SORT_ROUNDS, _ARGSORT_ROUNDS = 8, 24
+_WORTH_COUNTING = 2**12  # elements
 _PIECE = 4 * MiB  # of a spilled line, that is sorted at once
 _MOST_PIECES = 64  # the merge takes a turn for each pair. Two pieces fit well within the scratch
 
@@ -474,10 +475,30 @@ def sorted_copy(x: np.ndarray) -> np.ndarray:
 
 def distinct_numbers(x: np.ndarray) -> np.ndarray:
     """Like `np.unique`, but without NaN."""
+    if counted := counts_from_least(x):
+        least, counts = counted
+        account(numbers := np.flatnonzero(counts > 0).astype(x.dtype) + least, 1)
+        return numbers
     ordered = sorted_copy(x)
     numbers = ordered[~np.isnan(ordered)] if np.isnan(ordered[-1:]).any() else ordered
     account(numbers, 1)
     return _drop_repeats(numbers)
+
+
+def counts_from_least(x: np.ndarray) -> tuple[Any, np.ndarray] | None:
+    """The least of some integers, and how often each from that one up occurs. None unless they are
+    many and lie close together, so that this is quicker than sorting them."""
+    if x.dtype.kind not in "iu" or x.size < _WORTH_COUNTING:
+        return None
+    x = x.flatten("K")  # so that what is on disk is read only once
+    if int(x.max()) - int(least := x.min()) > x.size:
+        return None
+    return least, np.bincount(distances(x, least))
+
+
+def distances(x: np.ndarray, least: Any) -> np.ndarray:
+    """`x - least` as indices, though it may overflow the integers' own dtype."""
+    return np.subtract(x, least, dtype=np.intp, casting="unsafe")
 
 
 def sort_in_place(lines: np.ndarray) -> None:
