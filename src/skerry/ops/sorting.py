@@ -56,7 +56,10 @@ def sort(
     even = layout.with_dim(axis, Dim.balanced(size, dim.axes, layout.mesh))
     # A merged dimension's parts are not in order, which shows only if equal elements can differ.
     is_ready = dim.plain or (dtype.kind in "biu" and not positions)
-    slot = slot if is_ready else plan.align(slot, even)
+    # A slice may lie on a few workers, and to share it out is quicker than for them to sort it.
+    is_lopsided = 2 * dim.longest > 3 * even.dims[axis].longest
+    is_lopsided &= operands[0].shard_bytes > policy.floor
+    slot = slot if is_ready and not is_lopsided else plan.align(slot, even)
     result, itemsize = Spec(even, dtype), operands[0].dtype.itemsize
     sent = itemsize + _INTP.itemsize * positions
     most = _ARGSORT_ROUNDS if positions else _SORT_ROUNDS
@@ -453,13 +456,13 @@ class Sort:
         return 33 if self.positions else 8
 
     def __call__(self, tile: np.ndarray) -> np.ndarray:
-        lines = copied(np.moveaxis(tile, self.axis, -1))
+        lines = copied(tile.swapaxes(self.axis, -1))
         if self.descending:
             _opposite(lines, lines)
         if self.positions:
-            return np.moveaxis(stable_order(lines), -1, self.axis)
+            return stable_order(lines).swapaxes(self.axis, -1)
         sort_in_place(lines)
-        return np.moveaxis(_opposite(lines, lines) if self.descending else lines, -1, self.axis)
+        return (_opposite(lines, lines) if self.descending else lines).swapaxes(self.axis, -1)
 
 
 def sort_kind(x: np.ndarray) -> Literal["stable"] | None:
