@@ -1,5 +1,6 @@
 """The loops that only move bits, and the masks and takes that move runs and whole rows."""
 
+import functools
 import itertools
 import socket
 
@@ -32,7 +33,8 @@ def test_transposing(both_ways, dtype):
 
     x = numbers((16, 21, 259), dtype)
     for order in itertools.permutations(range(3)):
-        for view in (x, x[::-1, :3], x[:1, ::-1], np.broadcast_to(x[0], x.shape)):
+        thin = x[::-1, :3], x[:2], x[..., :5], x[:9, :, :11]
+        for view in (x, *thin, x[:1, ::-1], np.broadcast_to(x[0], x.shape)):
             check(view.transpose(order))
 
 
@@ -107,3 +109,11 @@ def test_taking_long_rows(mesh, index):
         np.testing.assert_array_equal(x[index].to_numpy(), data[index])
         turned = x.transpose(1, 0, 2)[:, index].transpose(1, 0, 2)
         np.testing.assert_array_equal(turned.to_numpy(), data[index])
+
+
+@pytest.mark.parametrize("dtype", SIZES)
+def test_taking_short_rows(both_ways, dtype):
+    rows = np.random.default_rng(0).integers(70, size=10_001, dtype="i4")[::2]
+    for x in (numbers(shape, dtype) for shape in [70, (70, 2), (70, 3), (70, 2, 2), (70, 0)]):
+        found = both_ways(functools.partial(copies.take, x, rows))
+        np.testing.assert_array_equal(found, x[rows], strict=True)

@@ -22,6 +22,7 @@ from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, writable
+from skerry.worker.loops.copies import take
 from skerry.worker.spill import pages_of, spill
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
@@ -373,7 +374,7 @@ class Rows:
             return out
         simple = len(self._lead) == 1 and extent(box) == self.shape
         if simple and self._array.flags.c_contiguous and not isinstance(rows, slice):
-            return self._array.take(rows, 0)
+            return take(self._array, rows)
         return self._array[self._key(rows, box)]
 
     def views(self, rows: np.ndarray, box: Box) -> list[np.ndarray]:
