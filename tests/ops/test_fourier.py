@@ -33,3 +33,15 @@ def test_lines_of_no_elements_are_padded_with_zeros(mesh, function):
         for n in (1, 7, 64):
             found = function(sk.ones((4, 50), dtype=dtype)[:0], n, 0)
             np.testing.assert_array_equal(np.asarray(found), np.zeros((n, 50)))
+
+
+@pytest.mark.parametrize("function", [np.fft.fft, np.fft.ifft])
+@pytest.mark.parametrize("dtype", "FD")
+def test_any_whole_axis_gives_the_bits_of_the_last_with_no_transpose(mesh, function, dtype):
+    data = np.random.default_rng(0).random((45, 38, 262), dtype.lower()).view(dtype)
+    for axis in (0, 1):
+        x = sk.asarray(data, placements=[sk.Shard(2)] * len(mesh.shape))
+        turned = sk.asarray(data.swapaxes(axis, -1).copy())
+        want = function(turned).to_numpy().swapaxes(axis, -1)
+        np.testing.assert_array_equal(function(x, None, axis).to_numpy(), want, strict=True)
+        assert "transpose" not in str(sk.explain(function, x, None, axis).schedule)

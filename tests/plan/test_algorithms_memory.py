@@ -82,6 +82,7 @@ ALONG_THE_SPLIT_AXIS = {
     "sort": lambda xp, x: xp.sort(x, axis=0),
     "argsort": lambda xp, x: xp.argsort(x, axis=0),
     "rfft": lambda xp, x: xp.fft.rfft(x, axis=0),
+    "fft": lambda xp, x: xp.fft.fft(x, axis=0),
     "gufunc": lambda xp, x: (
         np.sort(x, 0) if xp is np else sk.apply_gufunc(np.sort, "(n)->(n)", x, axis=0)
     ),
@@ -92,6 +93,7 @@ ALONG_THE_SPLIT_AXIS = {
 @pytest.mark.parametrize("name", ALONG_THE_SPLIT_AXIS)
 def test_a_result_takes_the_place_of_an_operand_that_is_dropped(roomy: sk.Mesh, name: str) -> None:
     data, function = np.random.default_rng(0).random((SIDE, SIDE)), ALONG_THE_SPLIT_AXIS[name]
+    data = data.view(complex) if name == "fft" else data
     x = sk.asarray(data, placements=[sk.Shard(0)] * 2)
     shard = shard_bytes(x)
     with Footprint(roomy) as cost:

@@ -4,16 +4,18 @@ import importlib
 import math
 import platform
 from collections.abc import Callable, Iterator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.layout import Dim, Spec
-from skerry.ops.blockwise import WithOptions, batched, lines_fit
+from skerry.layout.tiles import LONGEST_LINE
+from skerry.ops import blockwise
+from skerry.ops.blockwise import WithOptions, lines_fit
 from skerry.ops.creation import Positions, grid
 from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
-from skerry.plan.kernel import ShapeDtype
+from skerry.worker.copying import contiguous
 
 _SHORTEST = 16  # a line that is worth splitting
 # NumPy transforms some lines side by side in vectors, and the rest alone. Where its compiler may
@@ -42,29 +44,45 @@ def transform(
     n: int,
     norm: str | None,
     dtype: np.dtype,
+    axis: int,
     others: tuple[int, ...],
 ) -> Iterator[Offer]:
-    """One of `numpy.fft`'s functions, on whole lines along the last axis.
+    """One of `numpy.fft`'s functions, on whole lines along `axis`.
 
     The same call transforms the `others` next. If they fit, all are made whole by one move.
     """
     (x,), options = operands, (("n", n), ("norm", norm))
+    axis %= len(x.shape)
     is_single = x.dtype.char in "fF" and norm != "ortho" and kind.is_inverse == (norm == "forward")
-    function = WithOptions(
+    function = _Along(
         _in_singles if is_single else kind.function,
         (("kind", kind), ("n", n)) if is_single else options,
         _workspace(n),
         may_raise=False,
         separable=_SAME_IN_LANES,
-        block=_BLOCK,
+        block=_BLOCK * (1 + (is_single and _SAME_IN_LANES)),
         makes_nans=True,
+        axis=axis,
     )
-    result = ShapeDtype((n // 2 + 1 if kind.gives_half else n,), dtype)
-    lines = batched(operands, policy, kind.function.__name__, function, (1,), (result,))
-    if 0 < len(others) < len(x.shape) - 1 and lines_fit(x, policy, (*others, -1)):
+    name, length = kind.function.__name__, n // 2 + 1 if kind.gives_half else n
+    lines = blockwise.lines(operands, policy, name, function, (axis,), axis, length, dtype)
+    if 0 < len(others) < len(x.shape) - 1 and lines_fit(x, policy, (*others, axis)):
         labels = (tuple(None if d in others else label for d, label in enumerate(lines.inputs[0])),)
         yield replace(lines, inputs=labels, outputs=labels)
     yield lines
+
+
+@dataclass(frozen=True)
+class _Along(WithOptions):
+    """Each block is turned, and turned back, while it is in the cache. So the result lies as the
+    operand did, and can be written over it."""
+
+    axis: int = -1
+    takes_views = True
+
+    def __call__(self, *operands: Any) -> Any:
+        lines = contiguous(operands[0].swapaxes(self.axis, -1))
+        return super().__call__(lines).swapaxes(self.axis, -1)
 
 
 def _in_singles(x: np.ndarray, kind: Kind, n: int) -> np.ndarray:
@@ -96,10 +114,20 @@ def whole_rows(operands: Operands, policy: Policy) -> Plan:
     return plan.returning(plan.redistribute(0, layout.with_dims(dims)))
 
 
-def is_long(x: Spec, policy: Policy, n: int) -> bool:
+def is_long(x: Spec, policy: Policy, n: int, axis: int = -1) -> bool:
     """Whether the lines are too few and too long to share out whole."""
-    count, nbytes = math.prod(x.shape[:-1]), _COMPLEX * max(n, x.shape[-1])
+    count = math.prod(x.shape[:axis] + x.shape[axis:][1:])
+    nbytes = _COMPLEX * max(n, x.shape[axis])
     return 0 < count < math.prod(x.layout.mesh) and n >= _SHORTEST and 4 * nbytes > policy.large
+
+
+def is_in_place(x: Spec, policy: Policy, kind: Kind, n: int, axis: int) -> bool:
+    """Whether a stage can write the transform over `x`. If not, the axis must be made the last, or
+    the pages of `x` could not be freed as its lines were done."""
+    is_alike = (
+        x.dtype.kind == "c" and n == x.shape[axis] and not (kind.takes_half or kind.gives_half)
+    )
+    return _SAME_IN_LANES and is_alike and n <= LONGEST_LINE and not is_long(x, policy, n, axis)
 
 
 def as_matrix(n: int, policy: Policy) -> tuple[int, int] | None:

@@ -86,6 +86,9 @@ def _along(
         n = 2 * (x.shape[axis] - 1) if kind.takes_half else x.shape[axis]
     if (n := operator.index(n)) < 1:
         raise ValueError(f"Invalid number of FFT data points ({n}) specified.")
+    may_stay = axis < x.ndim - 1 and fourier.is_in_place(x._spec, x._program.policy, kind, n, axis)
+    if may_stay and not (x._spec.layout.partial or is_split(x, tuple({axis, *every}))):
+        return Array(by_rule(fourier.transform, [x], kind, n, norm, x.dtype, axis, ())._get())
     lines = x if axis == x.ndim - 1 else moveaxis(x, axis, -1)
     return Array(moveaxis(_of_lines(kind, lines, n, norm, others), -1, axis)._get())
 
@@ -130,7 +133,7 @@ def _of_lines(kind: Kind, x: Array, n: int, norm: str | None, others: tuple[int,
     if not x.shape[-1]:  # NumPy's `irfft` would read a first element all the same
         x = _fitted(x, 1)
     if not fourier.is_long(x._spec, x._program.policy, n):
-        return by_rule(fourier.transform, [x], kind, n, norm, dtype, others)
+        return by_rule(fourier.transform, [x], kind, n, norm, dtype, -1, others)
     x = _hermitian(_fitted(x, n // 2 + 1), n) if kind.takes_half else _fitted(x, n)
     lines = _long(x, 1 if kind.is_inverse else -1, np.result_type(dtype, 1j), kind.gives_half)
     if kind.gives_half:
@@ -154,11 +157,11 @@ def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
     if x.dtype.kind not in "fc" or x.dtype == np.float16:
         x = x.astype(np.finfo(dtype).dtype)
     x = x.reshape(*batch, rows, columns).mT
-    x = by_rule(fourier.transform, [x], first if half else second, rows, norm, dtype, ()).mT
+    x = by_rule(fourier.transform, [x], first if half else second, rows, norm, dtype, -1, ()).mT
     # Each array is made from the last alone, and only once the one before that has gone.
     x = x * generated_like(x, dtype, fourier.twiddles, n, sign)
     x = by_rule(fourier.whole_rows, [x])
-    x = Array(by_rule(fourier.transform, [x], second, columns, norm, dtype, ()).mT._get())
+    x = Array(by_rule(fourier.transform, [x], second, columns, norm, dtype, -1, ()).mT._get())
     if half:  # the missing half of each column mirrors the half that another has
         count = columns // 2 + 1
         mirrored = x[..., : -count - 1 : -1, (rows - 1) // 2 : 0 : -1]
