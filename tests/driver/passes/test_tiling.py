@@ -76,3 +76,13 @@ def test_the_tiles_behind_an_uneven_reshape_are_not_tiny(dry, shape, has_gaps):
     for result in (y.sum(0), y.cumsum(0))[: 2 - has_gaps]:
         stages = (z.step for z in planned(dry, result).instructions if type(z.step) is Stage)
         assert all(math.prod(Boxes(z, 0, z.extents).grid) < 1000 for z in stages)
+
+
+@pytest.mark.parametrize(("limit", "times"), [("8 GiB", 4), ("100 MiB", 1)])
+def test_a_stage_that_calls_numpy_takes_larger_tiles_if_there_is_room(limit, times):
+    with sk.Mesh(2, dry_run=True, sandbox=False, memory_limit=limit) as mesh:
+        x = sk.random.default_rng(0).random(2**22, "f4").persist()
+        with watching(mesh) as schedules:
+            (x * x).persist(), np.exp(x).persist()
+    plain, called = (stage.extents[0] for x in schedules for stage in steps(x, Stage))
+    assert called == times * plain

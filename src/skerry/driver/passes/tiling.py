@@ -10,6 +10,8 @@ from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.intervals import Box, Loop, Price, elements
 from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.layout.chunks import edges
+from skerry.ops.blockwise import Blockwise
+from skerry.ops.indexing import Take
 from skerry.ops.segments import SegmentReduce
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along, Regrouped
@@ -25,6 +27,8 @@ _ROWS = 32  # a tile is at most this many runs of memory, so that each is long
 _LARGEST = 8  # unless that would make it more than this many times the usual size
 _SEGMENTED = 8  # times the usual size, in a stage that reduces segments...
 _ROOMY = 8 * KiB  # ...if the limit has so many bytes for each element of a usual tile
+_CALLED = 16  # bytes of a tile that NumPy is called on, for each element of a usual one...
+_SHORT = 24  # ...in a stage of at most so many members. The buffers of more would leave the cache
 _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if it outgrows the cache
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
@@ -101,11 +105,19 @@ def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
 
 
 def _usual_tile(members: Sequence[Term], batch: Batch) -> int:
-    """A segment does not start where a tile does, so each tile takes it several calls."""
-    is_segmented = any(type(getattr(x.step, "kernel", None)) is SegmentReduce for x in members)
-    is_roomy = batch.limit >= _ROOMY * batch.policy.tile
-    is_roomy &= not any(x.step.is_file for x in members)  # whose chunks a tile must hold
-    return batch.policy.tile * (_SEGMENTED if is_segmented and is_roomy else 1)
+    """Larger, if there is room, where each tile takes calls of Python. A segment does not start
+    where a tile does, so it takes several. A file's chunks would have to be held."""
+    tile, kernels = batch.policy.tile, [getattr(x.step, "kernel", None) for x in members]
+    if batch.limit < _ROOMY * tile or any(x.step.is_file for x in members):
+        return tile
+    if SegmentReduce in map(type, kernels):
+        return tile * _SEGMENTED
+    is_called = any(
+        x.costly if isinstance(x, Pointwise) else type(x) in (Blockwise, Take) for x in kernels
+    )
+    if not is_called or len(members) > _SHORT or any(x.step.foreign for x in members):
+        return tile
+    return tile * max(1, _CALLED // max(4, *(x.spec.dtype.itemsize for x in members)))
 
 
 class _Nest:
