@@ -81,6 +81,14 @@ def test_few_passes(limited, archive, tmp_path, analysis, most):
     xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").compute(), wanted, atol=1e-5)
 
 
+@pytest.mark.parametrize("axis", [None, 1, (1, 2)])
+def test_a_sum_and_a_count_do_not_store_their_file(tmp_path, axis):
+    zarr.create_array(tmp_path, shape=(1000, 300, 600), chunks=(8, 300, 600), dtype="f4")
+    with sk.Mesh(2, memory_limit=GiB, dry_run=True, sandbox=False) as mesh:
+        np.nanmean(sk.open_zarr(tmp_path), axis).persist(copy=False)
+        assert mesh.stats().peak_bytes < GiB / 16
+
+
 @pytest.mark.parametrize(
     ("chunks", "select", "count"),
     [

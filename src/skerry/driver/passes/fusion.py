@@ -155,8 +155,9 @@ class _Fusion:
         inputs = (x for unit in parts for x in unit.inputs)
         whole = self._stage(members, inputs, [x for unit in parts for x in unit.roots])
         tiles, apart = whole.tiling, [unit.tiling for unit in parts]
+        spared = sum(map(_stored_of_files, parts)) - _stored_of_files(whole)
         is_quicker = tiles.in_order and tiles.cost < sum(x.cost for x in apart)
-        has_room = tiles.scratch <= self._room(whole, [x.scratch for x in apart])
+        has_room = tiles.scratch <= self._room(whole, [x.scratch for x in apart], spared)
         is_lean = has_room and not (_loses_alias(parts, whole) or _piles_up(parts, whole))
         return whole if is_quicker and is_lean else None
 
@@ -167,14 +168,15 @@ class _Fusion:
         makers = [y for x in given if (y := self._makers.get(x)) and y not in units]
         return len(makers) if len(set(makers)) > 1 else len(set(makers))
 
-    def _room(self, whole: Unit, apart: list[int]) -> int:
-        """The scratch that a merged stage may have. No spill could make up for too much."""
+    def _room(self, whole: Unit, apart: list[int], spared: int) -> int:
+        """The scratch that a merged stage may have, if it has `spared` the storing of so many
+        bytes. No spill could make up for too much."""
         batch, usual = self._batch, _SCRATCH * self._batch.policy.tile
         results = sum(x.nbytes for x in whole.results if not whole.tiling.aliases[x])
         most = (
             batch.limit + SLACK if batch.may_spill else 0 if batch.lean else batch.limit - results
         )
-        return max(*apart, min(sum(apart), most), usual)
+        return max(*apart, min(sum(apart) + spared, most), usual)
 
     def _neighbours(self, unit: Unit, given: list[Term]) -> Iterator[Unit]:
         """The stages that read its files, and then those that read or make its large inputs. The
@@ -201,6 +203,11 @@ class _Fusion:
     def _followers(self, unit: Unit) -> set[Unit]:
         readers = (y for x in unit.roots for y in self._readers.get(x, ()))
         return {self._makers[x] for x in readers if x in self._makers}
+
+
+def _stored_of_files(unit: Unit) -> int:
+    """The bytes of other people's files that it holds whole."""
+    return sum(x.nbytes for x in unit.results if x.step.is_file and not x.step.stays_loaded)
 
 
 def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
