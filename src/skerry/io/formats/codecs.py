@@ -4,7 +4,9 @@ A *pipeline* is a list of these, in the order of encoding. Decoding believes no 
 and raises `ValueError` for whatever is unusual, so that the format's own library can have its say.
 """
 
+import contextlib
 import sys
+import threading
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -19,6 +21,7 @@ CHECKSUMS = "crc32c", "fletcher32"
 COMPRESSORS = "blosc", "gzip", "zlib", "zstd"
 _MARKS = 0xA5, 0x9A  # bytes with which numbers seldom end
 _FLETCHER = 2**16 - 1
+_idle = threading.local()  # To make a decoder takes a tenth as long as to decode a small chunk.
 
 
 class Codec(NamedTuple):
@@ -96,6 +99,8 @@ def _decompressed(name: str, data: Bytes, size: int, out: np.ndarray | None) -> 
             raise ValueError("the chunk's header does not fit it")
         blosc.decompress(data, out)
         return out
+    if _decoded_as_one_frame(data, out):
+        return out
     # A chunk that decodes to too little leaves the last byte as it was, whatever that is.
     for mark in _MARKS:
         out[-1] = mark
@@ -103,6 +108,22 @@ def _decompressed(name: str, data: Bytes, size: int, out: np.ndarray | None) -> 
         if out[-1] != mark:
             return out
     raise ValueError("the chunk is too short")
+
+
+def _decoded_as_one_frame(data: Bytes, out: np.ndarray) -> bool:
+    """zstandard's build of zstd is faster than numcodecs'. But it would not notice that a checksum
+    had been cut off, and it takes another copy for a frame that does not state its size."""
+    import zstandard
+
+    with contextlib.suppress(zstandard.ZstdError):
+        frame = zstandard.get_frame_parameters(view := memoryview(data))
+        if frame.content_size == out.size and not frame.has_checksum:
+            decoder = vars(_idle).pop("decoder", None) or zstandard.ZstdDecompressor()
+            with decoder.stream_reader(view, len(view), True) as reader:
+                if reader.readinto(out.data) == out.size and not reader.read(1):
+                    _idle.decoder = decoder
+                    return True
+    return False
 
 
 def _shuffled(data: Bytes, width: int) -> np.ndarray:
