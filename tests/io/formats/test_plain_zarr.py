@@ -20,6 +20,7 @@ from skerry.io.formats.zarr.publish import disk_tree
 DATA = np.random.default_rng(0).integers(1, 99, (11, 14)).astype("f4")
 DATA[:4, :8] = DATA[4:6, :4] = np.nan
 ALL, PART = (slice(0, 11, 1), slice(0, 14, 1)), (slice(3, 11, 1), slice(1, 9, 1))
+STEPPED = (slice(1, 11, 5), slice(2, 13, 3)), (slice(0, 11, 1), slice(3, 14, 10))
 SHARDS = {"shards": (4, 8)}
 USUAL = [
     {},
@@ -66,7 +67,8 @@ def test_what_zarr_wrote_is_read(tmp_path, bucket, monkeypatch, options):
         with contextlib.closing(Watched(plain.file_of(made(store, **options)))) as file:
             file.read_ahead(PART)
             assert_array_equal(file.read(ALL), DATA)
-            assert_array_equal(file.read(PART), DATA[PART])
+            for key in PART, *STEPPED:
+                assert_array_equal(file.read(key), DATA[key])
 
 
 @pytest.mark.parametrize("options", USUAL + UNUSUAL)

@@ -131,6 +131,22 @@ def chunks_in(key: Key, grain: Part) -> Iterator[tuple[Part, Box, Box]]:
         yield part, box, intersect(box, key) or ()
 
 
+def pieces_of(key: Key, grain: Part) -> Iterator[tuple[Part, Key, Box]]:
+    """Each chunk that has some of these elements: its index, which of its own elements they are,
+    and where they go in the result. There must be at least one dimension."""
+    sides = []
+    for side, size in zip(key, grain, strict=True):
+        pieces, position, done = [], side.start, 0
+        while position < side.stop:
+            index, start = divmod(position, size)
+            stop = min(size, side.stop - index * size)
+            count = len(range(start, stop, side.step))
+            pieces.append((index, slice(start, stop, side.step), slice(done, done + count)))
+            position, done = position + count * side.step, done + count
+        sides.append(pieces)
+    return (tuple(zip(*piece)) for piece in itertools.product(*sides))
+
+
 def padded(block: np.ndarray, grain: Part, fill: object) -> np.ndarray:
     """A whole chunk, from the part of it that lies within its array."""
     if block.shape == grain:

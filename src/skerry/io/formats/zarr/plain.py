@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from skerry.io.formats import codecs
-from skerry.io.formats.base import Key, Part, chunks_in, span
+from skerry.io.formats.base import Key, Part, chunks_in, pieces_of, span
 from skerry.io.formats.zarr import fetching, filters, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import Encoding, encoding_of
@@ -20,13 +20,13 @@ from skerry.layout.tiles import Box, intersect, relative, whole
 from skerry.worker.chunked import BLOCK, blocks
 
 _AT_ONCE = 16  # chunks that zarr is writing
-_Chunks = dict[Part, tuple[Box, Box]]  # by their places in one file; see `chunks_in`
+_Chunks = dict[Part, tuple[Key, Box]]  # by their places in one file; see `pieces_of`
 
 
 class PlainZarr(ZarrFile):
     def __init__(self, array: Any, encoding: Encoding) -> None:
         super().__init__(array)
-        self._encoding = encoding
+        self._encoding, self._stored_dtype = encoding, array.dtype
         # These cannot inflate into a buffer that they are given.
         self.more_copies = sum(codec.name in ("gzip", "zlib") for codec in encoding.pipeline)
         self._stamps: dict[Part, int] = {}  # of what has just been read, if they came with it
@@ -40,54 +40,58 @@ class PlainZarr(ZarrFile):
 
     def read(self, key: Key) -> np.ndarray:
         shape = [len(range(side.start, side.stop, side.step)) for side in key]
-        out = np.empty(shape, self.array.dtype)
-        return out if self.read_into(key, out) else super().read(key)
+        self.read_into(key, out := np.empty(shape, self._stored_dtype))
+        return out
 
     def read_into(self, key: Key, out: np.ndarray) -> bool:
-        if out.dtype != self.array.dtype or any(side.step != 1 for side in key):
+        if out.dtype != self._stored_dtype:
             return False
         parts, started = self._parts_in(key), 0
         self._stamps.clear()
         for k, (part, box, chunks) in enumerate(parts):
             # Many small chunks share one wait.
-            for later, _, places in parts[started : (started := k + self._fetcher.lead)]:
+            for later, _, places in parts[max(k, started) : (started := k + self._fetcher.lead)]:
                 self._fetcher.start(later, list(places))
             try:
-                self._read_part(part, chunks, key, out)
+                self._read_part(part, chunks, out[box])
             except ValueError:  # zarr can read it in some other way, or knows what is wrong.
                 self._stamps.pop(part, None)
-                out[relative(box, key)] = super().read(box)
+                sides = (range(x.start, x.stop, x.step)[own] for x, own in zip(key, box))
+                out[box] = super().read(tuple(map(span, sides)))
         return True
 
-    def _read_part(self, part: Part, chunks: _Chunks, key: Key, out: np.ndarray) -> None:
-        _, fill, pipeline, *_ = self._encoding
+    def _read_part(self, part: Part, chunks: _Chunks, out: np.ndarray) -> None:
+        grain, fill, pipeline, *_ = self._encoding
         fetched = self._fetcher.take(part, list(chunks))
-        for (box, common), (stored, version) in zip(chunks.values(), fetched, strict=True):
+        for (wanted, box), (stored, version) in zip(chunks.values(), fetched, strict=True):
             if version is not None:
                 self._stamps[part] = version
-            into = out[relative(common, key)]
+            into = out[box]
             if stored is None:
                 if not getattr(self.array.config, "read_missing_chunks", True):
                     raise ValueError("zarr has been told that a chunk must not be absent")
                 self.check_is_in_sight()
                 into[...] = fill
+            elif into.shape == grain and into.dtype == fill.dtype and into.flags.c_contiguous:
+                codecs.decode(pipeline, stored, into)
             else:
-                codecs.decode_part(pipeline, stored, fill.dtype, box, common, into)
+                codecs.decode(pipeline, stored, chunk := np.empty(grain, fill.dtype))
+                into[...] = chunk[wanted]
+                del chunk  # which the next one would otherwise join
 
     def _parts_in(self, key: Key) -> list[tuple[Part, Box, _Chunks]]:
-        """Each file that a box touches, what the two have in common, and the chunks of that."""
-        grid, files = self._encoding.grid, chunks_in(key, self.part_shape)
+        """Each file that has some of these elements, where they go, and their chunks."""
 
-        def within(common: Box) -> _Chunks:
-            chunks = chunks_in(common, self.grain)
-            return {tuple(k % n for k, n in zip(at, grid)): (box, own) for at, box, own in chunks}
+        def chunks_of(wanted: Key) -> _Chunks:
+            if not self._encoding.grid:
+                return {(): (wanted, ())}
+            return {place: (own, box) for place, own, box in pieces_of(wanted, self.grain)}
 
-        return [(part, own, within(own) if grid else {(): (box, own)}) for part, box, own in files]
+        return [(part, box, chunks_of(own)) for part, own, box in pieces_of(key, self.part_shape)]
 
     def read_ahead(self, key: Key) -> None:
-        if all(side.step == 1 for side in key):
-            for part, _, chunks in self._parts_in(key):
-                self._fetcher.start(part, list(chunks))
+        for part, _, chunks in self._parts_in(key):
+            self._fetcher.start(part, list(chunks))
 
     def stamp(self, part: Part) -> int:
         return self._stamps.pop(part) if part in self._stamps else super().stamp(part)
