@@ -136,9 +136,11 @@ class Watched(Archive):
                 with self._in_its_folder():
                     file.check_is_there()
             return
-        file, touched = self.file, map(chunks.touched, window, self._part_shape)
-        for part in itertools.product(*(numbers.tolist() for numbers in touched)):
-            expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
+        file, touched = self.file, list(map(chunks.touched, window, self._part_shape))
+        places = (own.searchsorted(x).tolist() for own, x in zip(self._parts, touched, strict=True))
+        parts = itertools.product(*(numbers.tolist() for numbers in touched))
+        for part, place in zip(parts, itertools.product(*places), strict=True):
+            expected = self._stamps[place]
             with self._in_its_folder():
                 stamp = file.stamp(part)
                 if stamp != expected and isinstance(stamp, Told):  # It may go by another mark.
