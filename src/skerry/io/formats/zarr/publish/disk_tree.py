@@ -257,7 +257,8 @@ def closed_folder_in(top: int) -> str | None:
 
 
 def sync_folders(top: int, names: Iterable[str]) -> None:
-    in_threads(lambda name: folders.sync_path(name or ".", top), names)
+    most = 4 if is_local(top) else 16  # Locally, more threads would only contend for Python's lock.
+    in_threads(lambda name: folders.sync_path(name or ".", top), names, most)
 
 
 @contextlib.contextmanager

@@ -221,12 +221,26 @@ class Tree(ABC):
         """Under the claim, and before anything is changed."""
 
 
-def in_threads(function: Callable[[Any], object], names: Iterable[Any]) -> None:
+def in_threads(
+    function: Callable[[Any], object], names: Iterable[Any], most: int = AT_ONCE // 2
+) -> None:
     """A network's file system takes a round trip for each call. All have ended when this does."""
-    if len(names := list(names)) <= 4:
-        for name in names:
-            function(name)
+    left = list(names)
+    shared = iter(left)
+
+    def work() -> None:
+        try:
+            for name in shared:
+                function(name)
+        finally:  # After an error, no thread begins another call.
+            left.clear()
+
+    if (count := len(left)) <= 4:
+        work()
         return
-    with ThreadPoolExecutor(AT_ONCE // 2, "skerry-publish") as threads:
-        context = contextvars.copy_context()  # which has our claims
-        list(threads.map(lambda name: context.copy().run(function, name), names))
+    with ThreadPoolExecutor(most, "skerry-publish") as threads:
+        contexts = [contextvars.copy_context() for _ in range(min(count, most))]  # with our claims
+        try:
+            list(threads.map(lambda context: context.run(work), contexts))
+        finally:
+            left.clear()
