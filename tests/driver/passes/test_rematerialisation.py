@@ -1,7 +1,10 @@
 """What is computed again, in place of being stored."""
 
+import math
+
 import numpy as np
 import pytest
+import reanalysis
 import zarr
 
 import skerry as sk
@@ -49,3 +52,22 @@ def test_a_large_sum_of_few_terms_is_written_as_it_is_computed(tmp_path, formula
         del result
         assert not mesh.stats().bytes_spilled and mesh.stats().bytes_read < 1.1 * values.nbytes
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], want)
+
+
+@pytest.mark.parametrize("count", [1, 3, 5])
+def test_a_turn_of_stencils_is_computed_once_and_spilled_once(tmp_path, count):
+    shape, options = (32, 8, 724, 722), {"dry_run": True, "sandbox": False, "past_writes": True}
+    nbytes = 8 * math.prod(shape)
+    with sk.Mesh((2, 2), store=tmp_path.as_uri(), memory_limit=nbytes // 8, **options) as mesh:
+        sk.save(reanalysis.inputs(sk, shape, 0), "inputs")
+        x, before = sk.load("inputs"), mesh.stats().bytes_spilled
+        state = x["ensemble"]
+        for cycle in range(2):
+            with watching(mesh) as seen:
+                for _ in range(count):
+                    state = reanalysis.forecast(sk, state, x["u"], x["v"], x["ocean"])
+                state = reanalysis.analysis(sk, state, x["observed"][cycle], x["precision"])
+                state.max().persist()
+            stages = [stage for each in seen for stage in steps(each, Stage)]
+            assert sum(len(stage.members) > 20 * count for stage in stages) == 1
+        assert mesh.stats().bytes_spilled - before < 2.1 * nbytes

@@ -2,7 +2,8 @@
 
 A value that is larger than the limit could only be stored on disk, and reading a file again costs
 less than that. But a loop's arrays must not be computed from its very start on every turn, so a
-value whose recipe has grown long is spilled after all, and later recipes start from it.
+value whose recipe has grown long is spilled after all, and later recipes start from it. In a
+time-stepping loop the place for that is the end of a turn's stencils, which several passes read.
 """
 
 from collections import Counter
@@ -10,10 +11,11 @@ from collections.abc import Iterable, Sequence
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.building import unchanged
-from skerry.driver.passes.terms import NARROW, Kind, Term
-from skerry.plan.steps import checksummed
+from skerry.driver.passes.terms import NARROW, Kind, Term, last_collectives
+from skerry.plan.steps import Reading, checksummed
 
 LONGEST_RECIPE = 64  # steps
+_LONGEST_STENCIL = 16  # that each of several passes may compute for itself
 
 
 def mark(terms: Sequence[Term], batch: Batch) -> None:
@@ -52,23 +54,45 @@ def checksum_repeats(members: Iterable[Term]) -> None:
 
 
 def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:
-    """A reduction costs all its terms each time, so it counts only if it is short, takes much room,
-    and cannot be spilled. `fitting` then sets that beside the schedule that spills it."""
     recipes: dict[Term, frozenset[Term]] = {}  # the large values from which each is computed
     cheap = {x for x in terms if x.step.stays_loaded and not x.required}
-    for term in terms:
-        if not term.is_staged or term.required or term.digested or term.is_long_reduction:
-            continue
-        if term.is_reduction and (batch.may_spill or NARROW * term.nbytes <= batch.limit):
-            continue
+    forks = _forks(terms) if batch.may_spill else ()
+    shifted, in_turn = {x for x in terms if x.patches > 1}, set[Term]()
+    for term in (x for x in terms if _can_be_repeated(x, batch)):
         recipe = frozenset([term] * batch.may_spill).union(
             *(recipes.get(x, ()) for x in term.operands if not term.dwarfs(x))
         )
+        is_stencil = len(recipe) > _LONGEST_STENCIL and not shifted.isdisjoint(recipe)
+        if is_stencil or any(x in in_turn and not term.dwarfs(x) for x in term.operands):
+            if term in forks:
+                continue
+            in_turn.add(term)
         if len(recipe) <= LONGEST_RECIPE:
             cheap.add(term)
         if term in cheap or not (term.live or len(term.readers) > 1):
             recipes[term] = recipe
     return cheap
+
+
+def _can_be_repeated(term: Term, batch: Batch) -> bool:
+    """A reduction costs all its terms each time, so it counts only if it is short, takes much room,
+    and cannot be spilled. `fitting` then sets that beside the schedule that spills it."""
+    if not term.is_staged or term.required or term.digested or term.is_long_reduction:
+        return False
+    return not (term.is_reduction and (batch.may_spill or NARROW * term.nbytes <= batch.limit))
+
+
+def _forks(terms: Sequence[Term]) -> set[Term]:
+    """The values after which the ways part to ends that a collective keeps apart. An end is a
+    reduction or a whole step, so each side of the collective takes a pass of its own."""
+    phases, ends, forks = last_collectives(terms), dict[Term, set[Term]](), set[Term]()
+    for term in reversed(terms):
+        readers = (x for x in term.readers if x.is_staged or x.step.reading is not Reading.EDGES)
+        ways = [ends[x] if x.is_staged and not x.is_reduction else {x} for x in readers]
+        ends[term] = set[Term]().union(*ways)
+        if ends[term] not in ways and len({phases[x] for x in ends[term]}) > 1:
+            forks.add(term)
+    return forks
 
 
 def _from_what_stays(terms: Sequence[Term]) -> set[Term]:

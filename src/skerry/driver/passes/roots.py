@@ -163,7 +163,7 @@ class _Roots:
     """One walk, from the outputs back."""
 
     def __init__(self, terms: Sequence[Term], batch: Batch, forced: set[Term]) -> None:
-        self._batch, self._forced, self._cheap = batch, set(forced), _cheap(terms)
+        self._batch, self._forced, self._cheap = batch, set(forced), _cheap(terms, batch.limit)
         outputs = [term for term in terms if term.is_output]
         self._shares = shares_needed(terms, outputs, lambda x: x.is_staged and not x.step.may_raise)
         self.roots: set[Term] = set()
@@ -264,8 +264,9 @@ def _shifts(reader: Term) -> bool:
     return reader.map.shifts or reader.step.transposes
 
 
-def _cheap(terms: Sequence[Term]) -> set[Term]:
-    """Short formulas of a few arrays that are stored in any case."""
+def _cheap(terms: Sequence[Term], limit: int) -> set[Term]:
+    """Short formulas of a few arrays that are stored in any case. Where a long recipe has been cut,
+    the arrays before the cut are not."""
     known: dict[Term, tuple[frozenset[Term], int]] = {}  # those arrays, and the steps from them
     for term in terms:
         is_formula = term.is_pointwise or (term.kind is Kind.KERNEL and term.step.produces)
@@ -277,6 +278,7 @@ def _cheap(terms: Sequence[Term]) -> set[Term]:
                 arrays, steps = arrays | known[x][0], steps + known[x][1]
             elif not term.dwarfs(x):
                 is_inlined = len(x.readers) == 1 and (x.is_pointwise or x.kind is Kind.VIEW)
+                is_inlined |= x.rematerialised and term.nbytes > limit
                 arrays = arrays | {x}
                 steps = _FEW_STEPS + 1 if is_inlined and not x.is_output else steps
         if len(arrays) <= _FEW_ARRAYS and steps <= _FEW_STEPS:
