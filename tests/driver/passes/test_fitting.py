@@ -211,3 +211,23 @@ def test_the_main_job_fits_though_its_caller_holds_the_inputs_that_it_made(spill
             stages = [x for batch in seen for x in steps(batch, Stage)]
             assert sum(len(x.members) > 64 for x in stages) == 1, "the forecast is repeated"
         assert mesh.stats().bytes_spilled == 0 and mesh.stats().peak_bytes < 1.15 * shard
+
+
+def test_a_loop_that_has_to_spill_keeps_its_small_inputs_and_is_not_planned_again(
+    tmp_path, monkeypatch
+):
+    shape, plans = (32, 8, 724, 722), []
+    options = {"dry_run": True, "sandbox": False, "past_writes": True}
+    monkeypatch.setattr(schedule, "observers", [lambda name, *_: plans.append(name)])
+    with sk.Mesh((2, 2), store=tmp_path.as_uri(), memory_limit=math.prod(shape), **options) as mesh:
+        sk.save(reanalysis.inputs(sk, shape, 0), "inputs")
+        x = sk.load("inputs")
+        mesh.wait()
+        state = x["ensemble"]
+        for cycle in range(4):
+            before = mesh.stats().bytes_read
+            plans.clear()
+            state = reanalysis.forecast(sk, state, x["u"], x["v"], x["ocean"])
+            state = reanalysis.analysis(sk, state, x["observed"][cycle], x["precision"])
+            state.max().persist()
+        assert not plans and mesh.stats().bytes_read == before

@@ -19,6 +19,7 @@ from skerry.units import MiB
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
 _FEW_CALLS = 256
+_HARDLY_MORE = 1.1  # since all of a stage's results go to disk together
 _RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
 _LEANEST = 1 * MiB  # under this limit, nothing large is stored that could be computed again
 
@@ -48,7 +49,8 @@ def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> P
         smaller.append(_LEANEST)
     for limit in (batch.limit, *smaller):
         ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable))
-        if ways[-1][1].peak <= room:
+        is_hopeless = batch.may_spill and any(x.nbytes > batch.limit for x in ways[-1][1].ranges)
+        if ways[-1][1].peak <= room or is_hopeless:
             break
     else:  # A write straight from a file has the buffers of both, which may be more than a shard.
         if not batch.may_spill and (taken := _taken_as_computed(batch)):
@@ -89,6 +91,8 @@ def _best(ways: list[Planned], room: int) -> Planned:
 
 
 def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+    if batch.may_spill and (forced := _forced_spill(batch, room)):
+        return forced
     tried = []
     for planned in _fastest_first(batch, room, rereadable):
         if planned[1].peak <= room:
@@ -96,6 +100,18 @@ def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         tried.append(planned)
     spilling = (x._replace(spills=True) for x, _ in (tried[1:][-1 - _RELIEFS :]))
     return _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
+
+
+def _forced_spill(batch: Batch, room: int) -> Planned | None:
+    """The first schedule with spill, if it spills hardly more than any other would have to. To give
+    things up would then be in vain, and would make each turn of a loop a new batch to plan."""
+    needed, ranges = _ancestors(batch) - _optional(batch), schedule(batch).ranges
+    large = (x for x in ranges if x.nbytes > batch.limit and not x.is_cheap)
+    if not (least := sum(x.nbytes for x in large if x.call in needed)):
+        return None
+    planned = schedule(batch := batch._replace(reordered=True, spills=True))
+    spilled = sum(x.nbytes for x in ranges) - sum(x.nbytes for x in planned.ranges)
+    return (batch, planned) if spilled <= _HARDLY_MORE * least and planned.peak <= room else None
 
 
 def only_required(batch: Batch) -> Batch:
