@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from skerry.worker.spill import Spill
+from skerry.worker.spill import Spill, is_strided
 
 
 def test_a_time_series_does_not_read_all_the_maps_from_the_disk():
@@ -31,3 +31,8 @@ def test_a_time_series_does_not_read_all_the_maps_from_the_disk():
     series = spill.gathered(maps[::-1, 7, :100]).copy()
     assert bytes_read() - before <= 1024 * 2 * os.sysconf("SC_PAGESIZE")
     np.testing.assert_array_equal(series.T, np.tile(np.arange(1024.0)[::-1], (100, 1)))
+
+
+def test_rows_that_lie_close_together_share_their_runs():
+    assert not is_strided((32, 1, 52, 187), (32, 8, 362, 361), 8)
+    assert is_strided((3652, 1, 16), (3652, 100, 100), 8)
