@@ -3,10 +3,13 @@
 import numpy as np
 
 from skerry.layout.tiles import inside, tiles
+from skerry.units import MiB
 from skerry.worker.copying import assign
 from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.calls import Operand
+
+_AT_ONCE = 1 * MiB  # which stays in the cache from its sum to its checksums
 
 
 class Guard:
@@ -21,7 +24,7 @@ class Guard:
         self.out, self._cells, self._is_over, self.buffer = out, cells, is_over, buffer
         self._checked, self._left = set[int](), out.size
         self._unread = self._written = 0
-        for box in tiles(out.shape) if is_over else ():
+        for box in tiles(out.shape, _AT_ONCE // out.itemsize) if is_over else ():
             self._unread += spill.sum_of_bits(part := inside(out, box))
             spill.check_before_writing(part, set())
 
@@ -37,21 +40,24 @@ class Guard:
     def write(self, cell: np.ndarray, computed: np.ndarray) -> None:
         if not cell.size:
             return
-        self.before(cell)
-        self.count(computed)
+        may_be_same = self.before(cell) == self.count(computed)
         old, new = cell.view(np.uint8), computed.view(np.uint8)  # with a long double's padding
         # An assignment leaves most cells as they are, and the disk need not write those again.
-        if not (self._is_over and all(np.array_equal(old[x], new[x]) for x in spill.parts(old))):
+        if not (may_be_same and all(np.array_equal(old[x], new[x]) for x in spill.parts(old))):
             assign(old, new)
         self.after(cell)
 
-    def before(self, cell: np.ndarray) -> None:
-        if self._is_over:
-            spill.check_before_writing(cell, self._checked)
-            self._unread -= spill.sum_of_bits(cell)
+    def before(self, cell: np.ndarray) -> int | None:
+        """Returns the sum of the bits that are about to be replaced, if any are."""
+        if not self._is_over:
+            return None
+        spill.check_before_writing(cell, self._checked)
+        self._unread -= (bits := spill.sum_of_bits(cell))
+        return bits
 
-    def count(self, computed: np.ndarray) -> None:
-        self._written += spill.sum_of_bits(computed)
+    def count(self, computed: np.ndarray) -> int:
+        self._written += (bits := spill.sum_of_bits(computed))
+        return bits
 
     def after(self, cell: np.ndarray) -> None:
         spill.finish(cell)
