@@ -179,7 +179,7 @@ a line of over a million elements, or `slab_alignment`, which saves a factored a
 ## After the compiled kernels and the shifted plans
 
 2,004 programs from seed 8100000, on a busy machine, gave no wrong value and no differing bits. One dry run was too low: seed 8101089 transposes a Zarr array into a store under a limit of 15,668 bytes,
-and read 116,736 bytes where 73,728 were predicted. It fails alike at 1df7273. It was not traced, and has no test.
+and read 116,736 bytes where 73,728 were predicted. It fails alike at 1df7273. It has [since been fixed](bugs/halo-rounds-decode-again.md).
 
 `make suites` found two things at the same commit. `isclose` had lost NumPy's warning of a tolerance that is not finite, since scalars were typed by an example.
 And xclim crashed on NumPy's own arrays, as tests had filled Numba's cache at once. Both are mended, and those two tests were run again. The rest of all five parts passed, and so did `make nfs`.

@@ -1,24 +1,16 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
-import itertools
 import math
 from collections.abc import Sequence
-from functools import lru_cache
-from typing import Any
 
+from skerry.driver import decoding
 from skerry.driver.passes.liveness import Scheduled
 from skerry.driver.passes.spilling import SLACK
 from skerry.errors import PlanError
-from skerry.layout.tiles import extent
-from skerry.plan.exchange import Exchange
-from skerry.plan.stages import Halo, Stage
-from skerry.plan.steps import Compute, Reading, Step
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Compute, Step
 from skerry.units import MiB, format_bytes
-from skerry.worker import chunked, pieces
 from skerry.worker.spill import SHIELD_MARGIN
-from skerry.worker.stages.boxes import Boxes
-
-_MOST_PASSES = 256  # beyond which only those of the leading dimensions are counted, to save time
 
 
 class Ledger:
@@ -38,9 +30,7 @@ class Ledger:
                 self.decoded += step.decoded
                 continue
             reader, place = readers[instruction.results[0]] if step.lazy else (step, 0)
-            edges = getattr(reader, "exchange", reader) if reader.reading is Reading.EDGES else None
-            block = _block_of_a_pass(step, reader.blocks[place]) if reader.blocks else None
-            self.decoded += _decoded_by(step, edges, place, type(reader) is Halo, block)
+            self.decoded += decoding.decoded_by(step, reader, place)
 
     def cap_spill(self, mappable: int) -> None:
         """A spill file can be checked as it is written only if it can be mapped privately. So a
@@ -95,60 +85,3 @@ class Ledger:
             f"{format_bytes(held)} is held already, and memory_limit is {format_bytes(limit)} "
             f"({limit} bytes). Nothing has run. To make it fit, {', or '.join(advice)}"
         )
-
-
-def _block_of_a_pass(stage: Stage, chunk: tuple[int, ...]) -> tuple[int, ...] | None:
-    """How much of a lazy stage a writer of such chunks takes in each pass over its files, or None
-    if it takes all. It goes in C order, but the files may run along a later dimension."""
-    (layout, dtype), loops = stage.results[0], stage.sinks[0].loops
-    lengths = [dim.longest for dim in layout.dims]
-    cut = [(k, d) for d, k in enumerate(loops) if k is not None and stage.extents[k] < lengths[d]]
-    files = [x.step for x in stage.members if x.step.is_file and x.step.grain]
-    depths = [n for x in files if (n := x.grain[x.flow]) < x.results[0].layout.dims[x.flow].longest]
-    if not (cut and depths and chunk and all(chunk)):
-        return None
-    _, d = min(cut)
-    block = list(extent(next(chunked.blocks(tuple(map(range, lengths)), chunk, dtype.itemsize))))
-    if block[:d] == lengths[:d]:
-        return None
-    # The chunks of a file are held while the writer stays within their depth.
-    stays, block[d] = block[d] <= max(depths), lengths[d]
-    is_fine = math.prod(-(-n // side) for n, side in zip(lengths, block)) > _MOST_PASSES
-    return (*block[:d], *(lengths if stays or is_fine else block)[d:])
-
-
-@lru_cache(maxsize=64)
-def _decoded_by(
-    stage: Stage, edges: Exchange | None, place: int, is_halo: bool, block: tuple[int, ...] | None
-) -> int:
-    """A lazy stage of which an exchange takes only `edges` computes only the tiles around those.
-    One that is read a `block` at a time decodes its files anew for each."""
-    total, specs = 0, stage.specs
-    for rank in range(math.prod(specs[-1].layout.mesh)):
-        windows = [None] if edges is None else _taken(edges, place, rank, is_halo)
-        if block:
-            cuts = zip(stage.results[0].layout.local_shape(rank), block, strict=True)
-            ends = ([(a, min(a + side, n)) for a in range(0, n, side)] for n, side in cuts)
-            windows = list(itertools.product(*ends))
-        boxes = Boxes(
-            stage, rank, stage.extents if edges or block else [2**60] * len(stage.extents)
-        )
-        for window, (slot, member) in itertools.product(
-            windows, enumerate(stage.members, len(stage.inputs))
-        ):
-            if member.step.decoded and (box := boxes.hull(slot, window)):
-                sides = zip(specs[slot].layout.box(rank), box, strict=True)
-                total += member.step.decoded_for(
-                    [slice(x.start + a, x.start + b) for x, (a, b) in sides]
-                )
-    return total
-
-
-def _taken(exchange: Exchange, place: int, rank: int, is_halo: bool) -> list[Any]:
-    """The boxes that an exchange reads of one source, on one rank."""
-    sources, target = exchange.sources, exchange.results[0].layout
-    windows = [x.window for x in pieces.outgoing(sources, target, rank) if x.operand == place]
-    local = (x for x in pieces.incoming(sources, target, rank) if x.peer == rank and not is_halo)
-    windows += [x.source for x in local if x.operand == place]
-    ends = ([(start, start + step * (n - 1)) for start, (step,), (n,) in x.sides] for x in windows)
-    return [[(min(side), max(side) + 1) for side in box] for box in ends]

@@ -1,5 +1,6 @@
 """The steps that move elements between workers: the one exchange, and two over a fixed tree."""
 
+import copy
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -79,6 +80,7 @@ class Exchange(Step):
     lazy = False  # its result is several boxes of the sources, and perhaps a halo
     is_mostly_local = False  # so a stage can read it as a view
     patches: tuple[int, ...] = ()  # about how many boxes of each source that view has on one worker
+    order: tuple[int, ...] = ()  # of the dimensions, as rounds go through a piece; by default C's
     # If it has been `shifted`: from which exchange, and how far.
     template: "Exchange | None" = field(default=None, init=False)
     offset: tuple[int, ...] = field(default=(), init=False)
@@ -149,6 +151,12 @@ class Exchange(Step):
         """Only dimensions that it does not map may have changed."""
         sources = (old._replace(layout=new.layout) for old, new in zip(self.sources, operands))
         return replace(self, sources=tuple(sources), results=(result,))
+
+    def along(self, dim: int) -> "Exchange":
+        """The same, with rounds that go along this dimension of each piece, which must be a box."""
+        twin, others = copy.copy(self), range(len(self.results[0].shape))
+        twin.order = (dim, *(d for d in others if d != dim))
+        return twin
 
     def shifted(self, offset: tuple[int, ...]) -> "Exchange":
         """The same slice or assignment, with its window further along within the same shards."""

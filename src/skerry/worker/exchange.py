@@ -35,7 +35,7 @@ class Exchanger:
     ) -> None:
         """Pieces are cut into chunks alike along two `mirrored` dimensions, or along their
         dimensions in that `order`, or else in C order."""
-        self._order, self._mirrored = order, mirrored
+        self._order, self._mirrored = order or step.order, mirrored
         self._step, self._worker, self._rank = step, worker, worker.rank
         ((layout, self._dtype),) = step.results
         self._shape = layout.local_shape(worker.rank)

@@ -34,6 +34,7 @@ _SLAB = 4 * MiB  # of an exchange's source, at a time, unless one row has more
 _stage = lru_cache(maxsize=1024)(Stage)
 _slab_exchange = lru_cache(maxsize=256)(SlabExchange)
 _halo = lru_cache(maxsize=256)(Halo)
+_along = lru_cache(maxsize=256)(Exchange.along)
 
 
 class Scheduled(NamedTuple):
@@ -270,7 +271,7 @@ class Account:
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
             operands.append(self._slot(key))
             if x in lazy:
-                step = _in_slabs(step, x, *lazy[x])
+                step = _along_files(_in_slabs(step, x, *lazy[x]), x, *lazy[x])
                 if key not in self._streams:
                     self._streams[key] = self._set_up(x, *lazy[x], operands[-1])
                     self._decoded += lazy[x][1].decoded * (step.reading is not Reading.EDGES)
@@ -375,6 +376,17 @@ def _in_slabs(step: Step, source: Term, group: Group, tiles: Tiling) -> Step:
     turn = lanes * source.nbytes * extent // dims[d].longest
     rows = min(dims[d].longest, extent * max(1, _SLAB // max(1, turn)))
     return _slab_exchange(step, d, rows, lanes)
+
+
+def _along_files(step: Step, source: Term, group: Group, tiles: Tiling) -> Step:
+    """Rounds that take the edges of a file go the way that it is read, or each would decode it."""
+    exchange = step.exchange if type(step) is Halo and not step.hidden else step
+    if type(exchange) is not Exchange or step.reading is not Reading.EDGES:
+        return step
+    has_files = any(x.step.is_file for x in group.members)
+    if not (has_files and exchange.rounds.slices > 1 and (d := tiles.outermost(source))):
+        return step
+    return _along(exchange, d) if step is exchange else _halo(_along(exchange, d))
 
 
 def _kept(batch: Batch, calls: Sequence[Term], stored: set[Term]) -> tuple[list[int], set[Term]]:
