@@ -76,6 +76,8 @@ A's default placement splits time and longitude, and B's only time.
 
 ## What is left
 
+[A second pass](copies-tiles-and-sorts.md) has newer figures.
+
 - **Moves.** `sort_rows`, the FFTs, `transpose`, the takes and `mask` pass the array between processes, in up to three copies, and their peers are threads
   that share it. Reading a strided piece straight from another process would leave one copy. It was not tried.
 - **Python for each tile.** `exp_f32` and `histogram` return to the interpreter for every tile.

@@ -135,4 +135,38 @@ Partly. Three cycles at 32x8x724x722 on 2 by 2 workers, which gives the medium j
 | Ensembles spilled | 3.0 | **5.0** |
 
 The times overlap, but two more ensembles are spilled, seemingly once and not in each cycle. The warning now first names `sk.load`, where it named the forecast, so the loaded input may be spilled where it used to be read again.
-The cause was not found. Begin at `_fastest_first` in `passes/fitting.py`.
+We suspected `_fastest_first` in `passes/fitting.py`, wrongly. [The cause](bugs/turn-cut-in-the-wrong-place.md) was the place at which a long recipe is cut.
+
+## Half the time, and still not the floor
+
+The same three cycles, in turn on three busy cores. All nine runs gave one checksum of `zonal_ranks`.
+
+| | 1df7273 | 811812b9 | Now |
+|---|---|---|---|
+| Seconds at half a shard | 23.5, 23.8, 24.0 | 27.6, 26.8, 26.5 | 14.5, 12.6, 12.7 |
+| The driver's processor | 5.1, 5.5, 5.4 | 6.5, 6.2, 5.8 | 2.5, 1.7, 2.7 |
+| Ensembles spilled | 3.0 | 5.0 | 3.1 |
+
+Besides that cut, each change gained this much in its own part of a profile of four cycles, once each:
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| A spill that no schedule could avoid is taken at once, and smaller limits are not tried in vain | The driver | 8.2 s | 2.9 s |
+| Sums of bits are compiled | Those sums, with their faults | 2.6 s | 1.5 s |
+| A cell is compared with the file only if their sums are equal | Comparing | 0.75 s | under 0.05 s |
+| A tile whose rows lie close together is mapped in runs | The forecast's faults in a cycle | 281,000 | 88,000 |
+
+The first also keeps the small inputs, which were given up and loaded again, so that no two cycles were the same batch. The last one's gain in time was within the noise.
+
+All 13 cycles at 32x8x362x722 on 1 by 2 workers, which also gives the medium job's shards, took 4.4, 3.7 and 3.4 s in memory. At half a shard they took 31.5, 27.4 and 31.1 s, and spilled 14.4 ensembles with the save.
+That was on the same busy cores, with every answer checked. **So it takes about 8 times as long, and misses the aim of 2.5.** The 16 was for eight workers, and that run was not repeated, so the two ratios are only roughly comparable.
+
+**It is not at the disk's floor,** and the disk still does not show. Each byte is now written once a cycle, in place. But a cycle takes a worker about 1.7 s of processor time, against 0.15 s in memory.
+With eight workers on the disk above, writing a shard would take 1.1 s, and writing half of one 0.6 s. What is left, of which nothing was built:
+
+- The stage that writes takes 1.0 s. It sums the bits four times, and a cycle takes each block's checksum about eight times.
+- The halo takes 0.5 s. Its edges are computed in whole rows, so in effect all of the update is, and on pages that are mapped singly. Mapping them in runs made it 0.3 s in a trial.
+- The first halo decodes the loaded ensemble 3.4 times, since each piece takes a pass of its own.
+- No part of a spilled array stays in the worker's own memory, nothing is read or written directly, and none of the checking overlaps the arithmetic.
+
+This section's work was [kept aside](work-kept-aside.md), and was not timed again when it was ported.
