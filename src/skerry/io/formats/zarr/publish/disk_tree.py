@@ -36,7 +36,7 @@ from skerry.io.formats.zarr.publish.tree import (
 )
 from skerry.io.store.disks import rights
 from skerry.system import nfs
-from skerry.system.linux import is_local
+from skerry.system.linux import is_local, start_writeback
 
 
 class Disk(Tree):
@@ -98,6 +98,7 @@ class Disk(Tree):
                 named_when_whole(folder, name) as file,
             ):
                 file.write(files[key])
+                start_writeback(file)
 
         with self.opened(common, make=True) as top:
             if not is_local(top):
@@ -257,7 +258,8 @@ def closed_folder_in(top: int) -> str | None:
 
 
 def sync_folders(top: int, names: Iterable[str]) -> None:
-    in_threads(lambda name: folders.sync_path(name or ".", top), names)
+    most = 4 if is_local(top) else 16  # Locally, more threads would only contend for Python's lock.
+    in_threads(lambda name: folders.sync_path(name or ".", top), names, most)
 
 
 @contextlib.contextmanager
