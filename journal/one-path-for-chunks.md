@@ -75,7 +75,7 @@ A second look, by profiles of the workers and of the driver, and by reading the 
 | A remote group's coordinates are fetched together | Four round trips fewer, of ten. They are checked afterwards, as before |
 | Folders are synced by four threads that share one list | 1,000 folders: 0.04 to 0.06 s, for 0.14 to 0.16 |
 | Versions are looked up together, and a file that has been read is not announced | About 8% of a read of small chunks |
-| `sync_file_range` starts each file's write-back | With small chunks, medians of six turns: 3.2 s for 3.4, which is within the noise. With large ones, nothing. The first trial had used `posix_fadvise`. No sync was removed |
+| `sync_file_range` starts each file's write-back | With small chunks, medians of six turns: 3.2 s for 3.4, which is within the noise. With large ones, nothing. The first trial had used `posix_fadvise`. It was left out |
 
 Together, on 8 cores of a quiet machine, in three turns each. These are the seconds of each turn's second run.
 

@@ -143,14 +143,6 @@ def _is_open_for_update(file: int) -> bool:
     return False
 
 
-def start_writeback(file: IO[bytes]) -> None:
-    """Have the disk begin on a file now, so that a later sync has little to wait for. That sync
-    still reports any error."""
-    file.flush()
-    only_start, everything = 2, ctypes.c_int64(0)  # SYNC_FILE_RANGE_WRITE
-    _libc.sync_file_range(file.fileno(), everything, everything, only_start)
-
-
 def has_writers(file: int) -> bool | None:
     """Whether any process has a file open for writing, or None if the kernel will not say.
 

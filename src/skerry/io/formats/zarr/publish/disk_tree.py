@@ -36,7 +36,7 @@ from skerry.io.formats.zarr.publish.tree import (
 )
 from skerry.io.store.disks import rights
 from skerry.system import nfs
-from skerry.system.linux import is_local, start_writeback
+from skerry.system.linux import is_local
 
 
 class Disk(Tree):
@@ -98,7 +98,6 @@ class Disk(Tree):
                 named_when_whole(folder, name) as file,
             ):
                 file.write(files[key])
-                start_writeback(file)
 
         with self.opened(common, make=True) as top:
             if not is_local(top):
