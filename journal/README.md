@@ -70,6 +70,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [FFTs of singles](ffts-in-singles.md)
 - [Sparse operators are placed once](sparse-operators.md)
 - [Points go to the data](points-to-the-data.md)
+- [Everyday operations again: copies, tiles and sorts](copies-tiles-and-sorts.md)
 
 ## NumPy, xarray and users' code
 
@@ -870,6 +871,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [With half a shard, the main job spilled its input and computed its forecast five times](bugs/turn-cut-in-the-wrong-place.md)
+- [Each round of a halo decoded a file again, and a dry run did not count it](bugs/halo-rounds-decode-again.md)
 - [A worker's own writes passed for its function's](bugs/workers-writes-passed-for-a-functions.md)
 - [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md)
 - [A mesh that opened read a bucket's records one at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md)
