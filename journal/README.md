@@ -185,7 +185,7 @@ The developers, readers and testers in these entries are models. None of their r
 
 ## Tests and reviews
 
-- [Work that is kept aside](work-kept-aside.md)
+- [Work that was kept aside](work-kept-aside.md)
 - [Verdicts on what was known at 444eece](verdicts.md)
 - [Leads on files](leads/files.md)
 - [Leads from trying the fixes](leads/from-the-fixes.md)

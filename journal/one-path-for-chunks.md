@@ -72,7 +72,7 @@ A second look, by profiles of the workers and of the driver, and by reading the 
 |---|---|
 | A merged stage may take as scratch what it no longer stores of a file | The sum and the count of a `mean` that skips NaN had been kept apart for want of 0.2 MiB, so the whole file was stored between them. A worker now holds 14 MiB, and not 254. Where fresh pages were slow, `read_zarr` had taken up to 5 s for 0.6; elsewhere the time is within the noise |
 | `zstandard` decodes | 9 to 16% of the codec's time on five kinds of chunk that compress well, and next to nothing on others. Keeping its decoder saves 11% more at 280 KiB |
-| A remote group's coordinates are fetched together | Four round trips fewer, of ten. They are checked afterwards, as before |
+| A remote group's coordinates are fetched together | Four round trips fewer, of ten. It [was left out](work-kept-aside.md) |
 | Folders are synced by four threads that share one list | 1,000 folders: 0.04 to 0.06 s, for 0.14 to 0.16 |
 | Versions are looked up together, and a file that has been read is not announced | About 8% of a read of small chunks |
 | `sync_file_range` starts each file's write-back | With small chunks, medians of six turns: 3.2 s for 3.4, which is within the noise. With large ones, nothing. The first trial had used `posix_fadvise`. It was left out |
