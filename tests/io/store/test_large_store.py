@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import chunks, places, repair, standalone
+from skerry.io.store import chunks, copies, places, repair, standalone
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.hurry import Hurry
@@ -24,6 +24,7 @@ from tests.io.store.support import chunk_files, eventually, version_folders
 from tests.io.store.test_crashes import LAYOUT, load, save, store_at, worker
 from tests.io.store.test_identity import mend, save_as
 from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.stores import begun
 
 
 @pytest.fixture
@@ -182,6 +183,19 @@ def test_repair_makes_every_missing_copy_before_it_reads_the_others(tmp_path, ca
     mend(store)
     work = [method for _, method in calls if method in ("repair", "is_sound")]
     assert work == ["repair"] * 6 + ["is_sound"] * 12
+
+
+def test_repair_reads_from_the_disks_by_turns(tmp_path, monkeypatch):
+    with sk.Mesh(3, machines=3, store=begun(tmp_path)):
+        sk.save(sk.ones((3000, 8000)), "x")
+    shutil.rmtree(tmp_path / "machine-0/versions")
+    monkeypatch.setattr(copies, "_MOST_THREADS", 1)
+    sources = []
+    monkeypatch.setattr(copies._Copier, "_fetch", lambda *given: sources.extend(given[3]))
+    with store_at(tmp_path, [f"machine-{k}" for k in range(3)]).catalog() as catalog:
+        repair.repair(catalog, deep=False)
+    turns = [sources[:k].count(disk) for k, disk in enumerate(sources)]
+    assert len(sources) >= 8 and turns == sorted(turns)
 
 
 def test_repair_goes_on_while_a_disk_restarts_and_leaves_its_copies_be(tmp_path):

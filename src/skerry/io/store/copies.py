@@ -1,12 +1,13 @@
 """Having the disks copy files from one another, until each file has enough copies, far apart."""
 
+import itertools
 import logging
 import threading
 import time
-from collections import Counter
-from collections.abc import Callable, Collection, Container, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.copying import copy_file
@@ -15,6 +16,7 @@ from skerry.io.store.site import Site
 from skerry.io.store.versions import Version
 from skerry.system.threads import in_parallel
 
+_T = TypeVar("_T")
 _log = logging.getLogger("skerry")
 
 _LONGEST_REST = 5.0  # seconds
@@ -49,6 +51,7 @@ def make(
         return made
     copier = _Copier(catalog, site, disks, fleet.ask(list(disks), "room"))
     sources = {disk for array, index in short for disk in array.holders[index] if disk in disks}
+    short = by_turns(short, lambda task: min(sources.intersection(task[0].holders[task[1]])))
     takers = paced(catalog, lambda task: copier.spread(*task), short, sources)
     places = list(copier.begun)
     answers = fleet.each([(disk, "finish", folder) for disk, folder in places])
@@ -135,6 +138,13 @@ class _Copier:
             fleet.call(disk, "fetch", *file, servers)
         else:
             copy_file(file, [partial(fleet.call, x) for x in sources], partial(fleet.call, disk))
+
+
+def by_turns(items: Iterable[_T], disk_of: Callable[[_T], str]) -> list[_T]:
+    """So that all disks read at once. A job waits for its busiest machine, and would otherwise wait
+    for each in turn."""
+    turns = defaultdict[str, Iterator[int]](itertools.count)
+    return sorted(items, key=lambda item: next(turns[disk_of(item)]))
 
 
 def paced(

@@ -1,7 +1,6 @@
 """Making lost copies again, and clearing away what abandoned saves left."""
 
 import contextlib
-import itertools
 import logging
 import math
 import threading
@@ -453,8 +452,7 @@ def _sound_copies(
     catalog: Catalog, saved: Saved, found: Sequence[Copy], fix: bool
 ) -> tuple[list[Copy], list[Copy], set[str]]:
     """With them come the bad ones, as on a bad sector, and the disks that could not say."""
-    turns = defaultdict[str, Iterator[int]](itertools.count)
-    found = sorted(found, key=lambda copy: next(turns[copy[0]]))  # so that all disks read at once
+    found = copies.by_turns(found, lambda copy: copy[0])
     calls = [(disk, "is_sound", *saved.file(index)) for disk, index in found]
     readers = {disk for disk, _ in found}
     answers = copies.paced(catalog, lambda call: catalog.fleet.call(*call), calls, readers)
