@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
@@ -14,6 +15,7 @@ from skerry.io.store.protocol import membership
 from skerry.io.store.protocol.terms import Document, Procedure
 from skerry.net.connections import address_of, needs_no_look_up
 from skerry.system.threads import in_background, in_parallel
+from skerry.system.watchdog import TICK
 
 _T = TypeVar("_T")
 _View = TypeVar("_View", membership.View, membership.View | None)
@@ -150,6 +152,21 @@ class Fleet:
         finally:
             self._hurries.pop(method, None)
             self.late |= hurry.left
+
+    @contextlib.contextmanager
+    def doubting(self, disks: Callable[[], Iterable[str]]) -> Iterator[None]:
+        """Ask these disks at each tick meanwhile, so that a silence is known before it matters."""
+
+        def ask() -> None:
+            while not ended.wait(TICK):
+                in_parallel(lambda disk: self.call(disk, "seat"), disks())
+
+        ended = threading.Event()
+        try:
+            in_background(ask)
+            yield
+        finally:
+            ended.set()
 
     def forgive_the_late(self) -> None:
         late, self.late = self.late, set()
