@@ -106,6 +106,25 @@ def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypa
             assert load(store) == number
 
 
+def test_a_save_finds_a_lost_machines_disk_silent_while_it_writes(large, monkeypatch):
+    def call(fleet, disk, *arguments, real=Fleet.call, **more):
+        if disk == "machine-9" and placed and disk not in fleet.silent:
+            fleet.pass_over([disk])
+            waited_in.append(arguments[0])
+        return real(fleet, disk, *arguments, **more)
+
+    def lose_the_machine():
+        placed[0] = "machine-8"
+        eventually(lambda: waited_in)
+
+    placed, waited_in = {}, []
+    monkeypatch.setattr(Fleet, "call", call)
+    monkeypatch.setattr(places, "_REMOVED_LATER", 0)
+    large._own_disks = lambda machines: dict(machines) or {0: "machine-9"}
+    save(large, 1, lose_the_machine, machines_now=placed.copy)
+    assert "finish" not in waited_in and load(large) == 1
+
+
 @pytest.fixture
 def late(monkeypatch):
     """Disks that are sound, but always answer too late for an operation that hurries."""

@@ -242,12 +242,14 @@ def _commit(
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store, check = store_of(program), _check(program)
         how = _machines(program), write, check, [] if stamps is None else stamps, call, copies
+        labels = description.labels if description else None
+        save = partial(store.save, name, specs, *how, labels, partial(_machines, program))
         try:
-            return store.save(name, specs, *how, description.labels if description else None)
+            return save()
         except StoreError as error:
             if "No space" not in str(error) or not _drop_logs(program):
                 raise
-        return store.save(name, specs, *how, description.labels if description else None)
+        return save()
 
 
 def _drop_logs(program: Program) -> bool:
