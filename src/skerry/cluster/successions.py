@@ -176,6 +176,8 @@ class Successions:
     def note(self, done: Done) -> None:
         if self.history and done.number > self.history.before:
             self.history.note(done)
+            if kept := sum(note.kept_copies for note in done.notes.values()):
+                self.counts["kept copies"] += kept
 
     def forget(self) -> None:
         """No successor can repeat what has been sent so far."""

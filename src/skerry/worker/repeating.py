@@ -42,6 +42,7 @@ class Note(NamedTuple):
     has_lost_log: bool = False
     faults: tuple[int, ...] = ()  # the sequences of those that its results carried
     runs_users_code: bool = False  # so it is only for a worker that holds its rank
+    kept_copies: int = 0
 
 
 BLANK = Note()
@@ -64,10 +65,14 @@ class Repeater:
         self._faults: set[int] = set()
         # An earlier worker may have made other values, in batches that left no note.
         self.may_have_differed = False
+        # If an earlier worker may have begun this batch: the disk of each saved file that it left,
+        # and that has served.
+        self.kept_copies: list[str] | None = None
 
     def begin(self, earlier: Note | None) -> None:
         self._earlier, self._mark, self._transcripts, self._choices = earlier, 0, {}, {}
         self._faults, self.runs_users_code = set(), False
+        self.kept_copies = [] if self._transport.is_repeating else None
 
     def end(self, held: Collection[int]) -> Note:
         """Raises if this batch has been repeated, and has gone otherwise."""
@@ -84,6 +89,7 @@ class Repeater:
         return Note(
             *(self._mark, self._transcripts, self._choices, self._awaits_verdict, has_lost_log),
             *(tuple(self._faults), self.runs_users_code or b"" in self._transcripts.values()),
+            len(self.kept_copies or ()),
         )
 
     def observe(

@@ -1,5 +1,6 @@
 """Writing one file of a save to all its disks at once, and going around those that fail or lag."""
 
+import contextlib
 import itertools
 import math
 import threading
@@ -37,6 +38,7 @@ class Job(NamedTuple):
     check: Callable[[], None]  # may raise, to end the work
     is_atomic: bool = False  # Even a short file gets its name only when it is whole.
     former: str | None = None  # the disk that the driver took for this worker's own
+    kept: list[str] | None = None  # see `Repeater.kept_copies`
 
 
 class FileWriter:
@@ -54,6 +56,7 @@ class FileWriter:
 
     def write(self) -> bool:
         """Whether it now has all its copies."""
+        self.holders += (unchecked := self._earlier_copies())
         for turn in itertools.count(1):
             if len(self.holders) == len(self.homes):
                 break
@@ -62,12 +65,37 @@ class FileWriter:
                 type, self.errors.values()
             ):
                 return False
+            while unchecked:
+                assert self._job.kept is not None
+                if self._is_sound(disk := unchecked.pop()):
+                    self._job.kept.append(disk)
+                else:
+                    self.holders.remove(disk)
         self.strays = [x for x in self.strays if x[0] not in self.holders or x[1] != self._name]
         return True
 
     @property
     def _name(self) -> str:
         return file_name(self._index)
+
+    def _earlier_copies(self) -> list[str]:
+        """The peers that have a file of this name. The near copy is always written again, which
+        costs no link, and gives the checksum that theirs must have."""
+        job, found = self._job, []
+        for disk in self.homes if job.kept is not None and job.former in self.homes else ():
+            with contextlib.suppress(OSError):
+                call = job.courier.links[disk].call
+                if disk != job.former and self._name in call("sizes", job.saved.folder):
+                    found.append(disk)
+        return found
+
+    def _is_sound(self, disk: str) -> bool:
+        saved = self._job.saved
+        count = 0 if saved.inner is None else saved.chunks_in_file
+        file = shards.File(saved.key(self._index), self.size, self.mark, count)
+        with contextlib.suppress(OSError):
+            return bool(self.mark) and self._job.courier.links[disk].call("is_sound", *file) is True
+        return False
 
     def _candidates(self) -> Iterator[str]:
         """Those that were only slow come last, since they may be all that is left."""
