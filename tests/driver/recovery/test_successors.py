@@ -189,6 +189,45 @@ def test_a_save_that_loses_a_machine_and_its_disk_has_two_copies(tmp_path, monke
         assert bits(sk.load("x")[:, 7]) == calm(2) and paths(mesh) == (1, 0)
 
 
+@pytest.mark.parametrize(("rows", "harm"), [(1, ""), (20, ""), (20, "a bit"), (20, "another file")])
+def test_a_successor_sends_no_file_that_its_peer_has_whole(tmp_path, rows, harm):
+    def die_once_written():
+        from skerry.io.store.disks import courier
+        from skerry.io.store.writing import FileWriter
+
+        def write(file, real=FileWriter.write):
+            is_written, key = real(file), file._job.saved.key(file._index)
+            if file.homes[0] == "machine-3" and not note.exists():
+                copy = tmp_path / "store" / file.holders[file.holders[0] == "machine-3"]
+                data = bytearray((copy := copy / "versions" / key).read_bytes())
+                data[100] ^= bool(harm)
+                while harm == "another file" and not (others := list(finished_files(copy.name))):
+                    time.sleep(0.01)
+                copy.write_bytes(others[0].read_bytes() if harm == "another file" else data)
+                os.link(copy, note)
+                os.kill(os.getpid(), signal.SIGKILL)
+            return is_written
+
+        def one_at_a_time(file):
+            with lock:
+                return write(file)
+
+        FileWriter.write, lock = one_at_a_time, threading.Lock()
+        courier._LEAST_PATIENCE = 30.0  # Or on a busy computer a file might go around its home.
+
+    def finished_files(but=""):
+        found = tmp_path.glob("store/*/versions/*/*/c.*")
+        return (x for x in found if x.name != but and not x.name.endswith("draft"))
+
+    note = tmp_path / "note"
+    with recovering(store=begun(tmp_path / "store"), setup=die_once_written) as mesh:
+        sk.save(stir(start(), 2)[:, None] + sk.zeros((rows * 3, 1)), "x")
+        assert paths(mesh) == (1, 0) and note.stat().st_nlink == (1 if harm else 2)
+        assert mesh.recovery_counts["kept copies"] == (0 if harm else 1)
+        contents = [x.read_bytes() for x in finished_files()]
+        assert {*map(contents.count, contents)} == {2} and bits(sk.load("x")[:, 2]) == calm(2)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough):
     def job():

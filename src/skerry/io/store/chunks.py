@@ -149,6 +149,7 @@ def write(
             how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
             job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
+            job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
             tasks += [(job, index) for index in saved.indices(box)]
     try:
         with worker.timing(Slot.WROTE), memory.recycling():
