@@ -4,6 +4,8 @@ import random
 
 import pytest
 
+from skerry.cluster.relay import Relay
+from skerry.system import watchdog
 from tests.cluster.simulator.faults import (
     destroy,
     kill_agent,
@@ -31,6 +33,20 @@ def test_a_silent_rack_is_given_up_as_soon_as_one_machine_would_be(rack):
     result = lose(64, [Fault(destroy, k, _AT) for k in rack])
     assert max(result.promoted_at) < _AT + DEADLINE + 3
     assert "false alarms" not in result.paths and result.recoveries == 1
+
+
+def test_a_waiting_successor_is_promoted_at_the_deadline_and_not_at_the_next_tick(monkeypatch):
+    """The silence counts from the last message's arrival, and is allowed one tick of slack."""
+
+    def hear(relay, child, real=Relay.hear):
+        heard[child.key] = watchdog.now()
+        return real(relay, child)
+
+    heard = {}
+    monkeypatch.setattr(Relay, "hear", hear)
+    for seed in range(20):
+        (promoted,) = lose(4, [Fault(destroy, 1, _AT)], seed).promoted_at
+        assert promoted - heard[1, 0] == pytest.approx(DEADLINE + 1, abs=0.01), seed
 
 
 @pytest.mark.parametrize("below", [destroy, kill_agent, kill_worker, pause_machine])

@@ -204,18 +204,29 @@ class Relay:
     def tick(self) -> Heartbeat | Failed:
         """Sum up the agents below, or name one that has been silent too long. Each is named once,
         so call this until it gives the sum."""
-        # We may have been held up since we last read, so a heartbeat that is waiting counts.
-        unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
-        for child, watchdog in self.agents.items():
+        if failure := self.overdue():
+            return failure
+        for child in self.agents:
             retry_in_time(child.channel.sock, self._deadline)
-            if watchdog.expired(alive=child in unread) and not child.is_lost:
-                return child.lost(
-                    f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
-                )
         # A long reply on a slow link is progress, though every worker is idle.
         are_streaming = [child.channel.is_streaming() for child in self.agents]
         quiet = tuple(x.key for x, dog in self.agents.items() if x.key and dog.silence > QUIET)
         return Heartbeat.of([self.latest(), Heartbeat(any(are_streaming), (), quiet)])
+
+    def overdue(self) -> Failed | None:
+        """Name an agent below that has been silent too long, and has not been named yet."""
+        # We may have been held up since we last read, so a heartbeat that is waiting counts.
+        unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
+        for child, watchdog in self.agents.items():
+            if watchdog.expired(alive=child in unread) and not child.is_lost:
+                return child.lost(
+                    f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
+                )
+        return None
+
+    def until_overdue(self) -> float:
+        """Seconds, up to a tick, from the last look until an agent below could be `overdue`."""
+        return min((x.remaining() for k, x in self.agents.items() if not k.is_lost), default=TICK)
 
     def latest(self) -> Heartbeat:
         return Heartbeat.of(

@@ -381,22 +381,25 @@ class Session:
             self._launcher.stop()
 
     def _follow(self) -> None:
-        relay, ticker, is_hurried = self._relay, Ticker(), False
+        relay, ticker, is_hurried, longest = self._relay, Ticker(), False, TICK
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
             while self.failure is None:
-                ready = relay.poller.poll(0.02 if is_hurried else ticker.remaining())
+                ready = relay.poller.poll(0.02 if is_hurried else min(longest, ticker.remaining()))
                 with self._lock:
                     for fd, _ in ready:
                         if fd in relay.children:
                             self._hear(relay.children[fd])
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
+                    elif self.successions.is_waiting:
+                        self._reports += iter(relay.overdue, None)
                     if self.keeps_logs and self.failure is None:
                         self._mend()
                     if self._reports:
                         self._judge()
                     is_hurried = bool(self._reports) or self.successions.is_starting
+                    longest = relay.until_overdue() if self.successions.is_waiting else TICK
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
 

@@ -144,6 +144,11 @@ class Successions:
         )
 
     @property
+    def is_waiting(self) -> bool:
+        """Whether a successor has nothing to do until the deadline."""
+        return any(not (x.cause or x.trial) and x.finished == x.fed for x in self._cases.values())
+
+    @property
     def pending(self) -> Failed | None:
         """A failure that is still being recovered from."""
         return next((case.cause for case in self._cases.values() if case.cause), None)
