@@ -115,6 +115,7 @@ if __name__ == "__main__":
     given = parser.parse_args()
     logging.getLogger("skerry").setLevel(logging.ERROR)
     local.AgentProcess = Pinned
+    local._StandIns.idle_cores = lambda *_: 1
     with tempfile.TemporaryDirectory(dir=given.store) as given.store:
         sk.init_store(given.store)
         main(given)

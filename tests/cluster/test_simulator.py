@@ -11,6 +11,7 @@ import pytest
 
 from skerry.cluster.agent import Agent
 from skerry.cluster.cuts import Cuts
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.relay import Relay
 from skerry.cluster.remote.spares import Spares
 from skerry.cluster.session import Session
@@ -128,6 +129,10 @@ BUGS = {
     "a failure is raised late": (
         *(Session._judge, "not cause.secondhand or", "self._progress.silence > 31 or False and"),
         "neither raised nor ended",
+    ),
+    "each worker borrows all of its machine's cores": (
+        *(Hosts.idle_cores, "return cores //", "return cores or"),
+        "more cores than there are",
     ),
     "a machine is overfilled": (
         *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),

@@ -39,6 +39,12 @@ class Hosts:
             raise
         return outcomes
 
+    def idle_cores(self, agent: AgentKey, repeating: Sequence[AgentKey]) -> int:
+        """Count the cores for each of an agent's workers, while all wait but those `repeating`."""
+        home, cores = self._computer(agent)
+        sharers = (x for x in repeating if self._computer(x)[0] == home)
+        return cores // sum(len(self._settings[x].ranks) for x in sharers)
+
     def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
         self.dismiss(old)
 
@@ -50,6 +56,10 @@ class Hosts:
         """No more are to be started."""
         with self._lock:
             self._is_closed = True
+
+    def _computer(self, agent: AgentKey) -> tuple[str, int]:
+        """The computer that an agent is on, and how many of its cores the mesh has."""
+        raise NotImplementedError
 
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         raise NotImplementedError

@@ -108,12 +108,16 @@ class _StandIns(Hosts):
         """It adds to `processes`, which the launcher ends."""
         super().__init__(settings)
         self._processes, self._arithmetic = processes, arithmetic
+        self._size = sum(len(own.ranks) for own in settings)
         self._by_key = {own.key: process for own, process in zip(settings, processes, strict=True)}
 
     def dismiss(self, agent: AgentKey) -> None:
         with self._lock:
             if process := self._by_key.pop(agent, None):
                 in_background(helpers.end, [process], GRACE)
+
+    def _computer(self, agent: AgentKey) -> tuple[str, int]:
+        return "", cores_for(1) or min(self._size, usable_cores())
 
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         if in_place:

@@ -89,6 +89,7 @@ class Work(NamedTuple):
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
     epoch: int = 0  # see `History`. In epoch 0, nothing is logged
     notes: dict[int, Note] | None = None  # by rank, if every rank has finished it already
+    cores: int = 0  # that each worker may borrow for it, since the others are waiting
 
     def for_ranks(self, ranks: frozenset[int]) -> "Work":
         payloads = [(own & ranks, data) for own, data in self.payloads]

@@ -84,7 +84,7 @@ class Trial:
     """
 
     def __init__(self, first: int, seconds_after: Callable[[int], float]) -> None:
-        self._first, self._seconds_after = first, seconds_after
+        self.first, self._seconds_after = first, seconds_after
         self._finished, self._is_busy, self._seconds = -1, False, 0.0
         self._noted = watchdog.now()
         self._give_up = self._noted + 30 + _FETCHING * seconds_after(0)
@@ -93,15 +93,15 @@ class Trial:
         """The last batches that the successor has finished, and been sent."""
         now = watchdog.now()
         self._seconds += (now - self._noted) * self._is_busy
-        self._noted, self._finished, self._is_busy = now, finished, self._first <= finished < sent
+        self._noted, self._finished, self._is_busy = now, finished, self.first <= finished < sent
 
     @property
     def has_won(self) -> bool:
         """It must also have gained more than the others would now have to wait for it."""
-        if self._finished <= self._first:
+        if self._finished <= self.first:
             return False
         behind = self._seconds_after(self._finished)
-        theirs = self._seconds_after(self._first) - behind
+        theirs = self._seconds_after(self.first) - behind
         gain = theirs - self._seconds
         return theirs > _FASTER * self._seconds and gain > max(behind, _WORTH_A_TRIAL / 4)
 

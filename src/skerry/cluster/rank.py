@@ -134,6 +134,7 @@ def _serve(
 ) -> None:
     rank, board, standby = monitor.rank, monitor.board, None
     done: Done | None
+    borrowed = 0
     while True:
         enter(board, State.IDLE)
         if settings.cores:
@@ -172,6 +173,8 @@ def _serve(
                 replies = {rank: values.encode(executor.inventory())}
                 channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):
+                if message.cores != borrowed:
+                    worker.cores = max(1, settings.cores, borrowed := message.cores)
                 done = _run_batch(worker, executor, standby, message)
                 worker.rests += not (messages or is_readable(channel.sock, 0))
                 channel.send(frame(done))

@@ -472,12 +472,19 @@ class Successions:
             if not case.is_cleared and any(note.runs_users_code for note in notes):
                 case.is_held = True
                 return
-            for child in case.successors:
-                self._relay.send(child.channel, frame(work.for_ranks(child.ranks)))
+            # A trial must be run on equal terms.
+            may_borrow = case.cause or not case.trial or work.number <= case.trial.first
+            for child, agent in case.successors.items():
+                own = work._replace(cores=self._idle_cores(agent) if may_borrow else 0)
+                self._relay.send(child.channel, frame(own.for_ranks(child.ranks)))
             case.fed += 1
         if case.repeats is not None and not case.handover and case.fed == history.sent:
             for child in case.successors:
                 child.is_in_step = True
+
+    def _idle_cores(self, agent: AgentInfo) -> int:
+        started = (x.started for x in self._cases.values() if isinstance(x.started, list))
+        return self._launcher.hosts.idle_cores(agent.key, [x.key for y in started for x, _ in y])
 
     def _is_behind(self, case: _Case) -> bool:
         return not all(child.is_in_step for child in case.successors)

@@ -63,6 +63,15 @@ class Checks:
         for rank in {(worker.rank + step) % self._world.ranks for step in (-1, 1)} - receivers:
             self._require(self.owners[rank], f"{worker.name} has no tally from rank {rank}")
 
+    def loan(self, worker, work):
+        """Only a successor borrows cores, and its agent no more than its machine has."""
+        self._require(worker.generation, f"{worker.name} borrows cores, and is no successor")
+        wanted = work.cores * len(worker.agent.children)
+        is_within = wanted <= self._world.scenario.ranks_each
+        self._require(is_within, f"{worker.name} borrows more cores than there are")
+        if work.cores > 1:
+            self._world.trace.reach("a successor borrows cores")
+
     def _see_order(self, kind, framed):
         if kind == "Promote":
             self._see_batches()

@@ -9,6 +9,7 @@ _SEEN = (
     *(f"a replacement is {x}" for x in ("on trial", "fencing", "catching up", "held")),
     *(f"a successor starts {x}" for x in ("in place", "on a spare", "beside others")),
     "successors share a machine's ranks",
+    "a successor borrows cores",
     "a pilot does not answer",
     "a launch fails",
     "a call is refused",

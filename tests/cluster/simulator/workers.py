@@ -145,6 +145,8 @@ class Worker(Process):
             is_promoted = self._endpoints[self.rank].repeats != UNPROMOTED
             require(work.notes is not None or self._has_handover, f"{who} has had no handover")
             require(work.batch != FUNCTION or is_promoted, f"{who} runs a function too soon")
+        if work.cores:
+            self._world.checks.loan(self, work)
         if work.epoch != self._epoch:
             self._epoch, self.has_log = work.epoch, bool(work.epoch)
         self._work, self.begun, self.board[Slot.BATCH] = work, work.number, work.number

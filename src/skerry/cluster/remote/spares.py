@@ -77,6 +77,9 @@ class Spares(Hosts):
             for agent in list(self._links):
                 self.dismiss(agent)
 
+    def _computer(self, agent: AgentKey) -> tuple[str, int]:
+        return self._homes[agent].id, self._homes[agent].cores
+
     def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
         if in_place and (home := self._homes[old.key]).id not in self._blamed:
             self.dismiss(old.key)
