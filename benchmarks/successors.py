@@ -44,10 +44,11 @@ _hosts: list[int] = []
 
 
 class Pinned(local.AgentProcess):
-    def __init__(self, settings: AgentSettings, *more: Any) -> None:
-        super().__init__(settings, *more)
-        core = _hosts.pop() if settings.generation else WORKING[settings.machine]
-        os.sched_setaffinity(self.pid, [core])
+    def tell(self, settings: AgentSettings) -> None:
+        if settings.ranks:
+            core = _hosts.pop() if settings.generation else WORKING[settings.machine]
+            os.sched_setaffinity(self.pid, [core])
+        super().tell(settings)
 
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:

@@ -134,6 +134,10 @@ BUGS = {
         *(Hosts.idle_cores, "return cores //", "return cores or"),
         "more cores than there are",
     ),
+    "a reserve is asked for at every tick": (
+        *(Spares.stand_by, "self._expected is None", "True"),
+        "two reserves",
+    ),
     "a machine is overfilled": (
         *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),
         "is overfilled",

@@ -72,6 +72,7 @@ def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, m
             assert after[:2] == before[:2] and len({*before, *after}) == 4
             assert bits(sk.load("y")) == want and not (tmp_path / before[2]).exists()
             assert mesh.recovery_counts["successors"] == mesh.recoveries == 1
+            assert mesh.recovery_counts["reserves"] == 2
 
 
 def a_spare_and_then_a_survivor_take_ranks():

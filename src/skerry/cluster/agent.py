@@ -428,13 +428,27 @@ def _end_of(pid: int) -> os.waitid_result | None:
     return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)
 
 
+def _await_ranks(starter: Channel, launcher: int) -> AgentSettings:
+    """Wait as a reserve. A fork of its launcher may keep their link open, so both are watched."""
+    with contextlib.suppress(ConnectionError):
+        while os.getppid() == launcher:
+            with contextlib.suppress(TimeoutError):
+                settings: AgentSettings = starter.take(AgentSettings, TICK)
+                return settings
+    os._exit(0)
+
+
+def _refuse_if_upgraded(starter: Channel, settings: AgentSettings, source: str) -> None:
+    if settings.source not in ("", source):
+        starter.put(Failed(_UPGRADED), helpers.PATIENCE)
+        os._exit(1)
+
+
 def main() -> None:
-    starter = helpers.link_to_starter()
+    starter, launcher = helpers.link_to_starter(), os.getppid()
     try:
         settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
-        if settings.source not in ("", numerics.SOURCE):
-            starter.put(Failed(_UPGRADED), helpers.PATIENCE)
-            os._exit(1)
+        _refuse_if_upgraded(starter, settings, numerics.SOURCE)
         use_path(settings.path, settings.open_folders)
         gc.disable()  # see `python_command`
         for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
@@ -444,6 +458,10 @@ def main() -> None:
         gc.freeze()
         gc.enable()
         allow_many_files()  # a full transposition links every pair
+        if was_reserve := not settings.ranks:
+            settings = _await_ranks(starter, launcher)
+            # Its workers have more imports to make, from the files as they are now.
+            _refuse_if_upgraded(starter, settings, numerics.digest_of_source())
         agent = Agent(settings)
     except Exception:  # The machine may be short of ports, processes or memory.
         starter.put(Failed(f"its agent failed:\n{traceback.format_exc()}"), helpers.PATIENCE)
@@ -451,7 +469,7 @@ def main() -> None:
     stop = Stop("the agent failed")
     try:
         with contextlib.suppress(BrokenPipeError):  # `serve` sees that the start was given up.
-            starter.put(agent.info, helpers.COLD_START)
+            starter.put(agent.info._replace(was_reserve=was_reserve), helpers.COLD_START)
         stop = agent.serve(starter)
     except Exception:
         # Under Ray, what an agent prints is in a file that goes with the cluster.

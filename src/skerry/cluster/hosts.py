@@ -19,6 +19,13 @@ class Hosts:
         self._numbers = itertools.count(len(settings))
         self._lock, self._is_closed = threading.RLock(), False
 
+    @property
+    def _for_a_reserve(self) -> AgentSettings:
+        return self._settings[0, 0]._replace(ranks=())
+
+    def stand_by(self, nbytes: int) -> None:
+        """Get ready for successors whose workers will each hold so much. This returns at once."""
+
     def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
         """New agents, which share an old one's ranks. Raises `MeshError` if none can be had.
 

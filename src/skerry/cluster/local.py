@@ -16,6 +16,7 @@ from skerry.errors import MeshError, misuse
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
 from skerry.system import control_groups
+from skerry.system.linux import is_stopped
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
 from skerry.units import KiB, MiB
@@ -42,13 +43,24 @@ class AgentProcess(helpers.Helper):
         variables: Mapping[str, str] = os.environ,
     ) -> None:
         """`look` is called every second while it starts, and may raise to end the wait."""
-        self._look = look
-        self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
+        self._look, self._settings, self._variables = look, settings, dict(variables)
         environment = {**variables} | _ENVIRONMENT | numerics.environment(settings.instruction_set)
         environment["PYTHONHASHSEED"] = str(settings.hash_seed)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
         self.tell(settings)
+
+    def take_on(self, settings: AgentSettings, variables: Mapping[str, str] = os.environ) -> bool:
+        """Give a reserve its ranks, and say whether it has them. It is ended instead if it has been
+        harmed, or if a new agent would have another session or environment."""
+        is_alike = settings.secret == self._settings.secret and variables == self._variables
+        with contextlib.suppress(OSError):  # It has ended just now.
+            if is_alike and not (self.has_ended() or is_stopped(self.pid)):
+                self._settings = settings
+                self.tell(settings)
+                return True
+        helpers.end([self], 0)
+        return False
 
     def has_ended(self) -> bool:
         """An agent that was killed leaves behind what its workers had started. Its process group
@@ -68,7 +80,9 @@ class AgentProcess(helpers.Helper):
         except OSError as error:
             answer = Failed(str(error))
         if isinstance(answer, Failed):
-            raise MeshError(f"{self._name} did not start its workers: {answer.reason}")
+            label, ranks = self._settings.label, self._settings.ranks
+            name = f"{label} (rank {ranks[0]} to rank {ranks[-1]})"
+            raise MeshError(f"{name} did not start its workers: {answer.reason}")
         return answer
 
 
@@ -110,6 +124,20 @@ class _StandIns(Hosts):
         self._processes, self._arithmetic = processes, arithmetic
         self._size = sum(len(own.ranks) for own in settings)
         self._by_key = {own.key: process for own, process in zip(settings, processes, strict=True)}
+        self._reserve: AgentProcess | None = None
+
+    def stand_by(self, nbytes: int) -> None:
+        with held_back(), self._lock, contextlib.suppress(OSError):
+            if not (self._reserve or self._is_closed):
+                variables = self._arithmetic.variables()
+                self._reserve = AgentProcess(self._for_a_reserve, variables=variables)
+                self._processes.append(self._reserve)
+
+    def close(self) -> None:
+        with self._lock:
+            super().close()
+            if self._reserve:  # It may still be at its imports.
+                self._reserve.kill()
 
     def dismiss(self, agent: AgentKey) -> None:
         with self._lock:
@@ -129,9 +157,10 @@ class _StandIns(Hosts):
         with self._lock:
             if self._is_closed:
                 raise MeshError("the mesh has ended")
-            process = AgentProcess(settings, variables=self._arithmetic.variables())
+            process, self._reserve, variables = self._reserve, None, self._arithmetic.variables()
+            if not (process and process.take_on(settings, variables)):
+                self._processes.append(process := AgentProcess(settings, variables=variables))
             self._by_key[settings.key] = process
-            self._processes.append(process)
         return self._arithmetic.admit([process])[0]
 
 

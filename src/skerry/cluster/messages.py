@@ -21,7 +21,10 @@ def link_name(place: int) -> str:
 
 
 class AgentSettings(NamedTuple):
-    """Given to an agent over a link on which no other user can read the secret."""
+    """Given to an agent over a link on which no other user can read the secret.
+
+    One that is given no ranks is a *reserve*. It makes its imports, and waits for other settings.
+    """
 
     machine: int
     ranks: tuple[int, ...]
@@ -60,6 +63,7 @@ class AgentInfo(NamedTuple):
     name: str
     sample: dict[str, str]  # see `numerics.sample`
     generation: int = 0
+    was_reserve: bool = False
 
     @property
     def key(self) -> AgentKey:

@@ -111,7 +111,7 @@ def _digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:8]
 
 
-def _digest_of_source() -> str:
+def digest_of_source() -> str:
     """Many commits share a version number, so only the code itself can tell them apart."""
     digest = hashlib.sha256()
     for folder, below, names in os.walk(os.path.dirname(skerry.__file__)):
@@ -122,4 +122,4 @@ def _digest_of_source() -> str:
     return digest.hexdigest()[:8]
 
 
-SOURCE = _digest_of_source()  # It is taken now, as the files may be upgraded under this process.
+SOURCE = digest_of_source()  # It is taken now, as the files may be upgraded under this process.

@@ -131,6 +131,8 @@ class Successions:
         self.on_fault: Callable[[], None] = lambda: None
         self.needed_calls: Callable[[], set[int]] = set  # that a restart would make again
         self.is_awaited = False  # The script is waiting for the workers.
+        if self.history:
+            launcher.hosts.stand_by(0)
 
     @property
     def counts(self) -> Counter[str]:
@@ -245,6 +247,8 @@ class Successions:
             if agent.key not in self._cases and not self._obstacle(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
                 self._begin(agent)
+        if not self._cases:
+            self._launcher.hosts.stand_by(max((x.memory for x in news.readings), default=0))
         if self._cases or not self.history or self.history.runs_users_code:
             self._laggards.forget()
         elif (old := self._laggards.look(self.agents, news.readings)) and not self._obstacle(old):
@@ -497,6 +501,7 @@ class Successions:
         now, times = watchdog.now(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
+        self.counts.update("reserves" for x in case.successors.values() if x.was_reserve)
         if not self.pending:  # Not before, or a restart would count the same fault again.
             self.on_fault()
         self.recoveries, self.cause = self.recoveries + (not self.pending), case.cause.reason

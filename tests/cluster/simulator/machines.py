@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import Counter
 
 from skerry.cluster import agent
 from skerry.cluster.launcher import Launcher
@@ -74,6 +75,7 @@ class Cluster(Launcher):
         self._world, self._scenario, self._pilots = world, scenario, []
         self.machines = [Host(f"n{k}") for k in range(scenario.machines + scenario.spares)]
         self._by_name = {host.name: host for host in self.machines}
+        self._idle, self._asked = {}, Counter()  # by spare: its link, and the reserves asked for
         self._memory = LIMIT * (scenario.ranks_each + scenario.room)
 
     def start(self, secret, deadline):
@@ -81,16 +83,32 @@ class Cluster(Launcher):
         offers = [Offer(x, x, (x, 0), b"", each, self._memory, {}, ()) for x in self._by_name]
         for k, offer in enumerate(offers[: self._scenario.machines]):
             ranks = tuple(range(k * each, (k + 1) * each))
-            settings = AgentSettings(k, ranks, "", secret, deadline, (), offer.name)
+            # The secret is left out, as it is random, and would be in the digest.
+            settings = AgentSettings(k, ranks, "", b"", deadline, (), offer.name)
             placed.append((settings, offer, self._link_to(offer)))
         working = {settings.machine: offer for settings, offer, _ in placed}
         pilots = self._call, self._launch
-        self.hosts = Spares(placed, lambda: offers, working, set(), *pilots, {}, lambda: LIMIT)
+        idle = [self._link_to(offer) for offer in offers[self._scenario.machines :]]
+        self._idle = {link.far.process.host: link for link in idle}
+        self.hosts = Spares(
+            placed, lambda: offers, working, set(), *pilots, {}, lambda: LIMIT, idle
+        )
         self.hosts.runtime = self._world.runtime(self._world.driver)
         return [self._run(link, settings) for settings, _, link in placed]
 
     def stop(self):
         self.hosts.close()
+        for link in self._idle.values():
+            link.close()
+
+    def _has_reserve(self, host):
+        """A spare that has been asked for one keeps it whenever it has no agent."""
+        if host in self._idle:
+            asked = self._idle[host].far.receive(AgentSettings)
+            self._world.scheduler.require(not any(x.ranks for x in asked), "a reserve has ranks")
+            self._asked.update([host] * len(asked))
+            self._world.scheduler.require(self._asked[host] < 2, "a spare keeps two reserves")
+        return host in self._asked and all(x.process.host is not host for x in self.wanted())
 
     def _link_to(self, offer):
         pilot = Process(f"pilot {offer.name}", self._by_name[offer.name])
@@ -111,13 +129,15 @@ class Cluster(Launcher):
         world, host = self._world, link.far.process.host
         world.trace.command(world.driver, "launch", f"{host.name}, {settings.ranks}")
         seconds = random.Random(f"{world.seed} launch {settings.key}").uniform(0.3, 3)
-        world.comes_true(lambda: link.is_closed, seconds)
+        # Some have been harmed, and are passed over.
+        was_reserve = not link.is_closed and self._has_reserve(host) and seconds < 2
+        world.comes_true(lambda: link.is_closed, seconds / 10 if was_reserve else seconds)
         if not world.comes_true(lambda: link.is_closed or self._is_reachable(host), _START):
             return Failed("its pilot is out of reach")
         if link.is_closed or host.fails_to_launch:
             world.trace.reach("a launch fails")
             return Failed("its agent failed")
-        info = self._run(link, settings)
+        info = self._run(link, settings)._replace(was_reserve=was_reserve)
         beside = [x for x in self.wanted() if x.process.host is host]
         ranks = sum(len(x.info.workers) for x in beside)
         world.scheduler.require(LIMIT * ranks <= self._memory, f"{host.name} is overfilled")

@@ -21,6 +21,7 @@ _SEEN = (
 # These are keys of `Mesh.recovery_counts`.
 _COUNTED = (
     "successors",
+    "reserves",
     "false alarms",
     "failed successors",
     "slow machines",

@@ -6,10 +6,11 @@ import re
 import threading
 from collections import Counter
 
-from skerry.cluster.messages import FROM_ABOVE, FROM_BELOW
+from skerry.cluster.messages import FROM_ABOVE, FROM_BELOW, AgentSettings
 from skerry.net import wire
 
 _NAME = wire.HEADER + 2  # where a frame's type begins, after a byte that holds its length
+_ANY = FROM_ABOVE | FROM_BELOW | AgentSettings
 
 
 class Trace(logging.Handler):
@@ -29,7 +30,7 @@ class Trace(logging.Handler):
     def sent(self, channel, framed):
         self._add(channel.name, framed or b"closed")
         if self._show:
-            message = wire.parse(framed, FROM_ABOVE | FROM_BELOW) if framed else "closed"
+            message = wire.parse(framed, _ANY) if framed else "closed"
             self.note(f"{channel.name}: {message}")
         if framed and channel.process is self.driver:
             self._tell(framed[_NAME : _NAME + framed[_NAME - 1] % 32].decode(), framed)

@@ -399,10 +399,12 @@ class RemoteLauncher(Launcher):
         # A recovery can ask for no more than the first machines had to give.
         each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
         self._request = self._request._replace(memory=min(self._request.memory, each))
+        working = {offer.id for offer in self._working}
         self.hosts = Spares(
             [(own, x, self._links.get(x.id)) for own, x in zip(settings, self._working)],
             *(lambda: self._offers, self._by_number, self._blamed, self._link_to, self._ask_pilot),
             *(agents[0].sample, lambda: self.memory_limit),
+            idle=[link for id_, link in self._links.copy().items() if id_ not in working],
         )
         return agents
 

@@ -22,6 +22,7 @@ from skerry.errors import MeshError
 from skerry.net import connections
 from skerry.net.channel import Channel
 from skerry.system.linux import is_readable
+from skerry.system.watchdog import TICK
 
 _PATIENCE = 600.0  # seconds; the driver gives up far sooner, and closes the link
 
@@ -57,6 +58,7 @@ class Pilot:
     def __init__(self, driver_key: bytes, host: Host, ports: range | None) -> None:
         self._agents: dict[AgentProcess, AgentSettings] = {}
         self._lock = threading.RLock()
+        self._reserve: AgentProcess | None = None
         self.holder: Channel | None = None  # on Dask, the link that keeps this pilot
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
@@ -87,6 +89,8 @@ class Pilot:
         if isinstance(settings := link.take(AgentSettings | Held, _PATIENCE), Held):
             self.holder = link
             threading.Event().wait()  # The link closes with this process, which tells the holder.
+        if not settings.ranks:
+            return self._stand_by(link, settings)
         with self._lock:
             # On a busy machine, a start that was given up may get here after the next one.
             if is_readable(link.sock, 0):
@@ -95,8 +99,10 @@ class Pilot:
             for other, own in self._agents.items():
                 if own.secret != settings.secret or {*own.ranks} & {*settings.ranks}:
                     self.stop(other)
+            agent, self._reserve = self._reserve, None
             try:
-                self._agents[agent := AgentProcess(settings)] = settings
+                agent = agent if agent and agent.take_on(settings) else AgentProcess(settings)
+                self._agents[agent] = settings
             except OSError as error:  # The machine is short of processes, files or memory.
                 return link.put(Failed(str(error)), _PATIENCE)
         try:
@@ -107,6 +113,24 @@ class Pilot:
             link.put(Failed(str(error)), _PATIENCE)
         finally:
             self.stop(agent)
+
+    def _stand_by(self, link: Channel, settings: AgentSettings) -> None:
+        """Keep a reserve while this link lasts and there is no agent."""
+        try:
+            while True:
+                with self._lock:
+                    if not (self._agents or self._reserve):
+                        self._reserve = AgentProcess(settings)
+                if is_readable(link.sock, TICK):
+                    link.receive(AgentSettings)
+        finally:
+            self._end_reserve()
+
+    def _end_reserve(self) -> None:
+        with self._lock:
+            if reserve := self._reserve:
+                self._reserve = None
+                helpers.end([reserve], 0)
 
 
 def offer_to(starter: Channel) -> Pilot | None:

@@ -1,5 +1,6 @@
 """Placing successors in an allocation: on its spares, or else beside workers that leave room."""
 
+import contextlib
 from collections import Counter
 from collections.abc import Callable, Sequence
 
@@ -10,6 +11,7 @@ from skerry.cluster.remote.allocation import hang_up
 from skerry.cluster.remote.protocol import Offer
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
+from skerry.net.wire import frame
 
 # Machines that share a lost one's ranks. Each loads, repeats and saves only its part of them, so a
 # loss costs less the more there are: see journal/successors.md.
@@ -28,6 +30,7 @@ class Spares(Hosts):
         start: Has a pilot start an agent.
         sample: What every agent's arithmetic must give.
         memory_limit: Gives the bytes that each worker may take.
+        idle: Links to the spares' pilots, with which their reserves end.
     """
 
     def __init__(
@@ -40,6 +43,7 @@ class Spares(Hosts):
         start: Callable[[Channel, AgentSettings], AgentInfo | Failed],
         sample: dict[str, str],
         memory_limit: Callable[[], int],
+        idle: Sequence[Channel] = (),
     ) -> None:
         super().__init__([settings for settings, _, _ in placed])
         self._offers, self._blamed, self._call, self._start = offers, blamed, call, start
@@ -47,7 +51,19 @@ class Spares(Hosts):
         self._homes = {settings.key: offer for settings, offer, _ in placed}
         self._links = {settings.key: link for settings, _, link in placed}  # of those that run
         self._retired: set[str] = set()  # machines that have lost their ranks to others
-        self._working = working
+        self._working, self._idle = working, idle
+        self._expected: int | None = None  # bytes, as the spares were last told
+
+    def stand_by(self, nbytes: int) -> None:
+        if self._expected is None:
+            self._expected = 0
+            self._tell_idle(self._for_a_reserve)
+
+    def _tell_idle(self, message: AgentSettings) -> None:
+        with self._lock:  # The launcher hangs up on them once this is closed.
+            for link in () if self._is_closed else self._idle:
+                with contextlib.suppress(OSError):
+                    link.send(frame(message))
 
     def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
         """A machine that fails to start them is blamed, so the next attempt does without it."""
