@@ -1,16 +1,25 @@
 """What is kept ready for a successor."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import psutil
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import skerry as sk
 from skerry.cluster import helpers, local
+from skerry.cluster.messages import AgentInfo
+from skerry.cluster.remote import ballast
+from skerry.cluster.remote.pilot import Host, Pilot, link_secret
+from skerry.cluster.remote.protocol import PILOT, Expect, Starting, connect
+from skerry.system.threads import in_background
+from skerry.units import MiB
 from tests.cluster.test_start_up import SETTINGS
 from tests.driver.recovery.test_blows import bits, lose, recovering, start, stir
 from tests.driver.recovery.test_successors import calm, machine_of, paths, until
@@ -77,3 +86,40 @@ def test_a_reserve_ends_with_a_killed_script_whose_fork_keeps_their_link_open():
         until(lambda: "numpy" in Path(f"/proc/{pid}/maps").read_text())
         driver.kill()
         until(lambda: not is_alive(pid))
+
+
+def test_a_spare_keeps_a_reserve_and_memory_only_while_it_is_asked_to():
+    key, block = X25519PrivateKey.generate(), ballast.BLOCK
+    host = Host("a", "a", "127.0.0.1", 1, 2 * block)
+    pilot = Pilot(key.public_key().public_bytes_raw(), host, None)
+    call = partial(connect, pilot.offer.place, link_secret(key, pilot.offer.key), PILOT, 60)
+    with contextlib.closing(call()) as idle:
+        idle.put(SETTINGS._replace(ranks=()), 60)
+        until(lambda: pilot._reserve)
+        idle.put(Expect(9 * block), 60)
+        for _ in range(2):  # The first is a false alarm.
+            until(lambda: pilot._reserve and len(pilot._ballast.blocks) == 2)
+            with contextlib.closing(call()) as link:
+                link.put(SETTINGS, 60)
+                while isinstance(info := link.take(AgentInfo | Starting, 60), Starting):
+                    pass
+                assert info.was_reserve
+                until(lambda: not pilot._ballast.blocks)
+        until(lambda: pilot._reserve and pilot._ballast.blocks)
+        pid = pilot._reserve.pid
+    until(lambda: not (is_alive(pid) or pilot._ballast.blocks))
+
+
+def test_ballast_gives_way_as_a_process_grows(monkeypatch):
+    monkeypatch.setattr(ballast, "BLOCK", 8 * MiB)
+    held, script = ballast.Ballast(), "input(); x = b'x' * 2**27; input()"
+    while held.grow(128 * MiB):
+        pass
+    with subprocess.Popen([sys.executable, "-S", "-c", script], stdin=subprocess.PIPE) as process:
+        thread = in_background(held.give_way, [process.pid])
+        until(lambda: len(held.blocks) < 16)
+        assert len(held.blocks) > 4
+        os.write(process.stdin.fileno(), b"\n")
+        thread.join(60)
+        assert not held.blocks
+        os.write(process.stdin.fileno(), b"\n")

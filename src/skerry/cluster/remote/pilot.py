@@ -16,12 +16,14 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from skerry.cluster import helpers, numerics
 from skerry.cluster.local import GRACE, AgentProcess
 from skerry.cluster.messages import AgentSettings, Failed
-from skerry.cluster.remote.protocol import Held, Offer, Starting
+from skerry.cluster.remote.ballast import Ballast
+from skerry.cluster.remote.protocol import Expect, Held, Offer, Starting
 from skerry.cluster.remote.seating import measure_speed
 from skerry.errors import MeshError
 from skerry.net import connections
 from skerry.net.channel import Channel
 from skerry.system.linux import is_readable
+from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK
 
 _PATIENCE = 600.0  # seconds; the driver gives up far sooner, and closes the link
@@ -59,6 +61,7 @@ class Pilot:
         self._agents: dict[AgentProcess, AgentSettings] = {}
         self._lock = threading.RLock()
         self._reserve: AgentProcess | None = None
+        self._ballast = Ballast()
         self.holder: Channel | None = None  # on Dask, the link that keeps this pilot
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
@@ -99,14 +102,17 @@ class Pilot:
             for other, own in self._agents.items():
                 if own.secret != settings.secret or {*own.ranks} & {*settings.ranks}:
                     self.stop(other)
-            agent, self._reserve = self._reserve, None
+            agent, self._reserve, ballast = self._reserve, None, self._ballast
             try:
                 agent = agent if agent and agent.take_on(settings) else AgentProcess(settings)
                 self._agents[agent] = settings
             except OSError as error:  # The machine is short of processes, files or memory.
                 return link.put(Failed(str(error)), _PATIENCE)
         try:
-            link.put(agent.info(_PATIENCE, lambda: link.put(Starting(), _PATIENCE)), _PATIENCE)
+            info = agent.info(_PATIENCE, lambda: link.put(Starting(), _PATIENCE))
+            if ballast.blocks:
+                in_background(ballast.give_way, [x.pid for x in info.workers.values()])
+            link.put(info, _PATIENCE)
             while not is_readable(link.sock, _PATIENCE) or not link.receive(AgentSettings):
                 pass
         except MeshError as error:
@@ -115,19 +121,23 @@ class Pilot:
             self.stop(agent)
 
     def _stand_by(self, link: Channel, settings: AgentSettings) -> None:
-        """Keep a reserve while this link lasts and there is no agent."""
+        """Keep a reserve, and touched memory, while this link lasts and there is no agent."""
+        nbytes, is_growing = 0, True
         try:
             while True:
+                if is_readable(link.sock, 0 if is_growing else TICK):
+                    nbytes = max([nbytes, *(x.nbytes for x in link.receive(Expect))])
                 with self._lock:
                     if not (self._agents or self._reserve):
-                        self._reserve = AgentProcess(settings)
-                if is_readable(link.sock, TICK):
-                    link.receive(AgentSettings)
+                        self._reserve, self._ballast = AgentProcess(settings), Ballast()
+                    wanted = 0 if self._agents else min(nbytes, self.offer.memory)
+                is_growing = self._ballast.grow(wanted)
         finally:
             self._end_reserve()
 
     def _end_reserve(self) -> None:
         with self._lock:
+            self._ballast.shrink(0)
             if reserve := self._reserve:
                 self._reserve = None
                 helpers.end([reserve], 0)

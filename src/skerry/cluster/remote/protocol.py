@@ -48,6 +48,12 @@ class Offer(NamedTuple):
     speed: float = 1.0  # see `seating.measure_speed`
 
 
+class Expect(NamedTuple):
+    """Told to a spare's pilot, once it has been asked for a reserve."""
+
+    nbytes: int  # that its workers would hold
+
+
 class Waiting(NamedTuple):
     reason: str
     placed: bool = False  # it is past the queue: its pilots are starting, or it is being ended

@@ -8,7 +8,8 @@ from skerry.cluster import numerics
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
 from skerry.cluster.remote.allocation import hang_up
-from skerry.cluster.remote.protocol import Offer
+from skerry.cluster.remote.ballast import BLOCK
+from skerry.cluster.remote.protocol import Expect, Offer
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
 from skerry.net.wire import frame
@@ -55,11 +56,16 @@ class Spares(Hosts):
         self._expected: int | None = None  # bytes, as the spares were last told
 
     def stand_by(self, nbytes: int) -> None:
+        ranks, sharers = len(self._settings[0, 0].ranks), min(len(self._idle), MOST_SHARERS)
+        nbytes *= -(-ranks // max(1, sharers))
         if self._expected is None:
             self._expected = 0
             self._tell_idle(self._for_a_reserve)
+        elif nbytes > self._expected + BLOCK:
+            self._expected = nbytes
+            self._tell_idle(Expect(nbytes))
 
-    def _tell_idle(self, message: AgentSettings) -> None:
+    def _tell_idle(self, message: AgentSettings | Expect) -> None:
         with self._lock:  # The launcher hangs up on them once this is closed.
             for link in () if self._is_closed else self._idle:
                 with contextlib.suppress(OSError):
