@@ -211,7 +211,7 @@ bench-main-job: setup .venv-peers/.installed
 bench-analyses: setup
 	$(BIN)/python benchmarks/analyses.py --gib $(GIB)
 
-# Every promise under faults. It needs two cores for each of its twenty lanes; see docs/reliability.md.
+# Every promise under faults. It needs two cores for each of its 21 lanes; see docs/reliability.md.
 .PHONY: chaos
 chaos: setup
 	$(BIN)/python -m tests.chaos.campaign

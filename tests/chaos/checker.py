@@ -29,7 +29,7 @@ _WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limi
 # Under these every disk answers, so a mesh that closes can remove all that it has put there.
 _SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
 _SPARES_DISKS += "kill_worker_and_its_successor", "corrupt_chunks", "swap_chunks", "lose_two_disks"
-_SPARES_DISKS += "signal_driver", "signal_workers"
+_SPARES_DISKS += "signal_driver", "signal_workers", "kill_saver"
 _SPOILS_SPILL = "fill_spill", "damage_spill"
 _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
@@ -484,6 +484,7 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
         yield Violation("unreached", f"this never succeeded: {kind}")
     logged = [x for name, x in lanes.items() if "mpi" not in name]  # MPI has no successors.
     paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
+    paths |= {"reserves" for name in lanes if "local" in name and "successors" in paths}
     paths |= {"resumed" for name in lanes if "resume" in name}
     for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():
         yield Violation("unreached", f"no mesh took this path: {path}")

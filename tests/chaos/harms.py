@@ -77,15 +77,45 @@ def kill_worker(at: Target) -> Iterator[Effect]:
     yield at.one_mesh(victims)
 
 
+def kill_saver(at: Target) -> Iterator[Effect]:
+    """A mesh that recovers loses a machine's workers, just as a save's file is whole there."""
+
+    def files() -> set[tuple[int, Path]]:
+        found = set[tuple[int, Path]]()
+        for k, disk in enumerate(at.world.disks):
+            with contextlib.suppress(OSError):
+                found.update((k, x) for x in disk.link.glob("versions/*/*/c*[0-9]"))
+        return found
+
+    def is_saving() -> bool:
+        return at.world.last("recover").get("job") in ("save", "update")
+
+    until(lambda: not at.world.disks or is_saving(), 10, pause=0.005)
+    before, workers = files(), [at.world.workers("recover", k) for k in range(at.world.machines)]
+    until(lambda: bool(files() - before), 2, pause=0)
+    machine, _ = min(files() - before, default=(at.machine, None))
+    signal_all(workers[machine], signal.SIGKILL)
+    yield at._replace(driver="recover").one_mesh(workers[machine])
+
+
 def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
     """The second blow falls while the mesh is starting again, or replaying."""
     driver = psutil.Process(at.world.drivers[at.driver].pid)
-    old = set(driver.children(recursive=True))
+    old = {p for p in driver.children(recursive=True) if not _keeper_of(p)}
     signal_all(victims := at.worker(), signal.SIGKILL)
     time.sleep(at.rng.uniform(0.5, 3))
     new = [p for p in set(driver.children(recursive=True)) - old if runs(p, "cluster.agent")]
-    signal_all(new[:1], signal.SIGKILL)
-    yield at.one_mesh([*victims, *new[:1]])  # the first may have come as the mesh was closing
+    new = new[: 1 + any(map(_keeper_of, new[:1]))]  # A reserve alone would be too light a blow.
+    signal_all(new, signal.SIGKILL)
+    yield at.one_mesh([*victims, *new])  # the first may have come as the mesh was closing
+
+
+def _keeper_of(process: psutil.Process) -> psutil.Process | None:
+    """Its parent, if it is an agent that has forked nothing, as a reserve is."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if runs(process, "cluster.agent") and not process.children():
+            return None if not (x := process.parent()) or runs(x, "cluster.agent") else x
+    return None
 
 
 def pause_worker(at: Target) -> Iterator[Effect]:
@@ -110,7 +140,8 @@ def slow_machine(at: Target) -> Iterator[Effect]:
 
 
 def suspect_falsely(at: Target) -> Iterator[Effect]:
-    """A pause that starts successors, and is well short of the deadline. They must then end."""
+    """A pause that starts successors, and is well short of the deadline. They must then end.
+    A driver or a pilot may keep one reserve."""
 
     def agents() -> set[psutil.Process]:
         return {p for p in psutil.process_iter() if runs(p, "cluster.agent")}
@@ -120,9 +151,10 @@ def suspect_falsely(at: Target) -> Iterator[Effect]:
         for process in list(listed):  # An agent's compiler has the same command line.
             with contextlib.suppress(psutil.NoSuchProcess):
                 listed.update(process.children(recursive=True))
+        listed.update({x: p for p in agents() if (x := _keeper_of(p)) and x.pid > 1}.values())
         return [p.pid for p in started - listed if p.is_running() and is_alive(p.pid)]
 
-    before = agents()
+    before = {p for p in agents() if not _keeper_of(p)}
     with paused(victims := at.world.processes(at.machine) * (at.deadline > 10)):
         time.sleep(bool(victims) * at.rng.uniform(5, 7))
         started = agents() - before
@@ -519,7 +551,7 @@ ANYWHERE: list[Harm] = [
     *(kill_worker, kill_worker, kill_worker_and_its_successor, pause_worker, kill_driver),
     *(kill_machine, pause_machine, slow_machine, pause_driver, cut_off, cut_one_way),
     *(interrupt, interrupt, signal_driver, signal_workers),
-    *(suspect_falsely, wake_beside_successor),
+    *(suspect_falsely, wake_beside_successor, kill_saver),
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),

@@ -20,7 +20,7 @@ from skerry.tools import cli
 from tests.chaos import files, harms
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, Resuming, Slurm, Spilling, World, until
+from tests.chaos.worlds import Bucket, Cluster, Resuming, Slurm, Spilling, WithSpares, World, until
 from tests.support import run_queue
 from tests.support.processes import is_alive
 
@@ -30,6 +30,7 @@ KINDS = {
     "s3": (Bucket, "tcp"),
     "cluster": (Cluster, "tcp"),
     "cluster-mpi": (Cluster, "mpi"),
+    "cluster-spares": (WithSpares, "tcp"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
     "resume": (Resuming, "tcp"),  # a new driver meets the old one's programs

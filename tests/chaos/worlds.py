@@ -318,6 +318,12 @@ class Cluster(World):
         wait_for(self._heads, has(*map(str, range(self.machines))))
 
 
+class WithSpares(Cluster):
+    def _configure(self) -> None:
+        super()._configure()
+        self.mesh["spares"] = 1
+
+
 class Slurm(Cluster):
     """A real Slurm, whose controller is beside the drivers, and `skerry store serve` on each node.
 

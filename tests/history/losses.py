@@ -104,6 +104,25 @@ def kill_host(nemesis, victim, **fields):
         send(host_of(victim), signal.SIGKILL)
 
 
+def kill_saver(nemesis, victim, who, **fields):
+    """The others are stopped as a save takes its lease, so it dies with its own part done."""
+
+    def leases():
+        with contextlib.suppress(OSError):
+            disks = map(nemesis.world.disk, range(nemesis.world.machines))
+            return {x for disk in disks for x in disk.glob("leases/*")}
+        return set()
+
+    before, host = leases(), host_of(victim)
+    others = [x[2] for x in nemesis.live_workers(who) if x[2] not in host]
+    give_up = time.monotonic() + 5
+    while leases() <= before and time.monotonic() < give_up:
+        time.sleep(0.001)
+    with nemesis.fault("kill_saver", who=who, dooms=[who], **fields), stopped(nemesis, others):
+        time.sleep(1.5)
+        send(host, signal.SIGKILL)
+
+
 def kill_twice(nemesis, victim, who, **fields):
     """The second is a survivor, before or after the successor has taken over, or that successor."""
 
@@ -147,6 +166,8 @@ def oversleep(nemesis, victim, who, **fields):
         with stopped(nemesis, host):
             until(is_replaced, LONG)
             time.sleep(rng.choice([0, 0.3, 2.5, 8 if above else 1]))
+            # A late write shows only if the file has since been given other values.
+            until(lambda: not (nemesis.world.folder / f"sleep-on-{who}").exists(), LONG)
             has_survivors = any(x in others for x in nemesis.live_workers(who))
             if is_replaced() and has_survivors and is_alive(victim):
                 nemesis.record.add("path", name="woke beside its successor")
@@ -165,3 +186,4 @@ def dawdle(nemesis, victim, **fields):
 
 OF_MACHINES = {x.__name__: x for x in (lose_rack, lose_two, lose_head)}
 WISHES = {x.__name__: x for x in (kill_sharer, kill_host, kill_twice, doze, oversleep, dawdle)}
+WISHES["kill_saver"] = kill_saver

@@ -31,7 +31,9 @@ def turn(xp, x, way):
 class Modeller(Analyst):
     def episodes(self):
         if self.settings["role"] == "modeller":
-            return ["struck_model"] * len(BLOWS) + ["struck_write"] * 2 + ["slow_machine"]
+            own = ["struck_model"] * len(BLOWS) + ["struck_write"] * 2 + ["slow_machine"]
+            own += ["struck_save"] * 2
+            return [x for x in own if x in self.settings["episodes"]] or own
         return [{"sharer": "shared_replicas", "borrower": "loan"}[self.settings["role"]]]
 
     def request(self):
@@ -89,16 +91,28 @@ class Modeller(Analyst):
                 time.sleep(0.05)
         self.state = None
 
+    def struck_save(self):
+        self.close()
+        self.open()
+        if self.begin_model(1200):
+            with self.after(0, "kill_saver"):
+                time.sleep(0.5)
+                self.keep_model()
+        self.state = None
+
     def struck_write(self):
         """The file is then written again, and a worker that wakes must leave that alone."""
         kind, (suffix, mode) = self.draw("oversleep", "kill_host", "kill_twice"), self.any_mode()
         write = self.new_write(file := self.new_file(suffix, 360), mode)
+        (asleep := self.folder / f"sleep-on-{self.who}").touch()  # for `losses.oversleep`
         with self.when(self.progress(file, "stored"), lambda: self.strike(kind)):
             self.write(write, harm=kind)
         self.tidy()
-        if self.look(file):
+        if is_readable := self.look(file):
             self.write(self.new_write(file, "w" if suffix == "nc" else "region"), is_bait=True)
             self.tidy()
+        asleep.unlink()
+        if is_readable:
             for _ in range(10 if kind == "oversleep" else 2):
                 time.sleep(1)
                 self.attempt("wait", lambda: self.mesh.wait())

@@ -57,7 +57,9 @@ def main():
     parser.add_argument("--worlds", default=",".join(WORLDS), help="these run at the same time")
     names = {"type": lambda text: text.split(","), "metavar": "NAME,..."}
     parser.add_argument("--drivers", **names, default=list(ROLES), help=f"of {', '.join(ROLES)}")
-    parser.add_argument("--episodes", **names, default=[], help="only these of analyst.py")
+    parser.add_argument(
+        "--episodes", **names, default=[], help="only these, where a driver has any"
+    )
     parser.add_argument("--faults", **names, default=[], help="only these of machines, in turn")
     parser.add_argument("--burners", type=int, default=1, help="busy loops in each world")
     # This puts two formats in one store. It is off since it needs a checkout of an earlier

@@ -479,7 +479,7 @@ class Heads(Cluster):
     machines, newcomers, head_count, shapes = 6, 0, 2, [[2, 3], [3, 2]]
     roles, faults = ("raise", "recover", "modeller"), ("lose_head", "rest", "rest", "rest")
     # A sleeper outlives its replacement only where what would end it can sleep too, as a node can.
-    paths = "outlived a lost head", "successors", "woke beside its successor"
+    paths = "outlived a lost head", "successors", "woke beside its successor", "reserves"
 
     def options_of(self, k):
         return ["--cores=1", "--memory=1GiB"] * (k < self.head_count)
@@ -514,6 +514,7 @@ class Models(StandIns):
     roles, shapes = ("modeller", "sharer"), [[2, 2], [2, 3], [3, 2]]
     paths = "successors", "baselines", "false alarms", "failed successors", "slow machines"
     paths += "restarts", "kill_again", "kill_sharer", "outlived a short pause"
+    paths += "reserves", "kept copies"
 
 
 class Reruns(Servers):
