@@ -118,7 +118,7 @@ class Worker(Process):
             ranks, agents = {self.rank, *self._neighbours}, message.agents
             self._endpoints = {k: x.workers[k] for x in agents for k in ranks if k in x.workers}
             self._start, self.finished = message._replace(agents=()), message.number
-            self._send(Done(message.number, {self.rank: values.encode((0, 0, 0))}))
+            self._send(Done(message.number, {self.rank: values.encode((0, 0, 0, 0))}))
         elif isinstance(message, Promote):
             self._promote(message)
         elif isinstance(message, Handover):
