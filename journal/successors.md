@@ -5,6 +5,8 @@
 
 **On 16 real machines, two spares that share a machine's ranks met 1.5, and one spare did not. Neither met 1.3.** Those runs came before the fixes below. After them, [on 486 machines](losses-on-sixteen-machines.md), one spare cost 1.45 times for a loss halfway, in one run.
 
+[A later entry](quicker-successors.md) cuts its fixed costs.
+
 ## Options
 
 | Times the calm run, with the same bits. One run each on real machines | Stand-ins, halfway | 16 machines, at 56% | At about 70% |
