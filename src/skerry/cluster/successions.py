@@ -131,6 +131,8 @@ class Successions:
         self.on_fault: Callable[[], None] = lambda: None
         self.needed_calls: Callable[[], set[int]] = set  # that a restart would make again
         self.is_awaited = False  # The script is waiting for the workers.
+        if self.history:
+            launcher.hosts.stand_by(0)
 
     @property
     def counts(self) -> Counter[str]:
@@ -142,6 +144,11 @@ class Successions:
             not x.successors or (x.cause and (x.repeats is None or x.is_held))
             for x in self._cases.values()
         )
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a successor has nothing to do until the deadline."""
+        return any(not (x.cause or x.trial) and x.finished == x.fed for x in self._cases.values())
 
     @property
     def pending(self) -> Failed | None:
@@ -176,6 +183,8 @@ class Successions:
     def note(self, done: Done) -> None:
         if self.history and done.number > self.history.before:
             self.history.note(done)
+            if kept := sum(note.kept_copies for note in done.notes.values()):
+                self.counts["kept copies"] += kept
 
     def forget(self) -> None:
         """No successor can repeat what has been sent so far."""
@@ -238,6 +247,8 @@ class Successions:
             if agent.key not in self._cases and not self._obstacle(agent):
                 _log.info("skerry: %s is silent, so a successor is starting", describe(agent))
                 self._begin(agent)
+        if not self._cases:
+            self._launcher.hosts.stand_by(max((x.memory for x in news.readings), default=0))
         if self._cases or not self.history or self.history.runs_users_code:
             self._laggards.forget()
         elif (old := self._laggards.look(self.agents, news.readings)) and not self._obstacle(old):
@@ -465,12 +476,19 @@ class Successions:
             if not case.is_cleared and any(note.runs_users_code for note in notes):
                 case.is_held = True
                 return
-            for child in case.successors:
-                self._relay.send(child.channel, frame(work.for_ranks(child.ranks)))
+            # A trial must be run on equal terms.
+            may_borrow = case.cause or not case.trial or work.number <= case.trial.first
+            for child, agent in case.successors.items():
+                own = work._replace(cores=self._idle_cores(agent) if may_borrow else 0)
+                self._relay.send(child.channel, frame(own.for_ranks(child.ranks)))
             case.fed += 1
         if case.repeats is not None and not case.handover and case.fed == history.sent:
             for child in case.successors:
                 child.is_in_step = True
+
+    def _idle_cores(self, agent: AgentInfo) -> int:
+        started = (x.started for x in self._cases.values() if isinstance(x.started, list))
+        return self._launcher.hosts.idle_cores(agent.key, [x.key for y in started for x, _ in y])
 
     def _is_behind(self, case: _Case) -> bool:
         return not all(child.is_in_step for child in case.successors)
@@ -483,6 +501,7 @@ class Successions:
         now, times = watchdog.now(), case.times
         self._replaced_at |= dict.fromkeys(case.old.workers, now)
         self.counts["successors"] += 1
+        self.counts.update("reserves" for x in case.successors.values() if x.was_reserve)
         if not self.pending:  # Not before, or a restart would count the same fault again.
             self.on_fault()
         self.recoveries, self.cause = self.recoveries + (not self.pending), case.cause.reason

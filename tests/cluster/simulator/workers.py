@@ -118,7 +118,7 @@ class Worker(Process):
             ranks, agents = {self.rank, *self._neighbours}, message.agents
             self._endpoints = {k: x.workers[k] for x in agents for k in ranks if k in x.workers}
             self._start, self.finished = message._replace(agents=()), message.number
-            self._send(Done(message.number, {self.rank: values.encode((0, 0, 0, 1))}))
+            self._send(Done(message.number, {self.rank: values.encode((0, 0, 0, 0))}))
         elif isinstance(message, Promote):
             self._promote(message)
         elif isinstance(message, Handover):
@@ -145,6 +145,8 @@ class Worker(Process):
             is_promoted = self._endpoints[self.rank].repeats != UNPROMOTED
             require(work.notes is not None or self._has_handover, f"{who} has had no handover")
             require(work.batch != FUNCTION or is_promoted, f"{who} runs a function too soon")
+        if work.cores:
+            self._world.checks.loan(self, work)
         if work.epoch != self._epoch:
             self._epoch, self.has_log = work.epoch, bool(work.epoch)
         self._work, self.begun, self.board[Slot.BATCH] = work, work.number, work.number
