@@ -152,6 +152,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Cancelling: agree on the last collective, and keep what every rank has](cancelling.md)
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 - [A simulator of failover, and the faults that it found](failover-simulator.md)
+- [Cutting a successor's fixed costs](quicker-successors.md)
 
 ## Tools and documentation
 

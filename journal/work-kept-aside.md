@@ -6,12 +6,13 @@ Its bug fixes were taken first. Its note told of a third wrong answer, and the o
 ## Its speed work
 
 This was ported onto the successors of 12385896 piece by piece, since the two had drifted too far apart for a merge.
-The entries below came with it. **Their figures are those of the commits that they name, and were not measured again.**
+The entries below came with it. **Their figures are those of the commits that they name, unless they say otherwise.**
 
 | Ported | Entry |
 |---|---|
 | Longer pieces and records in a save, and fewer streams in a load | [Why a save leaves half of the cores idle](idle-cores-in-a-save.md) |
 | A loop's spare pages are kept | [Fresh pages and slow processors](fresh-pages-and-slow-processors.md) |
+| Reserves, borrowed cores, kept copies and quicker repair | [Cutting a successor's fixed costs](quicker-successors.md) |
 | Copies, tiles and sorts | [Everyday operations again](copies-tiles-and-sorts.md) |
 | Reads of chunks | [One path for chunks](one-path-for-chunks.md#what-lay-around-the-codec) |
 
