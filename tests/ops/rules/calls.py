@@ -157,8 +157,8 @@ RANDOM = {
 WITHOUT_RULES = """
     can_cast finfo iinfo iscomplexobj isrealobj may_share_memory ndim rechunk result_type
     shape shares_memory size
-    share init_store load local_map open_netcdf open_zarr save to_zarr explain movement_limit record_trace
-    random.default_rng random.seed""".split()  # noqa: SIM905
+    share init_store load local_map open_netcdf open_zarr save to_zarr explain movement_limit
+    record_trace random.default_rng random.seed""".split()  # noqa: SIM905
 
 
 def public_functions():
