@@ -327,11 +327,6 @@ class Array(Handle, Methods):
     def __deepcopy__(self, _: object) -> Array:
         return self.copy("K")
 
-    def __reduce__(self) -> Any:
-        from skerry.api import pickling  # which needs this module
-
-        return pickling.reduced(self)
-
 
 Array.__name__ = TYPE_NAME
 PLAIN.add(Array)

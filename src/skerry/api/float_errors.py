@@ -16,7 +16,6 @@ from skerry.ops import creation, indexing, masks, placing, points, sorting, view
 from skerry.ops.elementwise import Elementwise
 from skerry.ops.reductions import Reduce
 from skerry.plan.plans import Plan
-from skerry.plan.steps import Compute
 from skerry.shipping.capture import Captured
 from skerry.worker.functions import Cast
 
@@ -87,7 +86,7 @@ def _is_tried_by_numpy(operation: Function, args: tuple[Any, ...]) -> bool:
 def _may_signal(plan: Plan, arguments: tuple[Any, ...]) -> bool:
     if not plan.decisions or plan.decisions[-1].rule in _MOVING:
         return False
-    kernels = [step.kernel for step, _ in plan.calls if isinstance(step, Compute)]
+    kernels = plan.kernels
     if any(map(_is_users, [*kernels, *arguments])):  # It runs under the same settings.
         return False
     has_floats = any(x.dtype.kind in "fc" for x in plan.specs)

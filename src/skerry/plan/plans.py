@@ -84,6 +84,10 @@ class Plan:
         return any(call.step.foreign for call in self.calls)
 
     @property
+    def kernels(self) -> list[object]:
+        return [step.kernel for step, _ in self.calls if isinstance(step, Compute)]
+
+    @property
     def moved(self) -> int:
         return sum(call.step.moved for call in self.calls)
 
