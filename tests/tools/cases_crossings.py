@@ -30,13 +30,14 @@ from xarray.core import indexing
 
 import skerry as sk
 from tests.support.cases import case, main
+from tests.support.stores import begun, kept_by
 
 SKERRY = {"chunked_array_type": "skerry"}
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
 
 
 def store(name="saves"):
-    return f"file://{os.path.abspath(name)}"
+    return begun(f"file://{os.path.abspath(name)}")
 
 
 def python(*words, seconds=80):
@@ -103,7 +104,7 @@ def explain_does_not_close_the_real_store():
         with mesh:
             sk.save(sk.ones(8) + 1, "result")
 
-    with sk.Mesh(2, machines=2, store="saves") as mesh:
+    with sk.Mesh(2, machines=2, store=begun("saves")) as mesh:
         x = sk.ones(8)
         sk.explain(job, mesh, show=False)
         sk.save(x, "x")
@@ -620,8 +621,10 @@ def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
                 subprocess.run([*command, "result"], input=b"y\n", check=False)
         for value, saving in saves.items():
             Path(f"{value}.go").touch()
-            saving.result()
-        assert float(sk.load("result", device=mesh)[0, 0]) == 2.5, "the earlier save has won"
+            refusal = saving.exception()
+        assert not saves[1.5].exception()
+        name = kept_by(refusal) if refusal else "result"  # Its mesh has not seen the other.
+        assert float(sk.load(name, device=mesh)[0, 0]) == 2.5, "the earlier save has won"
 
 
 @case("crash", seconds=60)

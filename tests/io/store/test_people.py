@@ -18,6 +18,7 @@ from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.tools.cli import main
 from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
+from tests.support.stores import begun
 
 
 def test_a_stranger_can_neither_read_nor_destroy_a_save():
@@ -114,7 +115,7 @@ def test_no_link_in_a_groups_folder_leads_out_of_it(tmp_path, monkeypatch, trap)
     store.chmod(0o777)
     (home := tmp_path / "home").mkdir(0o700)
     assert main(["store", "init", str(store)]) == 0
-    with sk.Mesh(1, store=store.as_uri()):
+    with sk.Mesh(1, store=begun(store.as_uri())):
         sk.save(sk.ones(3), "run/a")
         (version,) = os.listdir(store / ".skerry/versions")
         for name in ("thesis", version):
@@ -170,18 +171,22 @@ def follow_only_ones_own_link():
 
 def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
     code = f"""
-        with sk.Mesh(1, store={tmp_path.as_uri()!r}):
+        with sk.Mesh(1, store={begun(tmp_path.as_uri())!r}):
             import select
             sk.save(x := sk.ones(9), "theirs")
             print()
             while not select.select([0], [], [], 0)[0]:
-                sk.save(x, "theirs")
+                try:
+                    sk.save(x, "theirs")
+                except sk.StoreError as error:
+                    assert "has not seen that version" in str(error)
+            sk.load("theirs")
             sk.save(x + 1, "theirs")
         """
     writers = tmp_path / ".skerry" / "writers"
     with subprocess.Popen([sys.executable, *script(code)], **PIPES) as other:
         other.stdout.readline()
-        with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+        with sk.Mesh(1, store=begun(tmp_path.as_uri())) as mesh:
             mesh._store.close()  # its scrubber takes the lock too
             while True:
                 time.sleep(random.uniform(0, 0.01))
@@ -192,7 +197,11 @@ def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
                 other.send_signal(signal.SIGCONT)
             try:
                 sk.save(sk.arange(5), "ours")
-                sk.save(sk.arange(3), "theirs")
+                try:
+                    sk.save(sk.arange(3), "theirs")
+                except sk.StoreError as error:  # It has saved since this mesh opened.
+                    assert "has not seen that version" in str(error)
+                    sk.save(sk.arange(3), "theirs")
             finally:
                 other.send_signal(signal.SIGCONT)
             assert other.communicate("\n")[0] == "" and other.returncode == 0

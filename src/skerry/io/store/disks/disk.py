@@ -25,7 +25,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from skerry.io.store.disks import arrivals
 from skerry.io.store.disks.documents import READERS, RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
 from skerry.io.store.disks.keys import (
@@ -49,6 +48,7 @@ from skerry.io.store.protocol.voter import SEAT, Refused, Voter
 from skerry.units import MiB
 
 _MOST_LET_GO = 10_000  # pins whose end is remembered, for a disk that was away then
+_MOST_WRITERS = 128  # processes that fill one disk at once
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
 _FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
@@ -74,10 +74,11 @@ class Disk:
         if is_private and isinstance(self._volume, Folders):
             self._volume.note_at_start()
         self._documents = StoredDocuments(self._volume, is_private)
-        self._voter = Voter(self._documents, arrivals.noted)
+        self._voter = Voter(self._documents)
         self._at = ""
         self._timeouts: list[TimeoutError] = []  # that nobody has been told of
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
+        self._unmeasured = 0.0  # bytes that may be added to files before the room is measured again
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -117,7 +118,7 @@ class Disk:
         if is_new:  # In a copy, an entry that was not counted could stand for one that is missing.
             with self._after_a_commit():
                 atomically(self._volume, self._rewrite_seat)
-        return reply | arrivals.ages(reply) if method == "reserve" and reply != MOVED else reply
+        return reply
 
     def _is_uncounted(self, key: str) -> bool:
         with contextlib.suppress(Refused):
@@ -413,10 +414,12 @@ class Disk:
     def append(self, key: str, where: Sequence[Any], _checksum: int, data: Bytes) -> str:
         """One piece of a larger file; see `Upload`."""
         try:
-            self._need_room(data)
+            if not Append(*where).start or self._unmeasured < len(data):
+                self._need_room(data)
         except OSError:
             self.abandon(key, Append(*where).nonce)
             raise
+        self._unmeasured -= len(data)
         return self._volume.append(_path(key), Append(*where), data)
 
     def abandon(self, key: str, nonce: str) -> None:
@@ -442,7 +445,8 @@ class Disk:
                 advance()
 
     def _need_room(self, data: Bytes) -> None:
-        if self.room() < len(data):
+        self._unmeasured = (room := self.room()) / _MOST_WRITERS
+        if room < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")
 
 
