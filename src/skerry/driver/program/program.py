@@ -38,6 +38,7 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
 from skerry.plan.steps import Compute, Generate, Step
+from skerry.shipping.checks.files.waits import waiting
 from skerry.system.watchdog import TICK
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import DIGESTS
@@ -354,6 +355,7 @@ class Program:
             raise sites.located(first.error, first.site)
         return replies, results
 
+    @waiting()
     def ask_with_faults(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
@@ -377,6 +379,7 @@ class Program:
         self.approach(self._nodes(operands))
         return self.retrying(attempt)
 
+    @waiting()
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
         has its digests, so no recovery can change it unnoticed."""

@@ -24,6 +24,7 @@ from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.instructions import Batch
+from skerry.shipping.checks.files.waits import waiting
 
 _T = TypeVar("_T")
 
@@ -150,6 +151,7 @@ class Supervisor:
         session.close()
         self._newest.close()  # which may be in the middle of a replay
 
+    @waiting()
     def restartable(self, work: Callable[[], _T]) -> _T:
         """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
         if self._restartable or self.is_replaying:
@@ -314,6 +316,7 @@ class Supervisor:
         finally:
             self.is_replaying = False
 
+    @waiting()
     def _revive(self, question: Callable[[], _T]) -> _T:
         """A question that the new workers fail on counts as a recovery that failed."""
         program, gone, lost = self._program, dict[Source, str](), self.current

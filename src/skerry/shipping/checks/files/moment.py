@@ -68,7 +68,7 @@ class Moment:
 
     def __init__(self, others: Iterable[str]) -> None:
         flush_shared_maps()
-        self.mark = _next_time(_file_in_memory(os.getpid())) or time.time_ns()
+        self.mark = mark_now()
         self._marks: dict[int, int] = {}  # by device, of those that may have clocks of their own
         folders = list(others)
         with contextlib.suppress(OSError):  # It may have been deleted.
@@ -94,6 +94,11 @@ class Moment:
             ):
                 file = stack.enter_context(tempfile.TemporaryFile(prefix=".skerry-", dir=folder))
                 self._marks[status.st_dev] = _next_time(file.fileno())
+
+
+def mark_now() -> int:
+    """Return a time that separates the ctimes of earlier changes from those of later ones."""
+    return _next_time(_file_in_memory(os.getpid())) or time.time_ns()
 
 
 @functools.cache
