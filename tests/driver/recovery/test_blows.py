@@ -277,8 +277,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
         with open(tmp_path / str(os.getpid()), "ab", buffering=0) as turns:
             turns.write(b".")
             if turns.tell() > (12 if (tmp_path / "struck").exists() else 20):
-                if not (tmp_path / "struck").exists():
-                    os.mkfifo(tmp_path / "struck")  # A new file would be an input that has changed.
+                (tmp_path / "struck").touch()
                 os.kill(os.getpid(), signal.SIGKILL)
         return block + 1
 

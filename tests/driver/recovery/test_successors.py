@@ -319,10 +319,9 @@ def test_blanks_that_were_sent_for_a_failed_read_are_never_used(tmp_path, monkey
 
 def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
     def die_twice(row):
-        for mark in (tmp_path / "first", tmp_path / "second") if row[0] == 60 else ():
-            if not mark.exists():
-                os.mkfifo(mark)  # A new file would be an input that has changed.
-                os.kill(os.getpid(), signal.SIGKILL)
+        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
+            Path(tmp_path, str(os.getpid())).touch()
+            os.kill(os.getpid(), signal.SIGKILL)
         return row + 1
 
     data = np.arange(240.0)[:, None] * np.ones(500)
