@@ -24,6 +24,26 @@ A version that a result needs must date from before the call, once the function'
 The mark of the call is itself a ctime: a file is touched until its time moves on. That separates a write just before the call from one just after it, with no allowance for coarse clocks. If the current folder is not local, a temporary file there gives the server's own clock.
 A machine's clock is corrected by as much as one round trip proves it wrong. The replay of a stored result is held by its digests instead.
 
+## Changes that no log shows
+
+A lost worker takes its log with it, and the kernel reports no write through a map. Both made a function's own change pass for another's, and so refused ordinary jobs.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Send each change to the driver before it is made | It is exact, but costs a round trip for each file, and does nothing for maps. Not built |
+| Accept any change while the blocks were running | Workers start while the script goes on, so the script's own 2 and 3 would pass |
+| Accept any change while the script waits | A later call's function could then rewrite an earlier one's input unnoticed, with no fault at all |
+| Accept it while the script waits, and only with a second sign | Chosen. Such a change follows none of the script's lines, so NumPy too might have met it |
+
+For a loss, the sign is that a worker began after the function was sent, and the change lies between the two. The result must still need only one version, unless the function itself writes the file.
+If the function goes on to replace the file, the script need not have been waiting. For a map, the sign is that the file changed during every block that had it open.
+
+## Tables that a module keeps
+
+A call may open no file because another has filled a module's cache. So each unfinished call also answers for what others read, if both use a declared module or are the same function with the same arguments.
+Holding every call to every other's files would refuse a loop that writes a new file for each call. For the same reason a file that was made after the call is passed over, unless both conditions hold.
+If the earlier call has not run at all, the later one is refused too, since NumPy would have filled the cache at the earlier.
+
 ## What it costs
 
 On a machine with a load of 36 for its 32 cores, so the figures are rough. Each job is the best of five, with 400 chunks of 160 kB on two workers.
@@ -59,11 +79,14 @@ A held call fails with `EINTR` under a signal that does not restart it, and an i
 - A change within the error of the clock of a file server that holds neither the current folder nor one that has had a function refused.
 - Where times are in whole seconds, a change between the call and its `persist()` in one second. Without `persist()`, all of that second is refused.
 - A write through a map that another process holds, or on `tmpfs`, to a page that it has already written.
-- What a package has kept of a file from an earlier call.
+- What a package has kept of a file from an earlier call, or a listed one from a later call of another function.
+- A cached table that was replaced by a move, in a folder that was not listed at the call, if the two calls differ.
+- A change during every block that has the file open with `"r+"`, while the script waits.
+- The script's change after the call, if a lost worker then changed the same file or folder, or made a cache from it that spares the replay the reading.
 
-What a lost worker's blocks had written is not known afterwards, so a cache that they made has the replay refused.
+A cache that a lost worker made while the script was not waiting has the replay refused.
 NFS, Lustre, Yama, ARM and kernels before 6.13 were not run. The tests imitate a wrong clock, whole seconds, and a kernel without `seccomp`.
 
 ## Tests
 
-`tests/shipping/test_late_files.py`, and `older_kernel_runs_a_function_on_its_line` in `tests/shipping/cases_unseen.py`.
+`tests/shipping/test_late_files.py`, `cases_lost_writers.py` and `cases_kept_tables.py`, and `older_kernel_runs_a_function_on_its_line` in `tests/shipping/cases_unseen.py`.

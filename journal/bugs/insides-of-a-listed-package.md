@@ -23,14 +23,16 @@ But one survey took 88 ms, which every application would pay, and nothing says w
 
 No survey can close the whole kind, since state in C cannot be listed. Only computing every block in the script, at the time of the call, would.
 
+## A change that is undone before the read
+
+That is now refused. Each call notes the constants of the listed modules that its function names, and the first verdict compares them with the script's own. So nothing need be known of a worker's, and no survey of all modules is made.
+Constants are floats, and public integers, strings and flags. Modules that have settings or describe the process are left out. A table, a class's attribute, a function, or a module that is reached only through another is not compared.
+
+## Why the rest is a limit
+
+State in C cannot be listed, so only computing a block in the script shows it, and only while the change lasts. To do that for every block at the call would end streaming, which a function that reads no file must keep.
+
 ## Tests
 
-Expected to fail, in `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_touches_no_audited_block_is_noticed`.
-So is `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`. There the change has gone before any block is audited, so `audit="all"` misses it too.
-`persist()` before the change is undone refuses it.
-
-## Why it is a limit
-
-No library could know in general. State in C cannot be listed, so only computing a block in the script shows it, and only while the change lasts. To do that for every block at the call would end streaming, which a function that reads no file must keep.
-A survey of a module's numbers at the call would end these two cases and few others, as is said above, so it was not built. The two cases now show the remedies:
+In `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `patch_round_a_call_is_refused_for_a_function_that_was_imported_by_name`,
 `change_to_a_listed_packages_insides_is_refused_by_a_whole_audit_and_sent_by_setup` and `passing_change_to_a_listed_packages_insides_is_refused_by_persist`.

@@ -742,8 +742,36 @@ def change_to_a_listed_packages_insides_is_refused_by_a_whole_audit_and_sent_by_
 
 
 @case("wrong")
+def change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed():
+    import colorsys
+
+    def hue(line):
+        return line + colorsys.hls_to_rgb(0.25, 0.5, 1)[0]
+
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        usual, colorsys.ONE_THIRD = colorsys.ONE_THIRD, 0.3
+        y = sk.apply_gufunc(hue, "(n)->(n)", sk.zeros((8, 6)), output_dtypes=float)
+        wanted, colorsys.ONE_THIRD = hue(0.0), usual
+        assert (found := y.to_numpy()[0, 0]) == wanted, found
+
+
+@case("wrong")
+def patch_round_a_call_is_refused_for_a_function_that_was_imported_by_name():
+    from colorsys import hls_to_rgb
+    from unittest import mock
+
+    def hue(line):
+        return line + hls_to_rgb(0.25, 0.5, 1)[0]
+
+    with sk.Mesh(2, audit=0):
+        with mock.patch("colorsys.ONE_THIRD", 0.3):
+            y = sk.apply_gufunc(hue, "(n)->(n)", sk.zeros((8, 6)), output_dtypes=float)
+        with pytest.raises(RuntimeError, match=r"colorsys.ONE_THIRD has changed.*setup="):
+            y.to_numpy()
+
+
+@case("wrong")
 def passing_change_to_a_listed_packages_insides_is_refused_by_persist():
-    """Once it has been undone, nothing is left for the audit to meet."""
     import colorsys
 
     def hue(line):

@@ -4,8 +4,12 @@ import os
 import sys
 from pathlib import Path
 
+import numpy as np
+import pytest
+import zarr
+
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 TIDES = """
 import functools, pathlib
@@ -14,16 +18,16 @@ def gain():
     return int(pathlib.Path("gain").read_text())
 def scaled(block):
     return block * gain()
+def shifted(block):
+    return block + gain()
+def scaled_by(block, path):
+    return block * int(pathlib.Path(path).read_text())
 """
 
 
-@known_bug
 @case("wrong")
 def table_that_a_later_call_has_cached_is_not_given_to_an_earlier_one():
     """The later call runs first and fills the cache, so the earlier one opens no file."""
-    import numpy as np
-    import zarr
-
     Path("tides.py").write_text(TIDES)
     sys.path.insert(0, os.getcwd())
     import tides
@@ -40,6 +44,61 @@ def table_that_a_later_call_has_cached_is_not_given_to_an_earlier_one():
             assert "persist()" in str(error)
         else:
             assert found == [1, 1], found
+
+
+def tides_and_ones():
+    Path("tides.py").write_text(TIDES)
+    sys.path.insert(0, os.getcwd())
+    import tides
+
+    zarr.create_array("ones", data=np.ones((800, 2000)), chunks=(100, 2000))
+    return tides, lambda *call: sk.map_blocks(call[0], sk.open_zarr("ones"), *call[1:], dtype=float)
+
+
+@case("wrong")
+def two_functions_that_share_a_cached_table_are_both_refused():
+    tides, applied = tides_and_ones()
+    with sk.Mesh(2, imports=["tides"]):
+        Path("gain").write_text("1")
+        first, unrelated = applied(tides.shifted), applied(lambda block: block + os.sep.count("/"))
+        Path("gain").write_text("2")
+        for y in applied(tides.scaled), first:
+            with pytest.raises(RuntimeError, match=r"kept of .*gain.*persist\(\)"):
+                float(y.mean())
+        assert unrelated.mean() == 2
+
+
+@case("wrong")
+def table_that_a_later_call_has_left_in_a_listed_package_is_not_given_to_an_earlier_one():
+    import linecache
+
+    def scaled(block):
+        return block * int(linecache.getline("gain", 1))
+
+    _, applied = tides_and_ones()
+    with sk.Mesh(2):
+        Path("gain").write_text("1")
+        first = applied(scaled)
+        Path("gain").write_text("2")
+        float(applied(scaled).mean())
+        with pytest.raises(RuntimeError, match=r"persist\(\)"):
+            float(first.mean())
+
+
+@case("promise")
+def declared_module_may_read_a_new_file_for_each_call_or_be_persisted_at_each():
+    tides, applied = tides_and_ones()
+    os.mkdir("inner")
+    with sk.Mesh(2, imports=["tides"]):
+        results = []
+        for gain, path in enumerate(["a", "b", "inner/c", "inner/d"]):
+            Path(path).write_text(str(gain))
+            results.append(applied(tides.scaled_by, path))
+        assert [float(y.mean()) for y in results[::-1]] == [3, 2, 1, 0]
+        for gain in 1, 2:
+            Path("gain").write_text(str(gain))
+            results.append(applied(tides.scaled).persist())
+        assert [float(y.mean()) for y in results[-2:]] == [1, 1]
 
 
 if __name__ == "__main__":

@@ -2,15 +2,18 @@
 
 import os
 import signal
+import time
+from pathlib import Path
 
 import numpy as np
+import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
-def assert_outlives_a_worker(use_files):
+def dying_once(use_files):
     def add(block, block_id=None):
         found = use_files(block_id[0])
         if TRIGGER and block_id[0] == 2 and not os.path.exists("struck"):
@@ -18,13 +21,27 @@ def assert_outlives_a_worker(use_files):
             os.kill(os.getpid(), signal.SIGKILL)
         return block + found
 
+    return sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, -1)), dtype=float)
+
+
+def assert_outlives_a_worker(use_files):
+    """Each way of reading has a folder of its own."""
+
+    def saved(y):
+        sk.to_zarr(y, "out.zarr")
+        return sk.open_zarr("out.zarr").mean()
+
+    def awaited(y):
+        mesh.wait()
+        return y.mean()
+
     with sk.Mesh(1, on_failure="recover") as mesh:
-        blocks = sk.zeros((400, 1000)).rechunk((100, -1))
-        assert sk.map_blocks(add, blocks, dtype=float).persist().mean() == 1
-        assert mesh.recoveries == TRIGGER
+        for turn, read in enumerate([lambda y: y.persist().mean(), np.mean, saved, awaited], 1):
+            os.mkdir(str(turn)), os.chdir(str(turn))
+            assert read(dying_once(use_files)) == 1
+            assert mesh.recoveries == TRIGGER * turn
 
 
-@known_bug
 @case("promise")
 def function_that_writes_a_file_for_each_block_outlives_a_worker():
     def write(number):
@@ -34,7 +51,6 @@ def function_that_writes_a_file_for_each_block_outlives_a_worker():
     assert_outlives_a_worker(write)
 
 
-@known_bug
 @case("promise")
 def function_that_makes_a_cache_outlives_a_worker():
     def weights(_):
@@ -43,6 +59,51 @@ def function_that_makes_a_cache_outlives_a_worker():
         return np.load("weights.npy")
 
     assert_outlives_a_worker(weights)
+
+
+def write_store(number):
+    xr.Dataset({"v": ("x", [1.0])}).to_zarr(f"{number}.zarr", mode="w", consolidated=False)
+    return 1
+
+
+@case("promise")
+def function_that_writes_a_store_for_each_block_outlives_a_worker():
+    assert_outlives_a_worker(write_store)
+
+
+def let_a_worker_die_unawaited():
+    while TRIGGER and not os.path.exists("struck"):
+        time.sleep(0.01)
+
+
+@case("promise")
+def writer_outlives_a_worker_that_is_lost_while_the_script_goes_on():
+    with sk.Mesh(1, on_failure="recover"):
+        y = dying_once(write_store)
+        mean = y.mean()
+        let_a_worker_die_unawaited()
+        assert mean == 1
+
+
+@case("wrong")
+def table_that_the_script_rewrites_while_a_worker_is_lost_is_refused():
+    with sk.Mesh(1, on_failure="recover", audit=0):
+        Path("gain").write_text("1")
+        mean = dying_once(lambda _: int(Path("gain").read_text() or 0)).mean()
+        let_a_worker_die_unawaited()
+        Path("gain").write_text("2")
+        with pytest.raises(RuntimeError, match="gain, which has changed"):
+            float(mean)
+
+
+@case("wrong")
+def table_that_was_rewritten_before_a_worker_is_lost_in_a_read_is_refused():
+    with sk.Mesh(1, on_failure="recover", audit=0):
+        Path("gain").write_text("1")
+        y = dying_once(lambda _: int(Path("gain").read_text()))
+        Path("gain").write_text("2")
+        with pytest.raises(RuntimeError, match="gain, which has changed"):
+            y.persist()
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 import xarray as xr
 from numpy.testing import assert_allclose
 
@@ -102,26 +101,34 @@ def cache_that_the_function_has_once_written_has_one_version():
 
 @case("promise")
 def workers_may_share_a_cache_and_an_output():
-    """Nothing tells a write through a map from another's, so that is refused."""
-
-    def fill(block, is_mapped, block_id=None):
+    def fill(block, block_id=None):
         if not os.path.exists("cache"):
             np.ones(2**20).tofile(own := f"cache-{os.getpid()}")
             os.replace(own, "cache")
-        if is_mapped:
-            np.memmap("out", float)[block_id[0]] = 2
-        else:
-            with open("out", "r+b") as file:
-                os.pwrite(file.fileno(), np.ones(1), 8 * block_id[0])
+        with open("out", "r+b") as file:
+            os.pwrite(file.fileno(), np.ones(1), 8 * block_id[0])
         return block + np.fromfile("cache")[0]
 
     np.zeros(8).tofile("out")
     with sk.Mesh(2):
         blocks = sk.zeros((800, 1000)).rechunk((100, 1000))
-        assert sk.map_blocks(fill, blocks, False, dtype=float).persist().min() == 1
+        assert sk.map_blocks(fill, blocks, dtype=float).persist().min() == 1
         assert np.fromfile("out").all()
-        with pytest.raises(RuntimeError, match="out, which has changed"):
-            sk.map_blocks(fill, blocks, True, dtype=float).persist()
+
+
+@case("promise")
+def workers_may_share_a_cache_and_a_mapped_output():
+    def fill(block, block_id=None):
+        if not os.path.exists("cache"):
+            np.ones(2**18).tofile(own := f"cache-{os.getpid()}")
+            os.replace(own, "cache")
+        np.memmap("out", float)[block_id[0]] = 1
+        return block + np.fromfile("cache")[0]
+
+    np.zeros(8).tofile("out")
+    with sk.Mesh(2):
+        x = sk.map_blocks(fill, sk.zeros((800, 1000)).rechunk((100, 1000)), dtype=float)
+        assert x.persist().min() == 1 and np.fromfile("out").all()
 
 
 if __name__ == "__main__":

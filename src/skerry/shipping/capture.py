@@ -22,7 +22,7 @@ from skerry.shipping.closed import is_closed
 from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
 from skerry.shipping.pickling.numba_functions import OutOfDate
-from skerry.shipping.pickling.pickler import dumps, is_unchanged
+from skerry.shipping.pickling.pickler import Reach, dumps, is_unchanged
 from skerry.shipping.snapshots import Snapshot, Trial
 from skerry.system.catching import chain_of
 
@@ -46,6 +46,7 @@ class Captured:
     # Skerry's own code is not checked. A tested package's ufunc is audited, but has no checksums.
     kind: Kind = "user's"
     is_closed: bool = field(default=False, compare=False)  # only the driver knows; see `closed`
+    reach: Reach = field(default=Reach(), compare=False, repr=False)  # likewise
 
     @property
     def __name__(self) -> str:
@@ -56,12 +57,13 @@ class Captured:
         cls, function: Callable[..., Any], name: str | None = None, kind: Kind = "user's"
     ) -> Self:
         name = name or name_of(function)
-        blob, sources, has_users_code = _pickled(function, name, cls.declared())
+        blob, sources, has_users_code, reach = _pickled(function, name, cls.declared())
         closed = not has_users_code and (kind != "user's" or is_closed(function))
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
-        captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob, kind, closed)
+        blob = earlier.blob if (earlier := _latest.get(blob)) else blob
+        captured = cls(name, blob, kind, closed, reach)
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources))
         return captured
@@ -188,7 +190,7 @@ def pickled_setup(setup: Callable[[], object] | None, declared: Declared) -> byt
 
 def _pickled(
     function: Any, name: str, declared: Declared, *, is_setup: bool = False
-) -> tuple[bytes, list[Any], bool]:
+) -> tuple[bytes, list[Any], bool, Reach]:
     try:
         return dumps(function, declared, is_setup=is_setup)
     except OutOfDate as error:

@@ -34,7 +34,7 @@ from skerry.shipping.environment import options, patches, pint_units, transforms
 from skerry.shipping.environment.option_table import Options, Packed, is_simple
 from skerry.shipping.environment.surroundings import Surroundings
 from skerry.shipping.importing import Imports
-from skerry.shipping.packages import ACCELERATORS, TESTED, Declared, Undeclared
+from skerry.shipping.packages import ACCELERATORS, LISTED, TESTED, Declared, Undeclared
 from skerry.shipping.pickling import (
     identities,
     memos,
@@ -87,12 +87,20 @@ _HOSTS = {
 reducers: list[Callable[[contextlib.ExitStack], Callable[[Any], Any] | None]] = []
 
 
+class Reach(NamedTuple):
+    """What a function uses of the modules that workers import for themselves."""
+
+    has_declared: bool = False
+    listed: frozenset[str] = frozenset()  # the modules that it names, but for those with settings
+    sent: frozenset[tuple[str, str]] = frozenset()  # those of their globals that go with it
+
+
 def dumps(
     function: Any, declared: Declared, *, is_setup: bool = False
-) -> tuple[bytes, list[Any], bool]:
-    """The snapshot, the random generators and iterators that the function holds, and whether any
-    of the user's code goes with it, as a patch does. A mesh's `setup` finds packages as a fresh
-    import leaves them, so that what it changes there stays."""
+) -> tuple[bytes, list[Any], bool, Reach]:
+    """The snapshot, the random generators and iterators that the function holds, whether any of
+    the user's code goes with it, as a patch does, and its reach. A mesh's `setup` finds packages as
+    a fresh import leaves them, so that what it changes there stays."""
     first = _Pickler(declared, is_setup=is_setup)
     try:
         blob = first.pickled(function)
@@ -112,7 +120,8 @@ def dumps(
     # Only once all that it holds has been met is it known which arrays share memory.
     if spans := views.spans_of(first.arrays.values()):
         blob = _Pickler(declared, spans, is_setup=is_setup).pickled(function)
-    return blob, first.sources, first._has_users_code or bool(first._classes or first._modules)
+    has_users_code = first._has_users_code or bool(first._classes or first._modules)
+    return blob, first.sources, has_users_code, first.reach
 
 
 def is_unchanged(function: Any, blob: bytes) -> bool:
@@ -214,6 +223,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._hooks: list[Attribute] = []
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of all that goes by name
+        self._modules_met, self.reach = set[str](), Reach()
         self._searched: set[str] = set()  # those of them whose every patch has been looked for
         self._loose: dict[int, _Call] = {}  # see `_loose_module`
         self._subclasses: list[type] = []  # the user's, of installed classes
@@ -296,6 +306,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._imports_own,
         )
         self.dump(closing)
+        met = {x for x in self._modules_met | self._by_name if package_of(x) in LISTED}
+        self.reach = Reach(
+            any(map(self._declared.covers, self._used)),
+            frozenset(x for x in met - {*early, *late} if not self._declared.covers(x)),
+            frozenset((x[0].__name__, x[1]) for x, replaces in named if replaces),
+        )
         opening = Opening(Surroundings.of_driver(self._words | self._held_words), early)
         return pickle.dumps(self._imports(), 5) + pickle.dumps(opening, 5) + self._file.getvalue()
 
@@ -348,6 +364,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not self._declared.allows(str(module)):
             raise Undeclared(self._declared.refusal(module))
         self._packages_met.add(package_of(module))
+        self._modules_met.add(str(module))
 
     def _filters(self) -> Iterator[Any]:
         """They decide whether a warning is raised, and so whether the user's code catches it."""

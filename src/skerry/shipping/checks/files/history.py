@@ -5,8 +5,18 @@ import os
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from skerry.shipping.checks.files.log import CONTENTS, ENTRIES, EXISTENCE, Log, State, ctime_of
+from skerry.shipping.checks.files.log import (
+    CONTENTS,
+    ENTRIES,
+    EXISTENCE,
+    NEVER,
+    Log,
+    State,
+    ctime_of,
+)
 from skerry.shipping.checks.files.moment import Moment, latest_meant_by, listing_of
+from skerry.shipping.checks.files.waits import Span, this_thread
+from skerry.system.linux import birth_of
 
 
 class History:
@@ -18,6 +28,19 @@ class History:
 
     def __init__(self, moment: Moment) -> None:
         self._moment, self.log, self._proven = moment, Log(), set[State]()
+        self._waits, self._sent = this_thread.waits, NEVER  # the first sending since a verdict
+        # When workers ran it that were lost with their logs, and when the script was then waiting.
+        self._lost, self._lost_in_waits = list[Span](), list[Span]()
+
+    def note_sending(self) -> None:
+        self._sent = min(self._sent, self._waits.mark())
+
+    def note_workers(self, began: int) -> None:
+        """Note when the newest of those that have run it began. It may have replaced another."""
+        if self._sent < began:
+            self._lost.append((self._sent, began))
+            self._lost_in_waits += self._waits.between(self._sent, began)
+        self._sent = NEVER
 
     def changed(self, logs: Iterable[tuple[Log, int]], persisted: int | None) -> str | None:
         """Add the workers' logs, and return a path that is not as it was, if there is one.
@@ -29,9 +52,11 @@ class History:
         logs, again = list(logs), Log()
         # A worker may still have one open from an earlier read.
         again.look_again(x for x in self.log.needed if os.path.lexists(x[0]))
+        self._claim_writes_through_maps(logs)
         logs.append((again, 0))
         for log, _ in logs:
             self.log.add(log)
+        self.log.held.clear()
         doubted = set[State]()
         for log, skew in logs:
             for state in log.since.keys() - self._proven:
@@ -40,6 +65,9 @@ class History:
                 is_as_listed = self._is_as_listed(state, since < mark)
                 if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
                     self._proven.add(state)
+                elif is_as_listed is None and self._is_of_lost_workers(state[0], since, mark):
+                    is_output = state[0] in self.log.changes or self._is_in_its_own(state[0])
+                    (self._proven if is_output else doubted).add(state)
                 elif persisted and is_as_listed is None:
                     is_unsure = since < mark or _is_of_its_folder(state)
                     if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
@@ -51,6 +79,21 @@ class History:
             if used[state[:2]] > 1 or not (was_awaited or state in doubted):
                 return state[0]
             self._proven.add(state)
+        return None
+
+    def outdated_in(self, logs: Iterable[tuple[Log, int]], counts_new: bool) -> str | None:
+        """Return a file that another application has read, and that has changed since this call."""
+        logs = list(logs)
+        for log, skew in logs:
+            for state in log.needed - self._proven:
+                path, asked, version = state
+                if asked != CONTENTS or not version or any(path in x.changes for x, _ in logs):
+                    continue
+                if log.since[state] >= (mark := self._moment.mark_of(path, skew)):
+                    folder, name = os.path.split(path)
+                    then = self._moment.listings.get(folder)
+                    if counts_new or (then.inode_of(name) if then else birth_of(path) < mark):
+                        return path
         return None
 
     def add_unused(self, logs: Iterable[Log]) -> None:
@@ -69,6 +112,38 @@ class History:
             for path, then in before.items():
                 if (now := ctime_of(path)) > then:
                     self.log.changes[path].append((then, now, then))
+
+    def _claim_writes_through_maps(self, logs: list[tuple[Log, int]]) -> None:
+        """Take a file's changes for the function's own if every block that held it has met one.
+
+        The kernel reports no write through a map. The script must have been waiting throughout.
+        """
+        paths = {path for log, _ in logs for path in log.held}
+        waits = self._waits.between(self._moment.mark, NEVER) if paths else []
+        for path in paths:
+            each = [(*x, skew) for log, skew in logs for x in log.held.get(path, ())]
+            ahead = {skew: self._moment.mark_of(path, skew) - self._moment.mark for _, skew in logs}
+            if all(
+                before < after and _are_within(waits, opened - skew, after - ahead[skew])
+                for before, after, opened, skew in each
+            ):
+                self.log.changes.setdefault(path, []).extend((a, b, a) for a, b, _, _ in each)
+
+    def _is_of_lost_workers(self, path: str, since: int, mark: int) -> bool:
+        """Whether a change may be taken for one that a lost worker's blocks have made.
+
+        One that was made while the script waited follows none of its lines, so NumPy too might have
+        met it. Nor does it matter who has left a file that the function goes on to replace.
+        """
+        spans = self._lost if self._lost and self._is_in_its_own(path) else self._lost_in_waits
+        ahead = mark - self._moment.mark
+        return _are_within(spans, since - ahead, latest_meant_by(since) - ahead)
+
+    def _is_in_its_own(self, path: str) -> bool:
+        """Whether the function has made it anew, or a folder that it is in."""
+        while path and not self._has_made(path):
+            path = path.rpartition("/")[0]
+        return bool(path)
 
     def _before_own_changes(self, state: State, since: int, mark: int) -> int:
         """Return since when the state has held, if the function's own changes count for nothing."""
@@ -105,6 +180,10 @@ class History:
         # A folder's own times hide a move, once its entries have changed again.
         has_moved = now.inode_of(name) + 1 == version and then.inode_of(name) + 1 != version
         return False if has_moved else None
+
+
+def _are_within(spans: Iterable[Span], first: int, last: int) -> bool:
+    return any(a <= first and last <= b for a, b in spans)
 
 
 def _is_of_its_folder(state: State) -> bool:

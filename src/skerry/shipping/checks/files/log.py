@@ -5,6 +5,7 @@ import functools
 import os
 import re
 import stat
+import time
 import zlib
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -37,6 +38,9 @@ class Log:
     since: dict[State, int] = field(default_factory=dict)  # the ctime from which each has held
     needed: set[State] = field(default_factory=set)  # those that a result may depend on
     changes: dict[str, list[Change]] = field(default_factory=dict)
+    # For each block that had a file open to update but made no call to write it, as with a map: its
+    # ctime at first and at last, and the time of the opening.
+    held: dict[str, list[tuple[int, int, int]]] = field(default_factory=dict)
     has_connected: bool = False
     is_blind: bool = False  # The kernel has hidden some of what was done.
 
@@ -49,6 +53,8 @@ class Log:
         self.needed |= other.needed
         for path, changes in other.changes.items():
             self.changes.setdefault(path, []).extend(changes)
+        for path, held in other.held.items():
+            self.held.setdefault(path, []).extend(held)
         self.has_connected |= other.has_connected
         self.is_blind |= other.is_blind
 
@@ -169,6 +175,7 @@ class Block:
         self._log, self._read, self._answers = Log(), set[State](), set[State]()
         self._tested, self._updated = dict[str, State](), dict[str, State]()  # the last of each
         self._before: dict[str, tuple[int, int]] = {}  # what it has changed: a `Change` but its end
+        self._opened: dict[str, tuple[int, int]] = {}  # to update: the ctime, and the time
         self._replaced, self._polled = set[str](), set[str]()
         self._outputs: set[str] = set()  # what it has changed, or would have made
 
@@ -197,6 +204,8 @@ class Block:
             self._look(path, CONTENTS, status)
         elif use is Use.UPDATE:
             self._updated[path] = self._look(path, CONTENTS, status)
+            if status:
+                self._opened.setdefault(path, (status.st_ctime_ns, time.time_ns()))
         elif use in (Use.TEST, Use.OPEN):
             if path in self._tested:
                 self._polled.add(path)
@@ -224,6 +233,8 @@ class Block:
                 log.changes[path] = [(before, status.st_ctime_ns, base)]
             elif not status and (before or path in looked_at):
                 log.changes[path] = [(before, before, 0)]
+        for path in self._opened.keys() - self._before.keys():
+            log.held[path] = [(self._opened[path][0], ctime_of(path), self._opened[path][1])]
         # Libraries look for a file, and even open it, just before they write it.
         log.needed = self._read.union(
             (x for x in self._answers if x[0] not in self._outputs),
