@@ -99,12 +99,12 @@ def change_that_is_read_in_c_and_spares_the_first_block_is_noticed():
             return line + file.offset * (line[0] == 500)
 
     def first_read(y):
-        write(1.0)
         y[501].to_numpy()
         first = y[500:503].to_numpy()[0, 0]
         write(2.0)
         return first
 
+    write(1.0)
     first, second = read_before_and_after_a_change(calibrated, first_read)
     assert second in (first, None), f"the same element was {first}, and then {second}"
 
