@@ -449,7 +449,8 @@ class Program:
         call = object()
         try:
             self._long_calls.add(call)
-            yield
+            with waiting():
+                yield
         finally:
             self._idle_at = -1
             self._long_calls.discard(call)
