@@ -31,12 +31,17 @@ def assert_outlives_a_worker(use_files):
         sk.to_zarr(y, "out.zarr")
         return sk.open_zarr("out.zarr").mean()
 
+    def written(y):
+        xr.DataArray(y, name="v").to_netcdf("out.nc")
+        return xr.load_dataarray("out.nc").mean()
+
     def awaited(y):
         mesh.wait()
         return y.mean()
 
     with sk.Mesh(1, on_failure="recover") as mesh:
-        for turn, read in enumerate([lambda y: y.persist().mean(), np.mean, saved, awaited], 1):
+        reads = lambda y: y.persist().mean(), np.mean, saved, written, awaited
+        for turn, read in enumerate(reads, 1):
             os.mkdir(str(turn)), os.chdir(str(turn))
             assert read(dying_once(use_files)) == 1
             assert mesh.recoveries == TRIGGER * turn

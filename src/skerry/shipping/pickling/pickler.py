@@ -306,14 +306,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._imports_own,
         )
         self.dump(closing)
-        met = {x for x in self._modules_met | self._by_name if package_of(x) in LISTED}
-        self.reach = Reach(
-            any(map(self._declared.covers, self._used)),
-            frozenset(x for x in met - {*early, *late} if not self._declared.covers(x)),
-            frozenset((x[0].__name__, x[1]) for x, replaces in named if replaces),
-        )
+        self.reach = self._reach({*early, *late}, named)
         opening = Opening(Surroundings.of_driver(self._words | self._held_words), early)
         return pickle.dumps(self._imports(), 5) + pickle.dumps(opening, 5) + self._file.getvalue()
+
+    def _reach(self, with_settings: set[str], named: Iterable[tuple[Any, bool]]) -> Reach:
+        met = {x for x in self._modules_met | self._by_name if package_of(x) in LISTED}
+        return Reach(
+            any(map(self._declared.covers, self._used)),
+            frozenset(x for x in met - with_settings if not self._declared.covers(x)),
+            frozenset((x[0].__name__, x[1]) for x, replaces in named if replaces),
+        )
 
     def _imports(self) -> Imports:
         declared, accelerators = self._declared, _accelerators(tuple(sys.path))

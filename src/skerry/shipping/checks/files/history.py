@@ -57,21 +57,7 @@ class History:
         for log, _ in logs:
             self.log.add(log)
         self.log.held.clear()
-        doubted = set[State]()
-        for log, skew in logs:
-            for state in log.since.keys() - self._proven:
-                mark = self._moment.mark_of(state[0], skew)
-                since = self._before_own_changes(state, log.since[state], mark)
-                is_as_listed = self._is_as_listed(state, since < mark)
-                if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
-                    self._proven.add(state)
-                elif is_as_listed is None and self._is_of_lost_workers(state[0], since, mark):
-                    is_output = state[0] in self.log.changes or self._is_in_its_own(state[0])
-                    (self._proven if is_output else doubted).add(state)
-                elif persisted and is_as_listed is None:
-                    is_unsure = since < mark or _is_of_its_folder(state)
-                    if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
-                        doubted.add(state)
+        doubted = self._prove(logs, persisted)
         needed = self.log.needed.intersection(x for log, _ in logs for x in log.needed)
         seen, used = (Counter(x[:2] for x in y) for y in (self.log.since, self.log.needed))
         for state in sorted(needed - self._proven):
@@ -112,6 +98,25 @@ class History:
             for path, then in before.items():
                 if (now := ctime_of(path)) > then:
                     self.log.changes[path].append((then, now, then))
+
+    def _prove(self, logs: list[tuple[Log, int]], persisted: int | None) -> set[State]:
+        """Note the states that date from the call. Return those that pass if no other is needed."""
+        doubted = set[State]()
+        for log, skew in logs:
+            for state in log.since.keys() - self._proven:
+                mark = self._moment.mark_of(state[0], skew)
+                since = self._before_own_changes(state, log.since[state], mark)
+                is_as_listed = self._is_as_listed(state, since < mark)
+                if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
+                    self._proven.add(state)
+                elif is_as_listed is None and self._is_of_lost_workers(state[0], since, mark):
+                    is_output = state[0] in self.log.changes or self._is_in_its_own(state[0])
+                    (self._proven if is_output else doubted).add(state)
+                elif persisted and is_as_listed is None:
+                    is_unsure = since < mark or _is_of_its_folder(state)
+                    if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
+                        doubted.add(state)
+        return doubted
 
     def _claim_writes_through_maps(self, logs: list[tuple[Log, int]]) -> None:
         """Take a file's changes for the function's own if every block that held it has met one.

@@ -226,15 +226,7 @@ class Block:
     def end(self) -> Log:
         self.end_call()
         log = self._log
-        looked_at = {path for path, _, _ in log.since}
-        for path, (before, base) in self._before.items():
-            status = status_of(path)
-            if status and status.st_ctime_ns != before:
-                log.changes[path] = [(before, status.st_ctime_ns, base)]
-            elif not status and (before or path in looked_at):
-                log.changes[path] = [(before, before, 0)]
-        for path in self._opened.keys() - self._before.keys():
-            log.held[path] = [(self._opened[path][0], ctime_of(path), self._opened[path][1])]
+        self._note_changes(log)
         # Libraries look for a file, and even open it, just before they write it.
         log.needed = self._read.union(
             (x for x in self._answers if x[0] not in self._outputs),
@@ -255,6 +247,17 @@ class Block:
         log.look_again([x for x in log.needed if x[0] not in self._replaced])
         return log
 
+    def _note_changes(self, log: Log) -> None:
+        looked_at = {path for path, _, _ in log.since}
+        for path, (before, base) in self._before.items():
+            status = status_of(path)
+            if status and status.st_ctime_ns != before:
+                log.changes[path] = [(before, status.st_ctime_ns, base)]
+            elif not status and (before or path in looked_at):
+                log.changes[path] = [(before, before, 0)]
+        for path in self._opened.keys() - self._before.keys():
+            log.held[path] = [(self._opened[path][0], ctime_of(path), self._opened[path][1])]
+
     def _note_way(self, way: Iterable[tuple[str, os.stat_result | None]]) -> None:
         for place, status in way:
             if not (f"{place}/".startswith(_SYSTEMS) or self._is_its_own(place)):
@@ -271,7 +274,7 @@ class Block:
 
     def _change(self, path: str, status: os.stat_result | None, is_whole: bool) -> None:
         before = self._before.get(path, (status.st_ctime_ns if status else 0, 0))[0]
-        self._before[path] = before, 0 if is_whole else before
+        self._before[path] = before, 0 if is_whole or path in self._replaced else before
         if is_whole:
             self._replaced.add(path)
             if (folder := os.path.dirname(path)) not in self._before:
