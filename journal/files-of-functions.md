@@ -38,6 +38,8 @@ A lost worker takes its log with it, and the kernel reports no write through a m
 For a loss, the sign is that a worker began after the function was sent, and the change lies between the two. The result must still need only one version, unless the function itself writes the file.
 If the function goes on to replace the file, the script need not have been waiting. For a map, the sign is that the file changed during every block that had it open.
 
+I had guessed that blocks run only while the script waits, as good as always. But the imports of a first `to_netcdf` are pause enough for workers to start, so [a cache can still be refused](bugs/lost-workers-files-refuse-the-replay.md#what-is-left).
+
 ## Tables that a module keeps
 
 A call may open no file because another has filled a module's cache. So each unfinished call also answers for what others read, if both use a declared module or are the same function with the same arguments.

@@ -1,6 +1,6 @@
 # What a lost worker's blocks wrote has their replay refused
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -15,6 +15,13 @@ The function's own changes reach the driver only with a verdict, so they are los
 
 A change [is taken for the lost worker's](../files-of-functions.md#changes-that-no-log-shows) if the script was waiting, or if the function replaces that file anyway.
 
+## What is left
+
+Workers start by themselves once the script pauses. A cache that one makes then, before it is lost, cannot be told from a file that the script has made after the call. So it is still refused, and `persist()` at once avoids that.
+To accept any file that was absent at the call would let a fault turn that refusal into a wrong answer. The cure is for workers to report their changes as they make them, for which they have no message yet.
+
 ## Tests
 
-In `tests/shipping/cases_lost_writers.py`: `function_that_writes_a_file_for_each_block_outlives_a_worker` and `function_that_makes_a_cache_outlives_a_worker`.
+Expected to fail, in `tests/shipping/cases_lost_writers.py`: `cache_outlives_a_worker_that_made_it_while_the_script_went_on`.
+
+These pass: `function_that_writes_a_file_for_each_block_outlives_a_worker` and `function_that_makes_a_cache_outlives_a_worker`.

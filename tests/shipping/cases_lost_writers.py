@@ -10,7 +10,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 
 def dying_once(use_files):
@@ -40,6 +40,7 @@ def assert_outlives_a_worker(use_files):
         return y.mean()
 
     with sk.Mesh(1, on_failure="recover") as mesh:
+        mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
         reads = lambda y: y.persist().mean(), np.mean, saved, written, awaited
         for turn, read in enumerate(reads, 1):
             os.mkdir(str(turn)), os.chdir(str(turn))
@@ -56,13 +57,14 @@ def function_that_writes_a_file_for_each_block_outlives_a_worker():
     assert_outlives_a_worker(write)
 
 
+def weights(_):
+    if not os.path.exists("weights.npy"):
+        np.save("weights.npy", 1.0)
+    return np.load("weights.npy")
+
+
 @case("promise")
 def function_that_makes_a_cache_outlives_a_worker():
-    def weights(_):
-        if not os.path.exists("weights.npy"):
-            np.save("weights.npy", 1.0)
-        return np.load("weights.npy")
-
     assert_outlives_a_worker(weights)
 
 
@@ -86,6 +88,16 @@ def writer_outlives_a_worker_that_is_lost_while_the_script_goes_on():
     with sk.Mesh(1, on_failure="recover"):
         y = dying_once(write_store)
         mean = y.mean()
+        let_a_worker_die_unawaited()
+        assert mean == 1
+
+
+@known_bug
+@case("promise")
+def cache_outlives_a_worker_that_made_it_while_the_script_went_on():
+    """Cause: nothing shows that the script itself did not make the file, after the call."""
+    with sk.Mesh(1, on_failure="recover"):
+        mean = dying_once(weights).mean()
         let_a_worker_die_unawaited()
         assert mean == 1
 
