@@ -493,7 +493,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md). **Open.**
+- [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md)
 - [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md)
 - [A second write through the script's map went unnoticed](bugs/second-write-through-a-map.md)
 - [An input passed for code, and SQLite's index for an input](bugs/inputs-passed-for-code.md)
@@ -878,7 +878,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md)
 - [A mesh that opened read a bucket's records one at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md)
 - [A mesh that opened before its drive was mounted never looked at the store](bugs/mesh-before-its-mount-never-looked-again.md)
-- [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md). **Open.**
+- [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md). **Partly fixed.**
 - [Beginning a store raced with its change into stand-in disks](bugs/beginning-raced-with-stand-in-disks.md)
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
