@@ -153,6 +153,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 - [A simulator of failover, and the faults that it found](failover-simulator.md)
 - [Cutting a successor's fixed costs](quicker-successors.md)
+- [Failover's states, as the code has them](failover-states.md)
 
 ## Tools and documentation
 
