@@ -873,6 +873,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A log that kept its records kept arrays too](bugs/log-records-kept-arrays.md)
 - [With half a shard, the main job spilled its input and computed its forecast five times](bugs/turn-cut-in-the-wrong-place.md)
 - [Each round of a halo decoded a file again, and a dry run did not count it](bugs/halo-rounds-decode-again.md)
 - [A worker's own writes passed for its function's](bugs/workers-writes-passed-for-a-functions.md)

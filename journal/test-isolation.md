@@ -72,3 +72,8 @@ Random samples of 56 reserved tests and 127 shared ones passed. So did the 105 c
 folders in memory, with five expected failures, and 311 of the 383 measured tests. Many of those runs
 had two jobs on the same two cores, and yet no sampled test used over half of its time limit. The two
 steered tests and the four new tests of timers each passed 20 times on one core beside a busy loop.
+
+## The first whole run
+
+On c59331fb, in a fresh clone on 32 cores, `.ci/run` took 22 minutes, of which the install took two. 13,170 tests passed, 80 were skipped, and 45 failed as expected.
+One failed, and that was [a bug](bugs/log-records-kept-arrays.md). Other work shared the cores for some of that time.

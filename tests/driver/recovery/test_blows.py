@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import gc
 import itertools
 import math
 import os
@@ -289,6 +290,24 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
             assert float(x.max()) == turn + 1
             most = max(most, len(list(store.glob(".skerry/versions/*"))))
         assert mesh.recoveries and (x == 30).all() and 1 <= most <= 3
+
+
+def test_a_log_that_keeps_its_records_keeps_no_array(tmp_path, caplog):
+    """An error among a record's arguments would hold the frames of the call that it ended."""
+
+    def fatal_twice(block):
+        if len(list(tmp_path.iterdir())) < 2:
+            (tmp_path / str(os.getpid())).touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return block + 1
+
+    with sk.Mesh(1, on_failure="recover", audit=0) as mesh:
+        x = sk.zeros((800, 800)).persist(copy=False)
+        x = sk.map_blocks(fatal_twice, x, dtype=x.dtype).persist(copy=False)
+        x = (x + 1).persist(copy=False)
+        gc.collect()
+        assert float(x.max()) == 2 and "trying again" in caplog.text
+        assert len(mesh._program.checkpoints.lineage.stored()) == 1
 
 
 @pytest.mark.long

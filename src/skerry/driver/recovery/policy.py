@@ -238,7 +238,7 @@ class CheckpointPolicy:
                 raise
             except Exception as error:
                 traceback.clear_frames(error.__traceback__)  # or the bad copy would stay live
-                _log.warning("skerry: an array's copy in the store cannot be read back: %s", error)
+                _log.warning("skerry: an array's stored copy cannot be read back: %s", str(error))
                 return False
             return True
 
@@ -480,7 +480,7 @@ class CheckpointPolicy:
             errors = checkpoint(self._program, self.lineage, nodes, shelve, budget, leeway=leeway)
         for error in errors.values():
             level = logging.WARNING if isinstance(error, OSError) else logging.INFO
-            _log.log(level, "skerry: an array could not be checkpointed: %s", error)
+            _log.log(level, "skerry: an array could not be checkpointed: %s", str(error))
         return errors
 
     def _measure(self) -> None:
@@ -502,7 +502,7 @@ class CheckpointPolicy:
         except MeshError:  # which is reported when the workers are next needed
             self._owes_a_discard = True
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
-            _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+            _log.warning("skerry: an old checkpoint is still in the store: %s", str(error))
 
 
 def _estimate(nbytes: int) -> float:

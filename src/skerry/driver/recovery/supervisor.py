@@ -283,7 +283,7 @@ class Supervisor:
             try:
                 return self._start()
             except FalseStart as error:
-                _log.warning("skerry: trying again, after: %s", error)
+                _log.warning("skerry: trying again, after: %s", str(error))
         return self._start()
 
     def _answers(self) -> bool:
@@ -366,7 +366,7 @@ class Supervisor:
                     error.add_note(f"This was while recovering from: {self.failure}")
                     raise
                 else:
-                    _log.warning("skerry: trying again, after: %s", error)
+                    _log.warning("skerry: trying again, after: %s", str(error))
 
         self._recovered(lost, failed)
         _log.log(

@@ -226,7 +226,7 @@ class Job:
         except MeshError:
             raise
         except Exception as error:  # The job itself can do without.
-            _log.warning("skerry: %r could not be checkpointed: %s", self._name, error)
+            _log.warning("skerry: %r could not be checkpointed: %s", self._name, str(error))
         return False
 
     def _checkpoint(self) -> bool:
