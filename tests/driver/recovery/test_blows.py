@@ -1,8 +1,8 @@
 """A mesh that recovers by itself keeps its bits, and restarts no worker for a link that heals."""
 
 import contextlib
-import hashlib
 import gc
+import hashlib
 import itertools
 import math
 import os
