@@ -1262,3 +1262,8 @@ Two changes to the simulator's model were checked too:
 
 - **A cut one way stalls both ways.** Approved. On Linux, with the acknowledgements dropped, 3 of 30 bytes arrived, which were sent 0.1 s apart.
 - **A lasting cut from a parent may always restart the mesh.** Not approved. With that harm put back among `losses`, all 165 seeds in which the two machines held no neighbouring ranks needed no restart. 2 of the 12 in which they did broke that promise. Only those should be exempt.
+
+### Reserves, kept copies and the new refusals together, on c59331fb
+
+`tests/history` ran eight worlds for three minutes, with seed 90113: `models`, `heads`, `cluster`, `standins`, `servers`, `folder`, `bucket` and `reruns`.
+No promise was broken in 6,302 calls under 428 faults. Reserves and kept copies were both used. **The run still counts as failed,** since `heads` never reached its path "outlived a lost head". It was not run for longer.

@@ -36,6 +36,7 @@ These compare 12385896 with 6a9ee3b5, which has the first two rows of the port a
 | Its save | 19.6, 8.1, 15.5 | 5.2, 6.1, 5.8 |
 
 On one machine the ranges overlap, so no gain is shown. The save of large shards is the only clear one.
+With the whole port, at 13d075db, `medium` with seed 5211 took 5.14, 5.21 and 5.26 s, against 6.13, 5.11 and 5.12 in turn. Every answer was checked. That shows no gain either.
 
 ## Other attempts
 
