@@ -77,3 +77,6 @@ steered tests and the four new tests of timers each passed 20 times on one core 
 
 On c59331fb, in a fresh clone on 32 cores, `.ci/run` took 22 minutes, of which the install took two. 13,170 tests passed, 80 were skipped, and 45 failed as expected.
 One failed, and that was [a bug](bugs/log-records-kept-arrays.md). Other work shared the cores for some of that time.
+
+The second, on e14c1670, took as long, and only the short campaign failed. A reserve had begun to take over 0.17 s after a fault, between two calls, and the checker charged that to the call before the fault.
+It now lets a recovery that begins after a call's end have a cause that came between them.

@@ -50,6 +50,7 @@ class Call:
     begin: Event
     end: Event = field(default_factory=dict)  # empty if it never ended
     noticed: bool = False  # the mesh set about recovering by itself
+    noticed_at: float = 0.0  # at first, which is after its end if the mesh was idle
     replaced: bool = False  # it gave up the workers of cancelled work
     cancelled: bool = False  # by a signal's handler
 
@@ -91,7 +92,8 @@ class History:
                 case "end":
                     running[event["driver"]].end = event
                 case "noticed":
-                    running[event["driver"]].noticed = True
+                    call = running[event["driver"]]
+                    call.noticed, call.noticed_at = True, call.noticed_at or event["time"]
                 case "replaced":
                     running[event["driver"]].replaced = True
                     replacements.append((event, running[event["driver"]], before[event["driver"]]))
@@ -298,6 +300,11 @@ def no_false_alarm(history: History) -> Iterator[str]:
     for call in history.calls:
         raised, faults = call.end.get("raised"), history.during(call)
         failed = call.noticed or call.replaced
+        if call.succeeded and not call.replaced and call.noticed_at > call.span[1]:
+            # A reserve can take over before the next call, for a fault that followed this one.
+            faults = faults + [
+                x for x in history.faults if call.span[1] <= x["time"] < call.noticed_at
+            ]
         if "refusal" in call.end and not excuse(history, call):
             yield f"a program was refused that should fit: {call}"
         expected = [None, "KeyboardInterrupt", *_REFUSALS, *["CancelledError"] * call.cancelled]

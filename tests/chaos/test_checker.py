@@ -321,3 +321,18 @@ def test_a_save_may_be_refused_only_for_one_that_its_mesh_has_not_seen(rival, ha
     events = [*call("open", 2, 3), *call("save", rival, rival + 1, name, driver="b")]
     events += call("load", 6, 7, name, token=1) * has_loaded + call("save", 8, 9, name, **refusal)
     assert (not list(checker.no_false_alarm(checker.History(events)))) == passes
+
+
+@pytest.mark.parametrize(("noticed", "is_false"), [([4], False), ([1.5, 4], True), ([2.5], True)])
+def test_a_recovery_between_calls_needs_a_fault_before_it(noticed, is_false):
+    effect = {"doomed": ["a"], "confined": False, "harmless": False, "readable": False}
+    effect |= {"spared": [], "strays": [], "troubled": [], "hit": [1]}
+    events = [
+        {"kind": "begin", "time": 1, "driver": "a", "job": "step", "automatic": True},
+        {"kind": "end", "time": 2, "driver": "a", "raised": None},
+        {"kind": "fault", "time": 3, "fault": 0, "harm": "old_disk", "beyond": False},
+        {"kind": "struck", "time": 3.1, "fault": 0} | effect,
+        *({"kind": "noticed", "time": x, "driver": "a", "waits": False} for x in noticed),
+    ]
+    history = checker.History(sorted(events, key=lambda event: event["time"]))
+    assert bool(list(checker.no_false_alarm(history))) == is_false
