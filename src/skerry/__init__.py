@@ -3,8 +3,11 @@
 The public names load on first use, so that a worker imports only what it runs.
 """
 
+import sys
 from importlib import import_module
 from typing import TYPE_CHECKING
+
+from skerry import booting
 
 __version__ = "0.1.0"
 
@@ -35,6 +38,8 @@ else:
         return list(_public())
 
     def _public():
+        if "skerry.api" not in sys.modules and sys.platform == "linux" and not booting.is_worker:
+            import_module("skerry.cluster.agent_process").start_early("skerry.driver.data.saving")
         import_module("skerry.integrations")
         packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}

@@ -6,6 +6,7 @@ driver, or the agent above it, then calls it. If that agent is replaced, the dri
 
 import contextlib
 import gc
+import math
 import mmap
 import os
 import select
@@ -19,6 +20,7 @@ from functools import partial
 from importlib import import_module
 
 from skerry.cluster import helpers, numerics
+from skerry.cluster.agent_process import EARLY_WAIT
 from skerry.cluster.messages import (
     DRIVER,
     FROM_ABOVE,
@@ -54,6 +56,7 @@ from skerry.system.linux import (
     adopt_orphans,
     allow_many_files,
     can_read_memory,
+    is_readable,
     is_stopped,
     poll_briefly,
 )
@@ -428,10 +431,11 @@ def _end_of(pid: int) -> os.waitid_result | None:
     return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)
 
 
-def _await_ranks(starter: Channel, launcher: int) -> AgentSettings:
-    """Wait as a reserve. A fork of its launcher may keep their link open, so both are watched."""
+def _await_settings(starter: Channel, launcher: int, seconds: float) -> AgentSettings:
+    """Wait, or end. A fork of its launcher may keep their link open, so both are watched."""
+    patience = Watchdog(seconds)
     with contextlib.suppress(ConnectionError):
-        while os.getppid() == launcher:
+        while os.getppid() == launcher and not patience.expired():
             with contextlib.suppress(TimeoutError):
                 settings: AgentSettings = starter.take(AgentSettings, TICK)
                 return settings
@@ -447,11 +451,17 @@ def _refuse_if_upgraded(starter: Channel, settings: AgentSettings, source: str) 
 def main() -> None:
     starter, launcher = helpers.link_to_starter(), os.getppid()
     try:
-        settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
-        _refuse_if_upgraded(starter, settings, numerics.SOURCE)
-        use_path(settings.path, settings.open_folders)
         gc.disable()  # see `python_command`
-        for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
+        early = sys.argv[1:]  # Only an agent that starts before its mesh has arguments.
+        for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *early):
+            import_module(module)
+        del sys.argv[1:]
+        has_waited = not is_readable(starter.sock, 0)
+        settings = _await_settings(starter, launcher, EARLY_WAIT if early else helpers.COLD_START)
+        source = numerics.digest_of_source() if has_waited else numerics.SOURCE
+        _refuse_if_upgraded(starter, settings, source)
+        use_path(settings.path, settings.open_folders)
+        for module in settings.preload:
             import_module(module)
         if not settings.is_alone:
             import_module("cryptography.hazmat.primitives.ciphers.aead")  # for `seal`
@@ -459,7 +469,7 @@ def main() -> None:
         gc.enable()
         allow_many_files()  # a full transposition links every pair
         if was_reserve := not settings.ranks:
-            settings = _await_ranks(starter, launcher)
+            settings = _await_settings(starter, launcher, math.inf)
             # Its workers have more imports to make, from the files as they are now.
             _refuse_if_upgraded(starter, settings, numerics.digest_of_source())
         agent = Agent(settings)

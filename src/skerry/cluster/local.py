@@ -4,86 +4,27 @@ import contextlib
 import math
 import os
 import shutil
-import signal
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from skerry.cluster import helpers, numerics
+from skerry.cluster.agent_process import AgentProcess, take_early
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.launcher import Launcher
-from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Failed
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
 from skerry.errors import MeshError, misuse
 from skerry.shipping.current_folder import open_folders
 from skerry.shipping.environment.surroundings import import_path
 from skerry.system import control_groups
-from skerry.system.linux import is_stopped
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
 from skerry.units import KiB, MiB
 
-# One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
-# the allocator return each shard to the system when it is freed, and keep tiles for reuse.
-_ENVIRONMENT = {
-    **dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"),
-    "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
-    "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
-}
 _LEAST_SHARE = 8
 GRACE = 3.0  # seconds for an agent to end its workers
 # The stand-ins that share a lost one's ranks. On one computer more than one gains nothing, so only
 # tests raise it, to do as real spares do: see journal/successors.md.
 SHARERS = 1
-
-
-class AgentProcess(helpers.Helper):
-    def __init__(
-        self,
-        settings: AgentSettings,
-        look: Callable[[], object] = bool,
-        variables: Mapping[str, str] = os.environ,
-    ) -> None:
-        """`look` is called every second while it starts, and may raise to end the wait."""
-        self._look, self._settings, self._variables = look, settings, dict(variables)
-        environment = {**variables} | _ENVIRONMENT | numerics.environment(settings.instruction_set)
-        environment["PYTHONHASHSEED"] = str(settings.hash_seed)
-        # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
-        super().__init__("skerry.cluster.agent", env=environment, process_group=0)
-        self.tell(settings)
-
-    def take_on(self, settings: AgentSettings, variables: Mapping[str, str] = os.environ) -> bool:
-        """Give a reserve its ranks, and say whether it has them. It is ended instead if it has been
-        harmed, or if a new agent would have another session or environment."""
-        is_alike = settings.secret == self._settings.secret and variables == self._variables
-        with contextlib.suppress(OSError):  # It has ended just now.
-            if is_alike and not (self.has_ended() or is_stopped(self.pid)):
-                self._settings = settings
-                self.tell(settings)
-                return True
-        helpers.end([self], 0)
-        return False
-
-    def has_ended(self) -> bool:
-        """An agent that was killed leaves behind what its workers had started. Its process group
-        is ended before the agent is reaped, after which the number could be another's."""
-        with contextlib.suppress(ChildProcessError, ProcessLookupError, PermissionError):
-            if self.returncode is None:
-                if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
-                    return False
-                os.killpg(self.pid, signal.SIGKILL)
-        return super().has_ended()
-
-    def info(self, patience: float, on_life: Callable[[], object] = bool) -> AgentInfo:
-        try:
-            answer = self.first_word(
-                AgentInfo | Failed, patience, lambda: (self._look(), on_life())
-            )
-        except OSError as error:
-            answer = Failed(str(error))
-        if isinstance(answer, Failed):
-            label, ranks = self._settings.label, self._settings.ranks
-            name = f"{label} (rank {ranks[0]} to rank {ranks[-1]})"
-            raise MeshError(f"{name} did not start its workers: {answer.reason}")
-        return answer
 
 
 class _Arithmetic:
@@ -191,9 +132,12 @@ class LocalLauncher(Launcher):
             )
             for machine, ranks in enumerate(self._shares)
         ]
+        variables = self._arithmetic.variables()
         for own in settings:
             with held_back():  # so that `stop` knows of every process
-                self._processes.append(AgentProcess(own, self.look, self._arithmetic.variables()))
+                process = take_early(own, variables) or AgentProcess(own, variables=variables)
+                process.look = self.look
+                self._processes.append(process)
         self.hosts = _StandIns(settings, self._processes, self._arithmetic)
         return self._arithmetic.admit(self._processes)
 

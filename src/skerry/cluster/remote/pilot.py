@@ -14,7 +14,8 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from skerry.cluster import helpers, numerics
-from skerry.cluster.local import GRACE, AgentProcess
+from skerry.cluster.agent_process import AgentProcess
+from skerry.cluster.local import GRACE
 from skerry.cluster.messages import AgentSettings, Failed
 from skerry.cluster.remote.ballast import Ballast
 from skerry.cluster.remote.protocol import Expect, Held, Offer, Starting
