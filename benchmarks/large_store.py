@@ -24,7 +24,7 @@ import skerry as sk
 from skerry.io.store import saving
 from skerry.io.store.chunks import Written
 from skerry.io.store.disks.keys import key_of
-from skerry.io.store.format import format2, zarr3  # noqa: F401 (so that its import is not timed)
+from skerry.io.store.format import format2
 from skerry.io.store.site import Site
 from skerry.io.store.versions import Version
 from skerry.layout import Layout, Spec

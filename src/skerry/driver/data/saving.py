@@ -53,7 +53,6 @@ WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as wo
 _MOST_BLOCKS = 256  # that a shard may span, and still be worth finding a home for
 _MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 _UNPINNED_SHARE = 0.25  # of a worker's free memory, which a load with no pin may fill at once
-DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _Saves = dict[str, tuple[dict[Label, Spec], Description | None]]  # by name
 _imagined = weakref.WeakKeyDictionary[object, dict[object, _Saves]]()

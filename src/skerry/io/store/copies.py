@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.format.manifest import Index, Saved
+from skerry.io.store.format.zarr3 import metadata_files
 from skerry.io.store.site import Site
 from skerry.io.store.versions import Version
 from skerry.system.threads import in_parallel
@@ -118,8 +119,6 @@ class _Copier:
 
     def _metadata_of(self, version: Version, saved: Saved) -> Mapping[str, str]:
         with self._locks.setdefault(None, threading.Lock()):
-            from skerry.io.store.format.zarr3 import metadata_files
-
             if saved.folder not in self._metadata:
                 self._metadata[saved.folder] = {}
                 alike = version.by_folded_case()[saved.folder.lower()]

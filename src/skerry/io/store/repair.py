@@ -29,6 +29,7 @@ from skerry.io.store.disks.keys import (
 from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
+from skerry.io.store.format.zarr3 import metadata_files
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
@@ -187,8 +188,6 @@ def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
 def _mend_metadata(catalog: Catalog, version: Version) -> None:
     if not (bad := [key for key, x in bad_metadata(catalog, version).items() if not may_pass(x)]):
         return
-    from skerry.io.store.format.zarr3 import metadata_files
-
     fleet, disks = catalog.fleet, catalog.answering()
     metadata = metadata_files(version.name, version.folder, version.arrays.values(), version.labels)
     fleet.ask(disks, "begin", {key: metadata[key] for key in bad})

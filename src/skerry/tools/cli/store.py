@@ -7,8 +7,6 @@ import socket
 import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from importlib import import_module
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -82,11 +80,8 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
             raise ValueError("say which name")
         # Listing another's names is no accident that needs preventing, if the disks allow it.
         store.person = store.person._replace(overrules=options.pop("force", True))
-        with contextlib.closing(store), ThreadPoolExecutor(1) as meanwhile:
-            if "forget" in options:  # A repair's first copy needs this, which is slow to import.
-                meanwhile.submit(import_module, "skerry.io.store.format.zarr3")
-            with store.catalog(patient=True) as catalog:
-                return action(store, catalog, names, **options)
+        with contextlib.closing(store), store.catalog(patient=True) as catalog:
+            return action(store, catalog, names, **options)
 
     return run
 

@@ -1,19 +1,21 @@
-"""A version's Zarr metadata, which zarr-python makes. `codec` codes the chunks as it says."""
+"""A version's Zarr metadata. `codec` codes the chunks as it says.
+
+It is written here, since importing zarr-python takes a fifth of a second. A test compares the two.
+"""
 
 import json
 import re
 from collections.abc import Iterable
-from functools import partial
 from typing import Any
 
-import zarr
-from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec
-from zarr.storage import MemoryStore
+import numpy as np
 
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import CHARACTER
-from skerry.system.threads import attended
+
+_Document = dict[str, Any]
+_FILL_VALUES = {"b": False, "f": 0.0, "c": [0.0, 0.0], "M": -(2**63), "m": -(2**63)}
 
 
 def member_name(label: str | None) -> str:
@@ -33,12 +35,14 @@ def member_name(label: str | None) -> str:
 def metadata_files(
     name: str, version: str, arrays: Iterable[Saved], labels: Labels | None = None
 ) -> dict[str, str]:
-    """It is made on a thread. Ctrl-C within a wait for zarr's loop could stop that for good."""
-    files = attended(partial(_metadata_files, name, version, arrays), bool)
-    for path, fields in _labelled_fields(name, labels).items() if labels else ():
-        if text := files.get(key := f"{version}/{path}"):
-            files[key] = json.dumps(json.loads(text) | fields, indent=2)
-    return files
+    """Return the text of each `zarr.json` of a version, by its path."""
+    group = {"attributes": {"skerry_name": name}, "zarr_format": 3, "node_type": "group"}
+    files = {"zarr.json": group}
+    for saved in arrays:
+        member = saved.folder.rpartition("/")[2]
+        files[f"{member}/zarr.json"] = _array(member, saved)
+    own = _labelled_fields(name, labels) if labels else {}
+    return {f"{version}/{k}": json.dumps(x | own.get(k, {}), indent=2) for k, x in files.items()}
 
 
 def _labelled_fields(name: str, labels: Labels) -> dict[str, dict[str, Any]]:
@@ -51,29 +55,41 @@ def _labelled_fields(name: str, labels: Labels) -> dict[str, dict[str, Any]]:
     return fields
 
 
-def _metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
-    written: dict[str, Any] = {}
-    group = zarr.create_group(MemoryStore(written), attributes={"skerry_name": name}, zarr_format=3)
-    for saved in arrays:
-        member = saved.folder.rpartition("/")[2]
-        group.create_array(
-            member,
-            shape=saved.shape,
-            dtype=saved.times or saved.dtype,
-            chunks=saved.grain,
-            shards=None if saved.inner is None else saved.chunk,
-            chunk_key_encoding={"name": "default", "separator": "."},
-            filters=(),
-            serializer=BytesCodec(endian="little"),
-            compressors=[*_compressors(saved), Crc32cCodec()],
-            dimension_names=[f"{member}_{d}" for d in range(len(saved.shape))],  # xarray needs some
-        )
-    return {f"{version}/{key}": text.to_bytes().decode() for key, text in written.items()}
+def _array(member: str, saved: Saved) -> _Document:
+    dtype = np.dtype(saved.times or saved.dtype)
+    data_type: str | _Document = dtype.name
+    if saved.times:
+        unit, count = np.datetime_data(dtype)
+        data_type = _named(f"numpy.{dtype.type.__name__}", unit=unit, scale_factor=count)
+    dims = [f"{member}_{d}" for d in range(len(saved.shape))]  # xarray needs some
+    return {
+        "shape": saved.shape,
+        "data_type": data_type,
+        "chunk_grid": _named("regular", chunk_shape=saved.chunk),
+        "chunk_key_encoding": _named("default", separator="."),
+        "fill_value": _FILL_VALUES.get(dtype.kind, 0),
+        "codecs": _codecs(saved),
+        "attributes": {},
+        **({"dimension_names": dims} if dims else {}),
+        "zarr_format": 3,
+        "node_type": "array",
+        "storage_transformers": [],
+    }
 
 
-def _compressors(saved: Saved) -> list[Any]:
-    if not saved.codec:
-        return []
-    name: Any = saved.codec[0]
-    shuffle: Any = ("noshuffle", "shuffle", "bitshuffle")[saved.codec[2]]
-    return [BloscCodec(cname=name, clevel=saved.codec[1], shuffle=shuffle, typesize=saved.itemsize)]
+def _codecs(saved: Saved) -> list[_Document]:
+    little, checksum = _named("bytes", endian="little"), _named("crc32c")
+    codecs = [little if saved.itemsize > 1 else _named("bytes"), checksum]
+    if saved.codec:
+        name, level, shuffle = saved.codec
+        way = ("noshuffle", "shuffle", "bitshuffle")[shuffle]
+        settings = {"typesize": saved.itemsize, "cname": name, "clevel": level, "shuffle": way}
+        codecs.insert(1, _named("blosc", **settings, blocksize=0))
+    if saved.inner is None:
+        return codecs
+    index = {"index_codecs": [little, checksum], "index_location": "end"}
+    return [_named("sharding_indexed", chunk_shape=saved.inner, codecs=codecs, **index)]
+
+
+def _named(name: str, **configuration: object) -> _Document:
+    return {"name": name, "configuration": configuration} if configuration else {"name": name}
