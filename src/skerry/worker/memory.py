@@ -25,6 +25,8 @@ _KEPT_SCRATCH = 8 * _LARGE
 # Within the limit, spares may add one part in so many to the peak. With none, each small array in a
 # loop would cost a large one some of its pages.
 _SLACK_SHARE = 128
+# Beside a small shard that is too little to keep a loop's halos and maps, which differ in size.
+_SMALL_SHARE, _SMALL_SLACK = 16, 16 * _LARGE
 # With this, reading memory that nothing has written gives a plainly wrong answer. It is off since
 # it fills every new buffer. The tests set it; set it too when an answer varies from run to run.
 # Neither its gain nor its cost was measured, and it has no journal entry of its own;
@@ -76,7 +78,8 @@ class BufferPool:
 
     def make_room(self, nbytes: int) -> None:
         """For an array that `usage` has yet to count."""
-        slack = min(self._high // _SLACK_SHARE, max(0, spill.limit - self._high))
+        wanted = max(self._high // _SLACK_SHARE, min(self._high // _SMALL_SHARE, _SMALL_SLACK))
+        slack = min(wanted, max(0, spill.limit - self._high))
         kept = sum(spare.kept for spare in self.pages)
         self._shed(usage.held + nbytes + kept - self._high - slack // HUGE_PAGE * HUGE_PAGE)
 
