@@ -40,6 +40,7 @@ else:
     def _public():
         if "skerry.api" not in sys.modules and sys.platform == "linux" and not booting.is_worker:
             import_module("skerry.cluster.agent_process").start_early("skerry.driver.data.saving")
-        import_module("skerry.integrations")
+        with booting.no_collections():
+            import_module("skerry.integrations")
         packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}

@@ -1,6 +1,9 @@
 """How each of the library's own processes is started."""
 
+import contextlib
+import gc
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 is_worker = False  # whether this process is a rank of some mesh
@@ -26,3 +29,18 @@ def python_command(module: str, *arguments: str) -> list[str]:
 
 def is_python_command(words: list[object]) -> bool:
     return words[:3] + words[4:5] == [sys.executable, "-P", "-c", _ROOT]
+
+
+@contextlib.contextmanager
+def no_collections() -> Iterator[None]:
+    """Import without looking for garbage, and count what was imported as old."""
+    was_enabled = gc.isenabled()
+    try:
+        gc.disable()
+        yield
+    finally:
+        if not gc.get_freeze_count():  # What the script has frozen must stay so.
+            gc.freeze()
+            gc.unfreeze()
+        if was_enabled:
+            gc.enable()
