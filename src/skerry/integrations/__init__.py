@@ -21,6 +21,7 @@ for_xarray = Switch(
     {
         "xarray": ("xarray.adjustments", "xarray.blocks", "xarray.opening", "xarray.writers"),
         "flox": ("for_flox",),
+        "rioxarray": ("xarray.rasters",),
     },
 )
 # pandas gives no sign that it has met one of our scalars, so these go on as a mesh opens.

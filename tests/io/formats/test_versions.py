@@ -63,18 +63,20 @@ def write(folder, value):
     field(value).sst.values.tofile(folder / "a.bin")
 
 
-def by_another_engine(path, **options):
+def by_another_engine(folder, **options):
+    """It is given a folder, which has no version."""
+
     class Records(xr.backends.BackendArray):
         shape, dtype = (SIZE,), np.dtype(float)
 
         def __getitem__(self, key):
-            return np.fromfile(path)[key.tuple]
+            return np.fromfile(folder / "a.bin")[key.tuple]
 
     class Engine(xr.backends.BackendEntrypoint):
         def open_dataset(self, filename_or_obj, *, drop_variables=None):
             return xr.Dataset({"sst": ("x", xr.core.indexing.LazilyIndexedArray(Records()))})
 
-    return xr.open_dataset(path, engine=Engine, **options).sst
+    return xr.open_dataset(folder, engine=Engine, **options).sst
 
 
 def delayed(path):
@@ -91,14 +93,12 @@ WITHOUT_VERSIONS = {
     "mirrors": lambda at, url, said: served(at, said, header="ETag", is_steady=False),
     "sk.open_zarr": lambda at, url, said: sk.open_zarr(f"{url}/a.zarr", "sst", **said),
     "xr.open_zarr": lambda at, url, said: xr.open_zarr(f"{url}/a.zarr", **SKERRY, **said).sst.data,
-    "engine": lambda at, url, said: (
-        by_another_engine(at / "a.bin", from_array_kwargs=said, **SKERRY).data
-    ),
+    "engine": lambda at, url, said: by_another_engine(at, from_array_kwargs=said, **SKERRY).data,
     "said as it is opened": lambda at, url, said: (
-        by_another_engine(at / "a.bin", **said).chunk(**SKERRY).data
+        by_another_engine(at, **said).chunk(**SKERRY).data
     ),
     "said as it is chunked": lambda at, url, said: (
-        by_another_engine(at / "a.bin").chunk(from_array_kwargs=said, **SKERRY).data
+        by_another_engine(at).chunk(from_array_kwargs=said, **SKERRY).data
     ),
     "asarray of Dask's": lambda at, url, said: sk.asarray(delayed(at / "a.bin"), **said),
     "durations of Dask's": lambda at, url, said: sk.asarray(
@@ -128,7 +128,7 @@ def test_a_source_with_no_version_is_read_at_once_or_refused(mesh, tmp_path, mon
 
 def test_so_is_one_that_a_function_holds(mesh, tmp_path, monkeypatch):
     def applied(**said):
-        held = by_another_engine(tmp_path / "a.bin", cache=False, **said)
+        held = by_another_engine(tmp_path, cache=False, **said)
         return sk.map_blocks(lambda x: x + held.values[0], sk.zeros(4), dtype=float)
 
     write(tmp_path, 1)

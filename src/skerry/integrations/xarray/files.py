@@ -25,7 +25,15 @@ from skerry.integrations.xarray.layers import (
     unscrambled,
 )
 from skerry.io.formats import versions
-from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, span
+from skerry.io.formats.base import (
+    ANYWHERE,
+    Decoder,
+    File,
+    Key,
+    contiguous_grain,
+    location_of_file,
+    span,
+)
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf.reader import NetcdfFile
 from skerry.io.formats.reading import handles, reader_process, web
@@ -38,6 +46,7 @@ from skerry.layout.tiles import tiles
 from skerry.units import MiB
 
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
+_FOREIGN_CHUNK = 4 * MiB
 _numbers = itertools.count(1)
 _in_sandbox: dict[int, "Wrapped"] = {}
 _has_version = weakref.WeakKeyDictionary[Any, bool]()  # by xarray's managers of remote files
@@ -66,6 +75,8 @@ class Wrapped(Sliced):
         if isinstance(source, ZarrFile):  # The script's own store may not be fit to send.
             self.array = xarray_layers.layers_over(type(innermost(array))(source.array), array)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
+        if isinstance(source, _Foreign) and not _can_be_pickled(array):
+            raise NoVersion(f"{self.name} can be read only by this process")
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[Any]:
@@ -77,7 +88,8 @@ class Wrapped(Sliced):
             _note_handle(backend, self.paths)
         opened = xarray_layers.opened_by(getattr(backend, "datastore", None))
         heard = source.heard(opened) if isinstance(source, _Remote) else web.heard(opened)
-        with hdf5_sources.within_reach(self.paths[1:]), heard:
+        sources = self.paths[1:] if isinstance(source, NetcdfFile) else ()
+        with hdf5_sources.within_reach(sources), heard:
             yield unscrambled(self.array)
 
     def read(self, key: Key) -> np.ndarray:
@@ -131,7 +143,7 @@ class _Remote(File):
         self._fs, self.name = opened.fs, opened.path
         self.shape, self.dtype = backend.shape, backend.dtype
         self.grain, self._options = self.part_shape, xarray_layers.options_of(opened)
-        self._is_unread = True
+        self._is_unread, self._pinned = True, xarray_layers.pinned_version(opened)
         self._answered = set[int]()  # the versions that came with its bytes
 
     def heard(self, opened: Any) -> contextlib.AbstractContextManager[None]:
@@ -143,14 +155,42 @@ class _Remote(File):
 
     def stamp(self, part: tuple[int, ...]) -> int:
         """Not every answer tells its version."""
-        now = stores.version_of_url(self._fs, self.name, **self._options)
+        now = self._pinned or stores.version_of_url(self._fs, self.name, **self._options)
         return versions.of_answers([now, *self._answered])
+
+
+class _Foreign(File):
+    """The local files that another engine was given, such as one of GRIB. They are only watched."""
+
+    is_local = True
+
+    def __init__(self, paths: tuple[str, ...], backend: Any) -> None:
+        self.paths, self.name = paths, paths[0]
+        self.shape, self.dtype = backend.shape, backend.dtype
+        self.grain = self.part_shape
+        self.locations = (*map(location_of_file, paths), ANYWHERE)  # It may read others too.
+
+    def read(self, key: Key) -> np.ndarray:
+        raise NotImplementedError
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        found = list(map(versions.of_path, self.paths))
+        return found[0] and versions.version_of(None, found)
 
 
 def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
     """xarray is about to read these files, which it opens if need be."""
     if not handles.is_open(manager := xarray_layers.handle_of(backend)):
         handles.opened(paths, lambda: manager)
+
+
+def _can_be_pickled(array: Any) -> bool:
+    """Another engine's array may hold an open file or a thread's lock."""
+    try:
+        cloudpickle.dumps(array)
+    except Exception:
+        return False
+    return True
 
 
 def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
@@ -170,7 +210,8 @@ def source_of(data: Any, unchanging: bool) -> File | None:
     if xarray_layers.is_zarrs(backend := innermost(data)):
         return plain.file_of(backend.get_array())
     if not xarray_layers.is_known(backend):
-        return None
+        paths = () if unchanging else records.files_given_to(backend)
+        return _Foreign((*paths, *xarray_layers.parts_of(backend)), backend) if paths else None
     if path := path_behind(backend):
         place = xarray_layers.path_within(backend)
         described = place, backend.shape, backend.dtype, _chunks(backend)
@@ -214,9 +255,20 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
             file.dtype, file.decoders = np.dtype(data.dtype), decoders
             return file, ... if _is_whole(data) else (*(key or ()), ...)
     grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
+    if isinstance(source, _Foreign):
+        grain = _in_whole_maps(grain, data.dtype.itemsize)
     wrapped = Wrapped(data, grain, source, unchanging)
     wrapped.may_crash = bool(data.shape) and _may_crash(backend, source)
     return wrapped, ...
+
+
+def _in_whole_maps(grain: tuple[int, ...], itemsize: int) -> tuple[int, ...]:
+    """Cut the leading sides of a large chunk. An engine that states none gets one for the whole
+    file, though it reads a map at a time, as that for GRIB does."""
+    sides = list(grain)
+    for d in range(len(sides) - 2):
+        sides[d] = max(1, min(sides[d], _FOREIGN_CHUNK // (itemsize * math.prod(sides[d + 1 :]))))
+    return tuple(sides)
 
 
 def _may_crash(backend: Any, source: File | None) -> bool:

@@ -165,6 +165,13 @@ def path_behind(backend: Any) -> str | None:
     return path_of(getattr(backend, "datastore", None))
 
 
+def parts_of(backend: Any) -> list[str]:
+    """The local files of one of rioxarray's rasters, such as its mask or a mosaic's tiles."""
+    if type(backend) is not getattr(sys.modules.get("rioxarray._io"), "RasterioArrayWrapper", None):
+        return []
+    return list(filter(None, map(local_file, backend.manager.acquire().files)))
+
+
 def remote_file_of(store: Any) -> Any:
     """The file object, if it is one of fsspec's for a remote file."""
     opened, fsspec = opened_by(store), sys.modules.get("fsspec.spec")
@@ -175,9 +182,23 @@ def remote_version(backend: Any) -> int | None:
     """None if its server tells none, or tells another each time, as mirrors may."""
     if remote := remote_file_of(backend.datastore):
         with contextlib.suppress(versions.NoVersion):
+            if pinned := pinned_version(remote):
+                return pinned
             ask = partial(stores.version_of_url, remote.fs, remote.path, **options_of(remote))
             return first if (first := ask()) == ask() != versions.UNKNOWN else None
     return None
+
+
+def pinned_version(remote: Any) -> int | None:
+    """Return the version of a remote file that was opened at one, which can never change.
+
+    s3fs leaves that out of a file's pickle, whose copy would read the latest. So this also adds it
+    to the keywords with which a copy is opened."""
+    if (name := getattr(remote, "version_id", None)) not in (None, "null"):
+        remote.kwargs = {**remote.kwargs, "version_id": name}
+    elif not getattr(remote, "generation", None):
+        return None
+    return versions.of_entry(remote.details)
 
 
 def options_of(remote: Any) -> dict[str, Any]:

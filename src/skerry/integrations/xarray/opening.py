@@ -13,7 +13,7 @@ from contextvars import ContextVar
 from functools import partial
 from typing import Any
 
-from xarray import Dataset, DataTree
+from xarray import DataArray, Dataset, DataTree
 from xarray.backends import BackendArray, list_engines
 from xarray.backends.common import BACKEND_ENTRYPOINTS, _find_absolute_paths
 from xarray.core.options import OPTIONS
@@ -188,7 +188,23 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
         steadily, many = partial(versions.until_steady, for_a_mesh), alike.current.get()
         opener = partial(_watched, steadily, kwargs, filename_or_obj)
         return many.open(filename_or_obj, kwargs, opener) if many else opener()
-    scope = records.Scope(unchanging, True, _noted(filename_or_obj))
+    return recorded(call, filename_or_obj, unchanging)
+
+
+def checked(call: Callable[[], Any], source: Any, unchanging: bool) -> Any:
+    """Make a call of another library's that opens `source` and chunks it for a mesh."""
+
+    def attempt() -> Any:
+        noted = unless_silent("the file", partial(_noted, source), lambda: None)
+        with records.Scope(unchanging, True, noted).checked():
+            return call()
+
+    return versions.until_steady(attempt)
+
+
+def recorded(call: Callable[[], Any], source: Any, unchanging: bool) -> Any:
+    """Make a call that opens `source`, and note what it has described, for a later check."""
+    scope = records.Scope(unchanging, True, _noted(source))
     with hooks.setting(records.current, scope):
         opened = call()
     for variable in (x for group in _groups_of(opened) for x in group.variables.values()):
@@ -242,6 +258,10 @@ def _noted(source: Any, tries_coordinates: bool = False) -> dict[str, int]:
 
 
 def _groups_of(opened: Any) -> list[Any]:
+    if isinstance(opened, list):
+        return [group for x in opened for group in _groups_of(x)]
+    if isinstance(opened, DataArray):
+        return [opened.to_dataset(name="<values>")]
     if isinstance(opened, DataTree):
         return list(opened.subtree)
     return [opened] if isinstance(opened, Dataset) else list(opened.values())

@@ -222,7 +222,7 @@ class Scope:
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:
         """A change is reported in place of any other error, which it may well have caused."""
-        with hooks.setting(current, self):
+        with hooks.setting(current, self), versions.one_opening():
             try:
                 yield
             except (MeshError, StoreError):
@@ -286,6 +286,15 @@ def use(data: Any) -> bool:
     return False
 
 
+def files_given_to(backend: Any) -> tuple[str, ...]:
+    """Return the local files that another engine was given to make this array, if their versions
+    were noted beforehand. `use` has them checked."""
+    scope, record = current.get(), record_of(backend)
+    noted = scope.noted if scope and scope.is_opening else {}
+    own = [record.path] if record.path and record.version is not None else []
+    return tuple(dict.fromkeys([*noted, *own])) if layers.is_unguarded(backend) else ()
+
+
 def inspection_of(path: str, variable: str, unchanging: bool) -> netcdf.Inspection | None:
     """The variables of a file that is being opened share one look at it. That comes after the file
     was described and before the opening's check, as a look for each of them would."""
@@ -320,7 +329,7 @@ def _needs_proof(data: Any) -> bool:
 def _version_as_opened(store: Any) -> int | None:
     if remote := layers.remote_file_of(store):
         with contextlib.suppress(NoVersion):
-            return versions.of_entry(remote._details or {})
+            return layers.pinned_version(remote) or versions.of_entry(remote._details or {})
     return None
 
 

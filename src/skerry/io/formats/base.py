@@ -24,6 +24,15 @@ _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
 
 
+class Listing(ABC):
+    """The versions of a file's parts, of which each is found when a read first needs it."""
+
+    @abstractmethod
+    def stamps(self, parts: Sequence[np.ndarray]) -> np.ndarray:
+        """Return the versions that these parts had at the opening, or else `STALE`. They are given
+        by their indices along each dimension."""
+
+
 class File(ABC):
     """One array in storage. It is pickled to the workers, so it holds nothing open until read.
 
@@ -81,6 +90,10 @@ class File(ABC):
     def survey(self) -> np.ndarray:
         """Every part's stamp."""
         return np.full((1,) * len(self.shape), self.stamp((0,) * len(self.shape)), np.uint32)
+
+    def late_listing(self) -> Listing | None:
+        """Return what takes the place of `survey`, if that would be too much for an opening."""
+        return None
 
     def check_is_current(self) -> None:  # noqa: B027
         """Raise `StoreError` if what is stored now has to be decoded in another way."""

@@ -12,6 +12,7 @@ import sys
 import time
 import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
+from contextvars import ContextVar
 from datetime import datetime
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,20 +25,22 @@ _T = TypeVar("_T")
 
 EMPTY = 1  # the version of a file that is there, but has no bytes
 UNKNOWN = 2  # that of a file about which its server will not tell. No read of it passes
+STALE = 3  # that of a file which was first looked at after it had changed. No read of it passes
 HEADERS = "ETag", "Last-Modified", "Content-MD5", "Digest"  # of HTTP's, that may give one
 REPLACED = "{} has been replaced since it was opened; open it again"
 _COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
-_SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
+SECOND, _JIFFIES = 10**9, 2 * 10**7  # The second is the most by which that clock lags.
 _PAUSES = 0, 0.02, 0.1, 0.3  # seconds before each further attempt to open a file that has changed
 # These are the names that fsspec's file systems have for an ETag, a date or a checksum.
 _MARKS = (
-    *("ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify", "modificationTime"),
-    *("LastModified", "last_modified", "Content-MD5", "Digest"),
+    *("generation", "ETag", "etag", "e_tag", "mtime", "Last-Modified", "CRC", "modify"),
+    *("modificationTime", "LastModified", "last_modified", "Content-MD5", "Digest"),
 )
 _DATES = "LastModified", "last_modified", "Last-Modified", "mtime"
-_MOST_SKEW = 900  # seconds by which a server's clock may lag. S3 refuses a signature beyond that.
+MOST_SKEW = 900  # seconds by which a server's clock may lag. S3 refuses a signature beyond that.
 _has_inodes: dict[int, bool] = {}  # by device
 _first_opened: dict[tuple[int, int], int] = {}  # versions, by device and inode
+_shared = ContextVar[dict[str, Any] | None]("shared", default=None)  # by the arrays of one opening
 
 
 class Changed(StoreError):
@@ -52,6 +55,7 @@ class Told(int):
     """A version, with the marks that it came with. A server may give others with each answer."""
 
     marks: dict[str, int]  # what the version would be by each, with the best first
+    date = 0  # in nanoseconds, if the server gave one
 
     @classmethod
     def by(cls, marks: dict[str, int]) -> "Told":
@@ -67,22 +71,31 @@ def agree(one: int, other: int) -> bool:
 
 
 def version_of(size: int | None, mark: object) -> int:
-    return EMPTY if size == 0 else max(UNKNOWN + 1, zlib.crc32(repr((size, mark)).encode()))
+    return EMPTY if size == 0 else max(STALE + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
 def of_path(path: str, revalidated: set[str] | None = None) -> int:
     """It is fresh even on NFS. `revalidated` is as for `nfs.stat`."""
+    return dated(path, revalidated, with_link=False)[0]
+
+
+def dated(
+    path: str, revalidated: set[str] | None = None, with_link: bool = True
+) -> tuple[int, int]:
+    """Return `of_path`, and when the file last changed, or the link that `path` may be."""
     try:
         status = nfs.stat(path, revalidated)
+        link = os.lstat(path) if with_link else status
     except (FileNotFoundError, NotADirectoryError):
-        return 0
-    _let_tick_pass(status.st_ctime_ns)
+        return 0, 0
+    let_tick_pass(status.st_ctime_ns)
     if status.st_dev not in _has_inodes:
         _has_inodes[status.st_dev] = has_lasting_inodes(path)
     # Programs that unpack archives set the time of modification, but cannot set that of change. Two
     # files that were made within one tick have the same times, and may take each other's place.
     inode = status.st_ino * _has_inodes[status.st_dev]
-    return version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
+    version = version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
+    return version, max(status.st_ctime_ns, link.st_ctime_ns)
 
 
 def of_entry(entry: Mapping[str, Any]) -> int:
@@ -114,7 +127,16 @@ def in_entry(entry: Mapping[str, Any]) -> int:
         if size is not None:
             found[f"{name} and size"] = version_of(size, mark)
         found[name] = version_of(None, mark)
-    return Told.by(found)
+    version = Told.by(found)
+    version.date = _date_in(entry)
+    return version
+
+
+def _date_in(entry: Mapping[str, Any]) -> int:
+    date = next(filter(None, map(entry.get, _DATES)), None)
+    if isinstance(date, str) and email.utils.parsedate_tz(date):
+        date = email.utils.parsedate_to_datetime(date)
+    return round(date.timestamp() * 10**6) * 1000 if isinstance(date, datetime) else 0
 
 
 def of_answers(found: Collection[int]) -> int:
@@ -150,18 +172,35 @@ def _is_obstores_refusal(error: Exception) -> bool:
     return isinstance(error, getattr(errors, "PermissionDeniedError", ()))
 
 
-def _let_tick_pass(changed: int) -> None:
+def let_tick_pass(changed: int) -> None:
     """Until the file system's clock has moved on, a further change would leave the same times.
 
     Some, such as Lustre, count in whole seconds. A time far ahead is from a clock that is wrong.
     """
-    tick = 1 if changed % _SECOND else _SECOND
+    tick = 1 if changed % SECOND else SECOND
     while 0 < (left := changed + tick - time.clock_gettime_ns(_COARSE_CLOCK)) <= tick + _JIFFIES:
-        time.sleep(max(left / _SECOND, 0.001))
+        time.sleep(max(left / SECOND, 0.001))
 
 
 def let_second_pass(date: int) -> None:
-    _let_tick_pass(date * _SECOND)
+    let_tick_pass(date * SECOND)
+
+
+@contextlib.contextmanager
+def one_opening() -> Iterator[None]:
+    """For a block that opens many arrays, which share what `once_an_opening` finds."""
+    token = _shared.set({})
+    try:
+        yield
+    finally:
+        _shared.reset(token)
+
+
+def once_an_opening(name: str, find: Callable[[], _T]) -> _T:
+    if (shared := _shared.get()) is None:
+        return find()
+    found: _T = shared[name] if name in shared else shared.setdefault(name, find())
+    return found
 
 
 def until_steady(attempt: Callable[[], _T]) -> _T:
@@ -217,10 +256,7 @@ def is_older_than_process(path: str) -> bool:
 
 def is_entry_older_than_process(entry: Mapping[str, Any]) -> bool:
     """The same for a remote file, by the date that its server gives."""
-    date = next(filter(None, map(entry.get, _DATES)), None)
-    if isinstance(date, str) and email.utils.parsedate_tz(date):
-        date = email.utils.parsedate_to_datetime(date)
-    return isinstance(date, datetime) and 0 < date.timestamp() < _start_of_process() - _MOST_SKEW
+    return 0 < _date_in(entry) / SECOND < _start_of_process() - MOST_SKEW
 
 
 def _start_of_process() -> float:

@@ -21,7 +21,7 @@ from skerry.io.formats.base import (
     location_of_file,
     opening,
 )
-from skerry.io.formats.netcdf import classic, hdf5_chunks, hdf5_sources
+from skerry.io.formats.netcdf import classic, contiguous, hdf5_chunks, hdf5_sources
 from skerry.io.formats.reading import handles, reader_process
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
 from skerry.layout.tiles import extent
@@ -117,20 +117,23 @@ class NetcdfFile(File):
 
     def _by_index(self, key: Key, out: np.ndarray) -> bool:
         """Whether it could decode the chunks itself. They are listed once that has come to pay."""
-        is_chunked = self.has_index and self._chunk_bytes <= _LARGEST_DECODED
-        if not (is_chunked and out.size) or any(side.step != 1 for side in key):
+        is_unsuited = self._chunk_bytes > _LARGEST_DECODED or any(side.step != 1 for side in key)
+        if not out.size or (self.has_index and is_unsuited):
             return False
         self._asked += max(out.nbytes, self._chunk_bytes)
         count = math.prod(-(-size // side) for size, side in zip(self.shape, self.grain))
+        has_paid = not self.has_index or count <= min(self._asked // _LISTING, _MOST_LISTED)
         with contextlib.suppress(ValueError):
-            if count <= min(self._asked // _LISTING, _MOST_LISTED) and self._index:
+            if has_paid and self._index:
                 self._index.read_into(key, out)
                 return True
         return False
 
     @functools.cached_property
-    def _index(self) -> hdf5_chunks.Index | None:
+    def _index(self) -> hdf5_chunks.Index | contiguous.Run | None:
         with contextlib.suppress(ValueError):
+            if not self.has_index:
+                return contiguous.run_of(self.path, self.variable, self.shape)
             return hdf5_chunks.Index(self.path, self.variable, self.shape, self.grain)
         return None
 

@@ -15,7 +15,7 @@ import numpy as np
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import File, Key, absolute, opening, oriented, span
 from skerry.io.formats.reading import working_folder
-from skerry.io.formats.versions import EMPTY, UNKNOWN, NoVersion, Told, agree
+from skerry.io.formats.versions import EMPTY, STALE, UNKNOWN, NoVersion, Told, agree
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.shipping import current_folder
@@ -37,16 +37,17 @@ class Archive(ABC):
     hidden = 1  # how many times that much is decoded, if a chunked dimension has been dropped
     depth = 0  # of joins within it
     more_copies: int  # see `File`
+    is_listed = True  # If not, only what `listed` gives can be read.
 
     @abstractmethod
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
         """It may decode them into `out`, and return that."""
 
-    @abstractmethod
-    def read_ahead(self, key: Key) -> None: ...
+    def read_ahead(self, key: Key) -> None:  # noqa: B027
+        """See `File`."""
 
-    @abstractmethod
-    def close(self) -> None: ...
+    def close(self) -> None:  # noqa: B027
+        """See `File`."""
 
     @abstractmethod
     def verify(self, window: Window) -> None:
@@ -61,14 +62,20 @@ class Archive(ABC):
         """One that is cheaper to send, and from which only `window` may be read."""
         return self
 
+    def listed(self, window: Window) -> "Archive":
+        """Return one that is `narrowed` to a window, and has the versions of all the parts there.
+        That may take requests to the storage."""
+        return self
+
 
 class Watched(Archive):
     """One file, with the versions that its parts had when it was opened.
 
-    Raises `NoVersion` if they have none, unless the user has said that it is `unchanging`.
+    Raises `NoVersion` if they have none, unless the user has said that it is `unchanging`. If it
+    `may_list_late`, those of a large file are left for `listed` to find.
     """
 
-    def __init__(self, file: File, unchanging: bool = False) -> None:
+    def __init__(self, file: File, unchanging: bool = False, may_list_late: bool = False) -> None:
         with opening(file.name):
             file.check()
         if not (file.can_be_sent or (file.stays_on_driver and unchanging)):
@@ -78,7 +85,10 @@ class Watched(Archive):
         self.more_copies = file.more_copies
         self._paths = [str(absolute(x)) for x in file.paths]
         self._is_checked = file.is_checked = file.is_local or not unchanging
-        self._stamps = file.survey() if self._is_checked else np.zeros((), np.uint32)
+        self._listing = file.late_listing() if self._is_checked and may_list_late else None
+        self.is_listed = not self._listing
+        is_surveyed = self._is_checked and self.is_listed
+        self._stamps = file.survey() if is_surveyed else np.zeros((), np.uint32)
         if not file.can_be_sent:
             self.file = file
         try:
@@ -105,6 +115,15 @@ class Watched(Archive):
         narrow._parts = list(map(chunks.touched, window, self._part_shape))
         narrow._stamps = np.asarray(self._stamps[np.ix_(*narrow._parts)])
         return narrow
+
+    def listed(self, window: Window) -> Archive:
+        if not self._listing:
+            return self
+        own = copy.copy(self)
+        own._listing, own.is_listed = None, True
+        own._parts = list(map(chunks.touched, window, self._part_shape))
+        own._stamps = self._listing.stamps(own._parts)
+        return own
 
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
         with self._in_its_folder():
@@ -140,7 +159,8 @@ class Watched(Archive):
         places = (own.searchsorted(x).tolist() for own, x in zip(self._parts, touched, strict=True))
         parts = itertools.product(*(numbers.tolist() for numbers in touched))
         for part, place in zip(parts, itertools.product(*places), strict=True):
-            expected = self._stamps[place]
+            if (expected := self._stamps[place]) == STALE:
+                raise StoreError(f"{file.name} has changed since it was opened; open it again")
             with self._in_its_folder():
                 stamp = file.stamp(part)
                 if stamp != expected and isinstance(stamp, Told):  # It may go by another mark.
@@ -162,6 +182,20 @@ class Watched(Archive):
             file.close()
 
 
+class Unreadable(Archive):
+    """It stands for an archive whose versions could not be found, and says why to each read."""
+
+    def __init__(self, like: Archive, reason: str) -> None:
+        self.shape, self.dtype, self.grain = like.shape, like.dtype, like.grain
+        self._reason = reason
+
+    def verify(self, window: Window) -> None:
+        raise StoreError(self._reason)
+
+    def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
+        raise StoreError(self._reason)
+
+
 class Cut(Archive):
     """A window of an archive. `kept` says which of that one's dimensions each of its own is, or has
     None for a new one. The other dimensions have one position in the window."""
@@ -169,7 +203,7 @@ class Cut(Archive):
     def __init__(self, whole: Archive, window: Sequence[range], kept: Sequence[int | None]) -> None:
         self._whole, self._window, self._kept = whole.narrowed(tuple(window)), window, kept
         self.dtype, self.locations, self.depth = whole.dtype, whole.locations, whole.depth
-        self.more_copies = whole.more_copies
+        self.more_copies, self.is_listed = whole.more_copies, whole.is_listed
         # A chunk that the window cuts short must still be decoded whole.
         sides = [chunks.side_of(chunks.edges(*side), side[1]) for side in zip(window, whole.grain)]
         self.shape = tuple(1 if d is None else len(window[d]) for d in kept)
@@ -183,6 +217,11 @@ class Cut(Archive):
     @property
     def piece(self) -> int:
         return min(super().piece, self._whole.piece)
+
+    def listed(self, window: Window) -> Archive:
+        own, inner = copy.copy(self), self._inner(tuple(map(span, window)))
+        own._whole, own.is_listed = self._whole.listed(tuple(inner)), True
+        return own
 
     def verify(self, window: Window) -> None:
         self._whole.verify(tuple(self._inner(tuple(map(span, window)))))
@@ -215,6 +254,7 @@ class Joined(Archive):
         self.hidden = max(file.hidden for file in files)
         self.more_copies = max(file.more_copies for file in files)
         self.depth = 1 + max(file.depth for file in files)
+        self.is_listed = all(file.is_listed for file in files)
         self._open = first  # only one, as there may be more than a process can open
 
     def _side(self, d: int) -> int:
@@ -252,6 +292,13 @@ class Joined(Archive):
             for box in blocks(window, file.grain, self.dtype.itemsize):
                 into[box] = file.read(tuple(span(p[side]) for p, side in zip(window, box)))
         return out
+
+    def listed(self, window: Window) -> Archive:
+        pieces, own = self._pieces(tuple(map(span, window))), copy.copy(self)
+        wanted = {file: file.listed(_window_of(inner)) for file, inner in pieces}
+        own._files = [wanted.get(x) or Unreadable(x, "it was not listed") for x in self._files]
+        own._open, own.is_listed = own._files[0], True
+        return own
 
     def verify(self, window: Window) -> None:
         for file, inner in self._pieces(tuple(map(span, window))):

@@ -4,13 +4,15 @@ import itertools
 import math
 import pickle
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import Key, oriented, span
-from skerry.io.formats.reading.archives import Archive
+from skerry.io.formats.reading.archives import Archive, Unreadable
+from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.layout import Spec
 from skerry.layout.chunks import Window, chunks_in, decoded_in, edges
 from skerry.layout.tiles import Box, inside, intersect
@@ -83,6 +85,46 @@ def _chunks_along(window: Window, grain: Sequence[int], flow: int) -> Iterator[K
 
 # Stages that are running side by side share their decoded chunks.
 _open: weakref.WeakValueDictionary[object, Unread] = weakref.WeakValueDictionary()
+
+
+class Unlisted:
+    """The `file` of a `read_shard` whose versions are found only once it is about to be sent, by
+    `settle`. It then pickles as the bytes that it stands for."""
+
+    def __init__(self, file: Archive, window: Window) -> None:
+        self._file, self._window = file, window
+        self._pickled, self._is_listed = b"", False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return bytes, (self._pickled,)
+
+    def settled(self, look: Callable[[], object]) -> bytes:
+        """A failure is left for the reads to raise, so that it harms no other array."""
+        if not self._is_listed:
+            name = " and ".join(self._file.locations[:2])
+            try:
+                file = unless_silent(name, self._listed, look)
+            except StoreError as error:
+                file = Unreadable(self._file, f"the chunks of {name} cannot be listed: {error}")
+            self._pickled, self._is_listed = pickle.dumps(file), type(file) is not Unreadable
+        return self._pickled
+
+    def _listed(self) -> Archive:
+        try:
+            return self._file.listed(self._window)
+        except Exception as error:  # Each client has errors of its own.
+            raise StoreError(repr(error)) from error
+
+
+def argument_for(file: Archive, window: Window) -> bytes | Unlisted:
+    if file.is_listed:
+        return pickle.dumps(file.narrowed(window))
+    return Unlisted(file, window) if all(window) else pickle.dumps(Unreadable(file, "it is empty"))
+
+
+def settle(arguments: Sequence[Any], look: Callable[[], object] = lambda: None) -> tuple[Any, ...]:
+    """Return a read's arguments as workers get them. `look` is as for `unless_silent`."""
+    return tuple(x.settled(look) if type(x) is Unlisted else x for x in arguments)
 
 
 def is_unchanged(file: bytes, window: Window) -> bool:

@@ -1,13 +1,16 @@
 """What a read of a Zarr store was really given, of which zarr tells nothing."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
+import numpy as np
 from zarr.abc.store import RangeByteRequest, SuffixByteRequest
 
 from skerry.errors import StoreError
+from skerry.io.formats import versions
 from skerry.io.formats.reading import web
 from skerry.io.formats.zarr import references, stores
 from skerry.io.formats.zarr.wrapper import Wrapper
@@ -79,7 +82,7 @@ def _has_its_length(length: int, part: Any) -> bool:
 
 
 async def _listening(store: Any) -> Any:
-    """The same store, with clients that report what web servers say."""
+    """The same store, with clients that report the version that comes with each answer."""
     if (stamps := stores.Stamps(store)).kind != "FsspecStore":
         return store
     fs = await _client_like(stamps.store.fs)
@@ -90,7 +93,34 @@ async def _listening(store: Any) -> Any:
     return stores.wrapped_in(stores.wrappers_of(store), stores.altered(stamps.store, fs=fs))
 
 
+def _hear(length: int | None, content_range: str | None, **marks: str | None) -> None:
+    with contextlib.suppress(versions.NoVersion, ValueError):
+        size = int(content_range.rpartition("/")[2]) if content_range else length
+        _heard.get(set()).add(versions.in_entry({"size": size, **marks}))
+
+
 async def _client_like(fs: Any) -> Any:
+    """The clients of buckets have no public way to tell of an answer's headers. If theirs changes,
+    nothing is heard, and the version costs another request."""
+    protocols = np.ravel(fs.protocol)
+
+    async def call_gcs(*args: Any, **kwargs: Any) -> Any:
+        answer = await fs._call(*args, **kwargs)
+        if isinstance(answer, tuple) and isinstance(answer[-1], bytes):
+            said = answer[0].get
+            _hear(len(answer[-1]), said("Content-Range"), generation=said("x-goog-generation"))
+        return answer
+
+    async def call_s3(method: str, *args: Any, **kwargs: Any) -> Any:
+        answer = await fs._call_s3(method, *args, **kwargs)
+        if method == "get_object":
+            _hear(answer.get("ContentLength"), answer.get("ContentRange"), ETag=answer.get("ETag"))
+        return answer
+
+    if "gs" in protocols and hasattr(fs, "_call"):
+        return stores.altered(fs, _call=call_gcs)
+    if "s3" in protocols and hasattr(fs, "_call_s3"):  # To fetch in parts, it first asks the size.
+        return stores.altered(fs, _call_s3=call_s3, max_concurrency=1)
     if not web.is_client(fs):
         return fs
     await fs.set_session()  # which the two then share

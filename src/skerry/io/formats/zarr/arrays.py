@@ -2,19 +2,16 @@
 
 import functools
 import math
-import re
 from typing import Any
 
 import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats import versions
-from skerry.io.formats.base import File, Key
+from skerry.io.formats.base import File, Key, Listing
 from skerry.io.formats.versions import Changed, NoVersion
-from skerry.io.formats.zarr import references, stores
+from skerry.io.formats.zarr import listing, references, stores
 from skerry.io.formats.zarr.stores import Stamps
-
-_MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one
 
 
 class ZarrFile(File):
@@ -89,9 +86,8 @@ class ZarrFile(File):
         return Stamps(place.store).of(place.path, self.revalidated)
 
     def survey(self) -> np.ndarray:
-        """It reads no chunk, and takes one listing if the store allows that."""
-        grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
-        stamps, store = np.zeros(grid, np.uint32), Stamps(self.array.store)
+        """It reads no chunk."""
+        grid, store = listing.grid_of(self.array), Stamps(self.array.store)
         if not (self.can_be_sent and store.has_versions):
             raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
         if references.is_icechunks(store.store) and stores.sync(
@@ -104,28 +100,10 @@ class ZarrFile(File):
             names = map(self.array.metadata.encode_chunk_key, np.ndindex(*grid))
             keys = [f"{self.array.path}/{name}".lstrip("/") for name in names]
             return np.array(store.of_references(keys), np.uint32).reshape(grid)
-        if store.is_on_the_web:
-            return self._ask_for_each(stamps)
-        try:
-            for key, stamp in store.under(self.array.path):
-                part = tuple(map(int, re.findall(r"\d+", key)))
-                inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
-                if inside and self.array.metadata.encode_chunk_key(part) == key:
-                    stamps[part] = stamp
-        except Exception:  # Each client has its own error for a listing that is not allowed.
-            if self.is_local:
-                raise
-            return self._ask_for_each(stamps)
-        return stamps
+        return listing.everything(self.array)
 
-    def _ask_for_each(self, stamps: np.ndarray) -> np.ndarray:
-        first = (0,) * stamps.ndim
-        if self.stamp(first) != self.stamp(first):
-            raise NoVersion(f"the server of {self.name} tells another version each time")
-        if stamps.size > _MOST_UNLISTED:
-            raise NoVersion(f"{self.name} cannot be listed, and has too many chunks to ask about")
-        stamps.flat[:] = stores.ask_together(self.stamp, np.ndindex(stamps.shape))
-        return stamps
+    def late_listing(self) -> Listing | None:
+        return None if stores.may_rename(self.array.store) else listing.late(self.array)
 
     def check_is_current(self) -> None:
         stores.check_is_current(self.array)

@@ -52,7 +52,7 @@ class Stamps:
     def __init__(self, store: Any) -> None:
         self.store, self.kind = _unwrapped(store), _kind(store)
         # fsspec tells too little of a local file, which may be replaced by one with its old time.
-        self._root = local_root(store) if self.kind != "ObjectStore" else None
+        self.root = local_root(store) if self.kind != "ObjectStore" else None
         self._targets: dict[str, int] = {}  # the stamps of the files that references lead to
 
     @property
@@ -65,6 +65,15 @@ class Stamps:
         """A web server's pages of links give no versions, and need not name every file."""
         return self.kind == "FsspecStore" and "http" in np.ravel(self.store.fs.protocol)
 
+    @property
+    def is_a_bucket(self) -> bool:
+        """Its server dates each object itself, and can list those whose names have a prefix."""
+        if self.kind == "ObjectStore":
+            return type(self.store.store).__name__ in ("S3Store", "GCSStore", "AzureStore")
+        return self.kind == "FsspecStore" and bool(
+            {"s3", "gs"} & {*np.ravel(self.store.fs.protocol)}
+        )
+
     def path_of(self, key: str) -> str | None:
         """The local file that a key is read from, if that is opened by its name for each read."""
         if root := local_root(self.store):
@@ -74,8 +83,8 @@ class Stamps:
 
     def of(self, key: str, revalidated: set[str] | None = None) -> int:
         store = self.store
-        if self._root:
-            return versions.of_path(os.path.join(self._root, key), revalidated)
+        if self.root:
+            return versions.of_path(os.path.join(self.root, key), revalidated)
         if references.are_in(store):
             reference = references.at(store, key)
             return references.version_of(
@@ -123,27 +132,30 @@ class Stamps:
             return versions.is_older_than_process(fs._strip_protocol(url))
         return versions.is_entry_older_than_process(_entry_of(fs, url))
 
-    def under(self, prefix: str) -> Iterator[tuple[str, int]]:
-        store, skip = self.store, len(prefix) + bool(prefix)
-        if self._root:
-            top = os.path.join(self._root, prefix, "")
-            nfs.revalidate(top, done := set[str]())
-            for folder, below, names in os.walk(top, followlinks=True):
-                below[:] = [name for name in below if not _is_loop(os.path.join(folder, name))]
-                paths = (os.path.join(folder, name) for name in names)
-                yield from ((path[len(top) :], versions.of_path(path, done)) for path in paths)
-        elif self.kind == "ObjectStore":
-            for page in store.store.list(prefix or None, chunk_size=1000):
-                yield from ((entry["path"][skip:], self._of_object(entry)) for entry in page)
+    def under(self, folder: str, prefix: str = "") -> Iterator[tuple[str, int]]:
+        """The names and versions within a folder of a store that is not local. Only a bucket can
+        be given a `prefix` for them."""
+        store, skip = self.store, len(folder) + bool(folder)
+        if self.kind == "ObjectStore":
+            # obstore takes a prefix for a folder, but can start after any name.
+            before = prefix and f"{prefix[:-1]}{chr(ord(prefix[-1]) - 1)}~"
+            start = {"offset": posixpath.join(folder, before)} if prefix else {}
+            pages = store.store.list(folder or None, chunk_size=1000, **start)
+            for entry in itertools.chain.from_iterable(pages):
+                if (name := entry["path"][skip:]).startswith(prefix):
+                    yield name, self._of_object(entry)
+                elif name > prefix:
+                    return
         elif self.kind == "FsspecStore":
-            top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), prefix))
+            top = store.fs._strip_protocol(posixpath.join(store.path.rstrip("/"), folder))
             top = top.rstrip("/")
             getattr(store.fs, "sync_fs", store.fs).invalidate_cache()
-            for path, entry in sync(store.fs._find(top, detail=True)).items():
+            only = {"prefix": prefix} if prefix else {}
+            for path, entry in sync(store.fs._find(top, detail=True, **only)).items():
                 yield path[len(top) :].lstrip("/"), versions.of_entry(entry)
         elif self.kind == "ZipStore":
             with zipfile.ZipFile(store.path) as archive:
-                keys = [key for key in archive.namelist() if key[:skip] in ("", f"{prefix}/")]
+                keys = [key for key in archive.namelist() if key[:skip] in ("", f"{folder}/")]
             yield from ((key[skip:], versions.of_path(store.path)) for key in keys)
 
     def of_references(self, keys: list[str]) -> list[int]:
@@ -689,11 +701,6 @@ def may_rename(store: Any) -> bool:
     """Whether its keys have versions, but are read by a class that may give them other names."""
     packages = {type(layer).get.__module__.partition(".")[0] for layer in _layers(store)}
     return _kind(store) not in ("", "MemoryStore") and not packages <= {"zarr", "skerry"}
-
-
-def _is_loop(path: str) -> bool:
-    """Whether it is a link to a folder above it. Two of those would be followed for ever."""
-    return os.path.islink(path) and any(above.samefile(path) for above in Path(path).parents)
 
 
 def wrappers_of(store: Any) -> list[Any]:

@@ -1,0 +1,286 @@
+"""Finding the versions of a Zarr array's chunk files. See journal/late-listing.md.
+
+A small array is listed as it is opened. A large one is listed late: each chunk is looked at when a
+read first needs it, and keeps that version from then on. Its date must then show that it has not
+changed since the opening.
+"""
+
+import collections
+import itertools
+import math
+import os
+import posixpath
+import stat
+import threading
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.io.formats import versions
+from skerry.io.formats.base import Listing
+from skerry.io.formats.versions import STALE, NoVersion
+from skerry.io.formats.zarr import stores
+from skerry.system import nfs
+from skerry.system.linux import has_lasting_inodes
+
+PAGE = 1000  # names in one answer to a listing. An array with no more chunks is listed at once.
+_MOST_PAGES = 16  # of one listing, which come one after another
+_MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one as an array is opened
+_NEVER = 2**63 - 1  # the date of what cannot be shown to be old
+_Found = tuple[int, int]  # a version, and the date since which the file has had it
+
+
+def grid_of(array: Any) -> tuple[int, ...]:
+    """Return the number of chunk files along each dimension."""
+    sides = zip(array.shape, array.shards or array.chunks, strict=True)
+    return tuple(-(-size // side) for size, side in sides)
+
+
+def everything(array: Any) -> np.ndarray:
+    """Return the version that each chunk file has now."""
+    grid, store = grid_of(array), stores.Stamps(array.store)
+    finder = _Folder(array) if store.root else _Bucket(array, _MOST_UNLISTED)
+    return finder.find(np.arange(math.prod(grid)))[0].reshape(grid)
+
+
+def late(array: Any) -> "Late | None":
+    """Return a late listing, if the array is large and nobody can set the dates of its files."""
+    store = stores.Stamps(array.store)
+    if math.prod(grid_of(array)) <= PAGE or stores.is_relative(array.store):
+        return None
+    if store.root and has_lasting_inodes(store.root):
+        finder: _Finder = _Folder(array)
+    elif store.is_a_bucket:
+        finder = _Bucket(array)
+    else:
+        return None
+    opened_at = versions.once_an_opening(
+        stores.location(type(array.store_path)(array.store)), finder.now
+    )
+    return Late(finder, opened_at) if opened_at else None
+
+
+class Late(Listing):
+    _lock = threading.Lock()
+
+    def __init__(self, finder: "_Finder", opened_at: int) -> None:
+        self._finder, self._opened_at, self._identity = finder, opened_at, finder.identity()
+        self._stamps, self._is_known = np.zeros(0, np.uint32), np.zeros(0, bool)
+
+    def stamps(self, parts: Sequence[np.ndarray]) -> np.ndarray:
+        finder = self._finder
+        wanted = np.ravel_multi_index(np.ix_(*parts), finder.grid)
+        if not self._stamps.size:  # Most variables of a large archive are never read.
+            self._stamps = np.zeros(math.prod(finder.grid), np.uint32)
+            self._is_known = np.zeros(self._stamps.size, bool)
+        if (new := wanted[~self._is_known[wanted]]).size:
+            # A loop over many small reads would otherwise pay for a listing with each.
+            self._note(np.flatnonzero(~self._is_known) if finder.has_paid_for_all else new)
+        return self._stamps[wanted]
+
+    def _note(self, new: np.ndarray) -> None:
+        finder, opened_at = self._finder, self._opened_at
+        stamps, dates = finder.find(new)
+        is_absent = stamps == 0
+        if is_absent.any() and not finder.dates_absences:
+            dates[is_absent] = finder.date_of_metadata(finder.array.path)
+        # A date proves nothing if the two clocks might differ by as much as it is old, and a bucket
+        # keeps none for a deletion. But if all the chunks that earlier reads had are unchanged,
+        # then they and the new ones are of one version, whichever that is.
+        is_doubtful = dates > opened_at - versions.MOST_SKEW * versions.SECOND
+        is_doubtful |= is_absent & (not finder.dates_absences)
+        if is_doubtful.any() and (known := np.flatnonzero(self._is_known)).size:
+            known = known[self._stamps[known] != STALE]
+            if not np.array_equal(finder.find(known)[0], self._stamps[known]):
+                dates[is_doubtful] = _NEVER
+        stamps[(dates > opened_at) | (finder.identity() != self._identity)] = STALE
+        with self._lock:  # A listing that was left behind may end after the one that replaced it.
+            is_new = ~self._is_known[new]
+            self._stamps[new[is_new]], self._is_known[new] = stamps[is_new], True
+
+
+class _Finder:
+    """It finds chunk files by their numbers in C order."""
+
+    dates_absences = False  # whether it can tell since when a chunk has been absent
+    has_paid_for_all = False  # whether it has cost as much so far as finding every chunk would
+
+    def __init__(self, array: Any) -> None:
+        self.array, self.grid = array, grid_of(array)
+
+    def find(self, numbers: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return their versions and dates."""
+        parts = np.transpose(np.unravel_index(numbers, self.grid)).tolist() if numbers.size else []
+        names = [self.array.metadata.encode_chunk_key(tuple(part)) for part in parts]
+        found = np.array(self._find(names, parts), np.int64).reshape(-1, 2)
+        return found[:, 0].astype(np.uint32), found[:, 1]
+
+    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
+        raise NotImplementedError
+
+    def _ask(self, key: str) -> _Found:
+        raise NotImplementedError
+
+    def identity(self) -> object:
+        """Return what would differ if an older array had been moved into this one's place."""
+        return None
+
+    def date_of_metadata(self, path: str, names: Sequence[str] = (".zarray",)) -> int:
+        names = ["zarr.json"] if self.array.metadata.zarr_format == 3 else names
+        found = (self._ask(posixpath.join(path, name)) for name in names)
+        return next((date for version, date in found if version), _NEVER)
+
+    def now(self) -> int:
+        """Return a date that every later change will exceed, or 0 if the store has no dates. The
+        store's own clock may be ahead of ours, which its newest metadata would show."""
+        written = self.date_of_metadata("", (".zmetadata", ".zgroup", ".zarray"))
+        if written == _NEVER:
+            return 0
+        now = time.time_ns()
+        # A date with no fraction is of a store that counts whole seconds.
+        versions.let_tick_pass(now if written % versions.SECOND else now - now % versions.SECOND)
+        return max(now, written)
+
+
+class _Folder(_Finder):
+    dates_absences = True
+
+    def __init__(self, array: Any) -> None:
+        super().__init__(array)
+        self._root, self._looks = str(stores.local_root(array.store)), 0
+        self._top = os.path.join(self._root, array.path).rstrip("/")
+
+    def identity(self) -> object:
+        try:
+            return nfs.stat(self._top).st_ino
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+
+    def _ask(self, key: str) -> _Found:
+        return versions.dated(os.path.join(self._root, key))
+
+    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
+        self._looks += len(names)
+        self.has_paid_for_all = self._looks >= math.prod(self.grid)
+        revalidated = set[str]()
+        files = [versions.dated(f"{self._top}/{name}", revalidated) for name in names]
+        # The folders come afterwards, so that their dates cover any change to what was just seen.
+        folders: dict[str, tuple[int, int]] = {}
+        dates = (self._dates_of(name.rpartition("/")[0], folders) for name in names)
+        return [
+            (version, max(date, moved if version else changed))
+            for (version, date), (moved, changed) in zip(files, dates, strict=True)
+        ]
+
+    def _dates_of(self, folder: str, known: dict[str, tuple[int, int]]) -> tuple[int, int]:
+        """Return when a folder was last moved, and when a name last left it. If it is absent, the
+        folder above it tells. A new entry, as from an append, moves nothing."""
+        if folder in known:
+            return known[folder]
+        moved, changed = self._dates_of(folder.rpartition("/")[0], known) if folder else (0, _NEVER)
+        try:
+            status = os.lstat(path := os.path.join(self._top, folder))
+            if stat.S_ISLNK(status.st_mode):
+                moved, status = max(moved, status.st_ctime_ns), os.stat(path)
+            if folder and status.st_ctime_ns != status.st_mtime_ns:
+                moved = max(moved, status.st_ctime_ns)
+            changed = max(moved, status.st_ctime_ns)
+        except (FileNotFoundError, NotADirectoryError):
+            pass
+        known[folder] = moved, changed
+        return moved, changed
+
+
+class _Bucket(_Finder):
+    """Any store that is not a folder. It asks about at most `most_asked` chunks one by one."""
+
+    def __init__(self, array: Any, most_asked: float = math.inf) -> None:
+        super().__init__(array)
+        self._most_asked, self._requests = most_asked, 0
+
+    def _ask(self, key: str) -> _Found:
+        return _dated(stores.Stamps(self.array.store).of(key))
+
+    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
+        store, found = stores.Stamps(self.array.store), dict[str, _Found]()
+        rows = collections.Counter(str(part[0]) for part in parts)
+        cost, prefixes = self._cover(store, rows)
+        self._requests += cost
+        try:
+            for listed in stores.ask_together(self._list, prefixes):
+                found |= listed
+            self.has_paid_for_all = self._requests * PAGE >= math.prod(self.grid)
+        except Exception:  # Each client has its own error for a listing that is not allowed.
+            prefixes = {}
+        covered = set(itertools.chain(*prefixes.values()))
+        others = [name for name, part in zip(names, parts) if str(part[0]) not in covered]
+        keys = [posixpath.join(self.array.path, name) for name in others]
+        if keys and self._most_asked < math.inf:
+            self._check_can_ask(keys)
+        found |= zip(others, stores.ask_together(self._ask, keys), strict=True)
+        return [found.get(name, (0, 0)) for name in names]
+
+    def _check_can_ask(self, keys: list[str]) -> None:
+        name = self.array.store_path
+        if self._ask(keys[0])[0] != self._ask(keys[0])[0]:
+            raise NoVersion(f"the server of {name} tells another version each time")
+        if len(keys) > self._most_asked:
+            raise NoVersion(f"{name} cannot be listed, and has too many chunks to ask about")
+
+    def _list(self, prefix: str) -> dict[str, _Found]:
+        listed = stores.Stamps(self.array.store).under(self.array.path, prefix)
+        return {name: _dated(version) for name, version in listed}
+
+    def _cover(
+        self, store: stores.Stamps, rows: Mapping[str, int]
+    ) -> tuple[int, dict[str, list[str]]]:
+        """Return a number of requests, and the prefixes to list with the rows that each has. A
+        row is the chunks with one first index, and `rows` says how many are wanted of each."""
+        if store.is_on_the_web or not rows:
+            return sum(rows.values()), {}
+        keys = getattr(self.array.metadata, "chunk_key_encoding", None)
+        is_usual = getattr(keys, "name", "v2") in ("default", "v2")
+        if not (store.is_a_bucket and is_usual) or math.prod(self.grid) <= PAGE:
+            return -(-math.prod(self.grid) // PAGE), {"": list(rows)}
+        head, _, tail = self.array.metadata.encode_chunk_key((0,) * len(self.grid)).partition("0")
+        cost, prefixes = _cheapest_cover("", rows, self.grid, tail[:1])
+        return cost, {head + prefix: own for prefix, own in prefixes.items()}
+
+
+def _cheapest_cover(
+    digits: str, rows: Mapping[str, int], grid: Sequence[int], separator: str
+) -> tuple[int, dict[str, list[str]]]:
+    """`_Bucket._cover`, for rows whose numbers all start with `digits`. Those that it leaves out
+    are cheaper to ask about chunk by chunk."""
+    per_row, longer = math.prod(grid[1:]), collections.defaultdict[str, dict[str, int]](dict)
+    pages = -(-_count_starting(digits, grid[0]) * per_row // PAGE)
+    if pages == 1 and len(rows) > 1:
+        return 1, {digits: list(rows)}
+    cost, prefixes = 0, {}
+    for row, wanted in rows.items():
+        if row != digits:
+            longer[row[: len(digits) + 1]][row] = wanted
+        elif separator and (own := -(-per_row // PAGE)) <= wanted:
+            cost, prefixes = own, {digits + separator: [row]}
+        else:
+            cost = wanted
+    for more, own_rows in longer.items():
+        more_cost, more_prefixes = _cheapest_cover(more, own_rows, grid, separator)
+        cost, prefixes = cost + more_cost, prefixes | more_prefixes
+    return (pages, {digits: list(rows)}) if pages < min(cost, _MOST_PAGES) else (cost, prefixes)
+
+
+def _count_starting(digits: str, limit: int) -> int:
+    """Return how many numbers below `limit` start with these digits."""
+    if digits in ("", "0"):
+        return 1 if digits else limit
+    widths = (10**k for k in range(len(str(limit))))
+    return sum(max(0, min(width, limit - int(digits) * width)) for width in widths)
+
+
+def _dated(version: int) -> _Found:
+    """A chunk that the server forbids needs no date, as every read of it raises."""
+    date = getattr(version, "date", None)
+    return version, date or (0 if version in (0, versions.UNKNOWN) else _NEVER)

@@ -1,0 +1,225 @@
+"""A large Zarr array is listed only where it is read, and a change to it still raises."""
+
+import os
+import pickle
+import threading
+import uuid
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+
+import skerry as sk
+from skerry.io.formats import versions
+from skerry.io.formats.reading.archives import Watched
+from skerry.io.formats.zarr import listing, plain, stores
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+ROWS, FIRST, SECOND = 30_000, slice(120, 130), slice(25_000, 25_010)
+SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
+CHANGED = "since it was opened|is gone"
+
+
+def create(store, version=3, value=1):
+    """Only two runs of its chunks are there."""
+    options = {"shape": (ROWS, 4), "chunks": (1, 4), "dtype": "f8", "fill_value": np.nan}
+    names = {"dimension_names": "tx"} if version == 3 else {}
+    array = zarr.create_array(store, name="sst", zarr_format=version, **options, **names)
+    array[FIRST] = array[SECOND] = value
+    return array
+
+
+@pytest.fixture(params=["folder 2", "folder 3", "obstore 2", "s3fs 3"])
+def array(request, tmp_path):
+    kind, version = request.param.split()
+    if kind == "folder":
+        return create(tmp_path / "a.zarr", int(version))
+    variables, url = request.getfixturevalue("s3"), f"s3://ocean/{uuid.uuid4().hex}"
+    where = {"key": "test", "secret": "test", "endpoint_url": variables["AWS_ENDPOINT_URL"]}
+    if kind == "s3fs":
+        return create(zarr.storage.FsspecStore.from_url(url, where), int(version))
+    return create(stores.store_at(url, variables, read_only=False), int(version))
+
+
+@pytest.fixture
+def looked_at(monkeypatch):
+    """The names of the chunks whose versions this process has found."""
+    names, dated, under = [], versions.dated, stores.Stamps.under
+
+    def listed(*args):
+        for name, version in under(*args):
+            names.append(name)
+            yield name, version
+
+    monkeypatch.setattr(versions, "dated", lambda x, *a, **k: names.append(x) or dated(x, *a, **k))
+    monkeypatch.setattr(stores.Stamps, "under", listed)
+    return lambda: [x for x in names if x[-1].isdigit()]
+
+
+def delete(array, row):
+    stores.sync((array.store_path / array.metadata.encode_chunk_key((row, 0))).delete())
+
+
+def test_opening_lists_nothing_and_a_read_only_its_own_range(mesh, array, looked_at):
+    x = sk.open_zarr(array)
+    part = x[FIRST] + 1
+    assert not looked_at()
+    assert_array_equal(part, 2)
+    assert len(looked_at()) == 10
+    assert_array_equal(x[128:132, 0], [1, 1, np.nan, np.nan])
+
+
+@pytest.mark.parametrize("row", [SECOND.start, SECOND.stop])
+def test_a_chunk_that_is_written_before_its_first_read_raises(mesh, array, row):
+    x = sk.open_zarr(array)
+    array[row] = 2
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[row - 2 : row + 2].to_numpy()
+    assert_array_equal(x[FIRST], 1)
+    assert_array_equal(sk.open_zarr(array)[row], 2)
+
+
+def test_a_chunk_that_is_deleted_after_a_read_is_not_the_fill_value(mesh, array):
+    x = sk.open_zarr(array)
+    assert x[FIRST].sum() == 40
+    for rows in FIRST, SECOND:
+        delete(array, rows.start)
+    for rows in FIRST, SECOND:  # The second was never listed, and must not join the old first.
+        with pytest.raises(sk.StoreError, match=CHANGED):
+            x[rows.start].to_numpy()
+
+
+def test_nor_is_one_of_an_array_that_is_gone_or_made_anew(mesh, array):
+    gone, emptied = sk.open_zarr(array), sk.open_zarr(array)
+    stores.sync(array.store_path.delete_dir())
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        gone[FIRST].to_numpy()
+    create(array.store, array.metadata.zarr_format, np.nan)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        emptied[FIRST].to_numpy()
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_nor_is_any_that_is_deleted_from_a_folder(mesh, tmp_path, version):
+    x = sk.open_zarr(array := create(tmp_path, version))
+    delete(array, FIRST.start)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[FIRST].to_numpy()
+
+
+@pytest.mark.parametrize("part", ["", "sst", "sst/c", "sst/c/120", "sst/c/120/0"])
+@pytest.mark.parametrize("put", [os.rename, os.symlink])
+def test_older_files_that_take_an_arrays_place_raise(mesh, tmp_path, part, put):
+    create(tmp_path / "other", value=2), create(tmp_path / "a")
+    x = sk.open_zarr(tmp_path / "a", "sst")
+    os.rename(tmp_path / "a" / part, tmp_path / "away")
+    put(tmp_path / "other" / part, tmp_path / "a" / part)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[FIRST].to_numpy()
+
+
+def test_an_append_does_no_harm_to_the_chunks_that_were_there(mesh, array):
+    x = sk.open_zarr(array)
+    array.append(np.full((2, 4), 2.0))
+    assert_array_equal(x[SECOND], 1)
+
+
+def test_a_clock_that_is_ahead_of_the_stores_mixes_no_versions(mesh, array, monkeypatch):
+    now = listing._Finder.now
+    monkeypatch.setattr(listing._Finder, "now", lambda self: now(self) + 600 * versions.SECOND)
+    x = sk.open_zarr(array)
+    assert x[FIRST].sum() == 40
+    array[FIRST] = array[SECOND] = 2
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[SECOND].to_numpy()
+
+
+def test_an_array_that_is_rewritten_as_it_is_read_gives_one_version_or_raises(mesh, array):
+    def rewrite():
+        for row in reversed([*range(ROWS)[FIRST], *range(ROWS)[SECOND]]):
+            array[row] = 2
+
+    x, writer, outcomes = sk.open_zarr(array), threading.Thread(target=rewrite), set()
+    outcomes.update(x[FIRST.start].to_numpy())
+    writer.start()
+    for row in [*range(ROWS)[FIRST], *range(ROWS)[SECOND], None]:
+        if row is None:
+            writer.join()
+        try:
+            outcomes.update(x[row or SECOND.stop - 1].to_numpy())
+        except sk.StoreError:
+            outcomes.add("raised")
+    assert outcomes == {1, "raised"}
+
+
+def test_joins_selections_and_pickles_are_listed_late_too(mesh, tmp_path, looked_at):
+    arrays = [create(tmp_path / name, value=k) for k, name in enumerate("ab", 1)]
+    parts = [xr.open_zarr(tmp_path / name, consolidated=False, **SKERRY).sst for name in "ab"]
+    copy = pickle.loads(pickle.dumps(parts[1]))
+    joined = xr.concat([parts[0][: FIRST.stop], parts[1][SECOND.start :]], "t")
+    assert_array_equal(joined[128:132, 0], [1, 1, 2, 2])
+    assert len(looked_at()) == 4
+    arrays[1][SECOND] = 3
+    for stale in joined[135], copy[SECOND]:
+        with pytest.raises(sk.StoreError, match=CHANGED):
+            stale.to_numpy()
+
+
+def test_a_listing_that_fails_harms_only_that_read(mesh, tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError("the disk is away")
+
+    x = sk.open_zarr(create(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr(listing._Folder, "_find", fail)
+        doomed, other = x[FIRST].sum(), sk.ones(3).sum()
+        assert other == 3
+        with pytest.raises(sk.StoreError, match=r"cannot be listed.*the disk is away"):
+            float(doomed)
+    assert x[FIRST].sum() == 40
+
+
+@pytest.mark.parametrize("grid", [(750_000, 1), (12_345,), (900, 40), (30, 5000), (1, 3000)])
+def test_a_cover_has_each_wanted_row_under_its_own_prefix_and_costs_little(grid):
+    per_row, separator = int(np.prod(grid[1:])), "." * (len(grid) > 1)
+    for wanted in range(grid[0]), range(grid[0] // 2, grid[0] // 2 + 1), range(0, grid[0], 997):
+        rows = dict.fromkeys(map(str, wanted), per_row)
+        cost, prefixes = listing._cheapest_cover("", rows, grid, separator)
+        assert all(f"{row}.".startswith(x) for x, own in prefixes.items() for row in own)
+        assert cost <= min(len(rows) * -(-per_row // 1000), 2 * np.prod(grid) / 1000 + 10)
+
+
+def test_a_chunk_takes_one_request_through_s3fs(s3, monkeypatch):
+    import s3fs
+
+    where = {"key": "test", "secret": "test", "endpoint_url": s3["AWS_ENDPOINT_URL"]}
+    array = create(zarr.storage.FsspecStore.from_url(f"s3://ocean/{uuid.uuid4().hex}", where))
+    file = Watched(plain.file_of(array), False, True).listed((range(120, 130), range(4)))
+    requests, call = [], s3fs.S3FileSystem._call_s3
+
+    async def counted(self, method, *args, **kwargs):
+        requests.append(method)
+        return await call(self, method, *args, **kwargs)
+
+    monkeypatch.setattr(s3fs.S3FileSystem, "_call_s3", counted)
+    assert_array_equal(file.read((slice(120, 130, 1), slice(0, 4, 1))), 1)
+    assert requests == ["get_object"] * 10
+
+
+@pytest.mark.parametrize("said", [{}, {"unchanging": True}])
+def test_an_earlier_version_that_a_keyword_names_is_read(mesh, s3, tmp_path, said):
+    import s3fs
+
+    where = {"key": "test", "secret": "test", "endpoint_url": s3["AWS_ENDPOINT_URL"]}
+    files, names = s3fs.S3FileSystem(**where, version_aware=True), []
+    files.mkdir(bucket := uuid.uuid4().hex)
+    files.make_bucket_versioned(bucket)
+    for value in 1.0, 2.0:
+        xr.DataArray(np.full((20, 50), value), name="sst").to_netcdf(tmp_path / "a.nc")
+        files.put_file(str(tmp_path / "a.nc"), f"{bucket}/a.nc")
+        names.append(files.info(f"{bucket}/a.nc", refresh=True)["VersionId"])
+    file = files.open(f"{bucket}/a.nc", version_id=names[0])
+    assert xr.open_dataset(file, engine="h5netcdf", **SKERRY, **said).sst.mean() == 1

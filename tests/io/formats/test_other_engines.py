@@ -1,0 +1,82 @@
+"""A local file that another engine of xarray's opens is read by the workers, and is watched."""
+
+import os
+import threading
+
+import numpy as np
+import pytest
+import rioxarray
+import xarray as xr
+from numpy.testing import assert_array_equal
+from xarray.core import indexing
+
+import skerry as sk
+
+SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
+SHAPE = 40, 256, 512
+
+
+def opened(path, lock=None, **options):
+    """Each map is filled with the number of the process that read it."""
+
+    class Maps(xr.backends.BackendArray):
+        shape, dtype, held = SHAPE, np.dtype("f8"), lock
+
+        def __getitem__(self, key):
+            return np.broadcast_to(float(os.getpid()), SHAPE)[key.tuple]
+
+    class Engine(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            return xr.Dataset({"v": (list("tyx"), indexing.LazilyIndexedArray(Maps()))})
+
+    path.write_text("maps")
+    return xr.open_dataset(path, engine=Engine, **options).v
+
+
+@pytest.mark.parametrize("is_chunked_later", [False, True])
+def test_workers_read_only_the_maps_that_are_used(mesh, tmp_path, is_chunked_later):
+    path = tmp_path / "a.grib"
+    v = opened(path).chunk(**SKERRY) if is_chunked_later else opened(path, **SKERRY)
+    before = mesh.stats().bytes_read
+    assert float(v[7].max()) != os.getpid()
+    assert 0 < mesh.stats().bytes_read - before <= v.nbytes // 4
+    path.write_text("other maps")
+    with pytest.raises(sk.StoreError, match="since it was opened"):
+        float(v[30].max())
+
+
+def test_an_array_that_cannot_be_pickled_is_read_at_once(mesh, tmp_path):
+    assert float(opened(tmp_path / "a.grib", threading.Lock(), **SKERRY).max()) == os.getpid()
+
+
+def write_raster(path, value):
+    coords = {"band": [1], "y": 50 - np.arange(64.0), "x": np.arange(96.0)}
+    depth = xr.DataArray(value + np.arange(64 * 96.0).reshape(1, 64, 96), coords)
+    depth.rio.write_crs(4326).rio.to_raster(path, tiled=True)
+    return depth.values
+
+
+WAYS = {
+    "chunks": lambda path: rioxarray.open_rasterio(path, chunks=True),
+    "later": lambda path: rioxarray.open_rasterio(path).chunk(y=16),
+    "bands": lambda path: rioxarray.open_rasterio(path, chunks=16, band_as_variable=True).band_1,
+    "engine": lambda path: xr.open_dataarray(path, engine="rasterio", chunks={}),
+}
+
+
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("name", ["a.tif", "mosaic.vrt"])
+def test_a_raster_is_read_lazily_and_watched(mesh, tmp_path, way, name):
+    import rasterio.shutil
+
+    values = write_raster(tmp_path / "a.tif", 0)
+    rasterio.shutil.copy(tmp_path / "a.tif", tmp_path / "mosaic.vrt", driver="VRT")
+    with xr.set_options(chunk_manager="skerry"):
+        used, unread = WAYS[way](tmp_path / name), WAYS[way](tmp_path / name)
+        assert isinstance(used.data, sk.Array)
+        assert_array_equal(used.squeeze(), values[0])
+        values = write_raster(tmp_path / "a.tif", 1)
+        with pytest.raises(sk.StoreError, match="since it was opened"):
+            unread.compute()
+        assert_array_equal(WAYS[way](tmp_path / name).squeeze(), values[0])
