@@ -273,7 +273,7 @@ def _can_be_read_again(graph: Graph, file: Node) -> bool:
     if written and not file.step.locations:
         return False
     is_target = any(x.startswith(written) for x in file.step.locations)
-    return not is_target and blocks.is_unchanged(*file.arguments[1:3])
+    return not is_target and blocks.is_unchanged(*blocks.settle(file.arguments)[1:3])
 
 
 def _is_pinned(load: Node) -> bool:

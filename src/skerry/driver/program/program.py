@@ -594,6 +594,7 @@ class Program:
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
+                sending.list_files(self, nodes, planned)
                 self.session.wait_for_room()
             with interrupts.held_back():
                 sending.send(self, nodes, planned, idle, payloads)

@@ -14,6 +14,7 @@ from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import sites
 from skerry.driver.program.graph import Node
+from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
@@ -102,6 +103,13 @@ def may_read_anything(node: Node) -> bool:
     while not (found is None or isinstance(found, Captured)):
         found = getattr(found, "function", None)
     return found is None or not found.is_closed
+
+
+def list_files(program: "Program", nodes: list[Node], planned: Schedule) -> None:
+    """Find the versions of the chunks that a batch is about to read, if it is the first to."""
+    for node in (nodes[k] for x in planned.instructions for k in x.calls):
+        if node.step.is_file:
+            blocks.settle(node.arguments, program.look)
 
 
 def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:

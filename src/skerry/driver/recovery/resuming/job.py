@@ -23,6 +23,7 @@ from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
 from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, PlanError, StoreError
+from skerry.io.formats.reading import blocks
 from skerry.io.store.disks.keys import split_version
 from skerry.io.store.pins import Pin
 from skerry.io.store.protocol.terms import NoQuorum
@@ -319,7 +320,9 @@ class Job:
         if step not in self._steps:
             self._steps[step] = keys.digest(step)
         if type(step) is Read:
-            arguments = tuple(pickle.loads(x) if type(x) is bytes else x for x in arguments)
+            arguments = tuple(
+                pickle.loads(x) if type(x) is bytes else x for x in blocks.settle(arguments)
+            )
         own, given = self._steps[step], keys.digest(arguments) if arguments else _NO_ARGUMENTS
         if not (own and given):
             return b""
