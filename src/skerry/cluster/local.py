@@ -21,6 +21,7 @@ from skerry.system.threads import in_background
 from skerry.units import KiB, MiB
 
 _LEAST_SHARE = 8
+_STEPS = 32  # Free memory is counted in coarse steps, so that the next run finds its plans kept.
 GRACE = 3.0  # seconds for an agent to end its workers
 # The stand-ins that share a lost one's ranks. On one computer more than one gains nothing, so only
 # tests raise it, to do as real spares do: see journal/successors.md.
@@ -115,7 +116,9 @@ class LocalLauncher(Launcher):
         self._arithmetic = _Arithmetic()
         self.instruction_set, self._cores = instruction_set, cores_for(ranks)
         # The limit lasts, and a shortage may not, so a mesh always has a part of the whole.
-        memory = min(whole := usable_memory(), max(free_memory(), whole // _LEAST_SHARE))
+        whole, free = usable_memory(), free_memory()
+        free -= free % max(1, whole // _STEPS) * (free < whole)
+        memory = min(whole, max(free, whole // _LEAST_SHARE))
         self.memory_per_worker = int(0.9 * memory / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:

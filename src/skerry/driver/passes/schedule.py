@@ -46,16 +46,19 @@ class _Fused(NamedTuple):
 
 
 def schedule(batch: Batch) -> Schedule:
-    planned = known.pop(batch, None)
-    if planned is None:
-        planned = _planned(batch)
-        excess = sum(len(other.calls) + _OVERHEAD for other in [*known, batch]) - MOST_CALLS
-        for oldest in list(known):
-            if excess > 0:
-                excess -= len(oldest.calls) + _OVERHEAD
-                known.pop(oldest, None)
+    if (planned := known.pop(batch, None)) is None:
+        remember(batch, planned := _planned(batch))
     known[batch] = planned
     return planned
+
+
+def remember(batch: Batch, planned: Schedule) -> None:
+    excess = sum(len(other.calls) + _OVERHEAD for other in [*known, batch]) - MOST_CALLS
+    for oldest in list(known):
+        if excess > 0:
+            excess -= len(oldest.calls) + _OVERHEAD
+            known.pop(oldest, None)
+    known[batch] = planned
 
 
 def _planned(batch: Batch) -> Schedule:

@@ -31,6 +31,7 @@ from skerry.driver.program.graph import (
     next_serial,
     quietest_cut,
 )
+from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
 from skerry.plan.instructions import Fault
@@ -102,7 +103,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph, self.halos = Graph(), HaloCache()
+        self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
         self.job: Job | None = None  # under `resume=`
@@ -590,6 +591,8 @@ class Program:
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
+            if self.session:  # A dry run writes nothing.
+                self._plans.recall(first)
             fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
@@ -602,6 +605,7 @@ class Program:
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
+        self._plans.keep()
         if everything:
             self._report_unfit(nodes, first, batch)
 

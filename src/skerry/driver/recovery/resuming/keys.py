@@ -19,6 +19,7 @@ from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from skerry.cluster import numerics
+from skerry.driver.program.plan_cache import without_cached_properties
 from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
@@ -103,24 +104,11 @@ class _Pickler(pickle.Pickler):
         if kind is Watched:
             self.has_file = True
             return _as(kind, vars(x) | {"_pickled": _of_file(x)})
-        if cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
-            reduced = x.__reduce_ex__(5)
-            if len(reduced) > 2 and type(reduced[2]) is dict:
-                state = {name: own for name, own in reduced[2].items() if name not in cached}
-                return *reduced[:2], state or None, *reduced[3:]
-        return NotImplemented
+        return without_cached_properties(x)
 
 
 def _as(*parts: object) -> Any:
     return tuple, (parts,)
-
-
-@functools.cache
-def _cached_properties(kind: type) -> frozenset[str]:
-    """Those of our own classes follow from their fields, and may not have been asked for yet."""
-    ours = (base for base in kind.__mro__ if package_of(base.__module__) == "skerry")
-    members = (item for base in ours for item in vars(base).items())
-    return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
 
 
 def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
