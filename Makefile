@@ -206,10 +206,10 @@ bench-main-job: setup .venv-peers/.installed
 	.venv-peers/bin/pip install --quiet --requirement $<
 	touch $@
 
-# The three examples against xarray with Dask and flox. It needs about 32 GiB of memory and of disk.
+# Sixteen analyses against xarray with Dask. It needs about five times GIB of memory and of disk.
 .PHONY: bench-analyses
 bench-analyses: setup
-	$(BIN)/python benchmarks/analyses.py --gib $(GIB)
+	$(BIN)/python benchmarks/archive.py --gib $(GIB)
 
 # Every promise under faults. It needs two cores for each of its 21 lanes; see docs/reliability.md.
 .PHONY: chaos

@@ -1,206 +1,285 @@
-"""Six everyday analyses of twenty years of daily maps, from opening a Zarr to the written result.
+"""Sixteen everyday analyses of an archive, each as a whole script, against tuned Dask.
 
-    python benchmarks/archive.py --gib 4 --cores 16 --pin
+    python benchmarks/archive.py --gib 2 --cores 8 [NAME ...]
 
-Both sides run the same lines of xarray. Dask is tried with each of its settings, and the fastest is
-the one compared. The settings need bottleneck, zarrs and dask-array.
-Each run is a fresh process; imports and starting workers are not timed.
+Each run is a fresh process on the same cores, and is timed from its start to its exit. Both sides
+run the same lines of xarray. Dask is tried with each of its settings, and the fastest is compared.
+Install zarrs and bottleneck, which speed Dask up. Every result is checked: a sample of it against
+xarray on NumPy, and all of it against Dask's.
 """
 
 import argparse
 import contextlib
-import importlib
+import importlib.util
 import json
 import math
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 import warnings
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
-import numcodecs
 import numpy as np
-import pandas as pd
 import xarray as xr
-import zarr
 
 DAYS, CHUNK = 7305, 10
-PATIENCE = 30  # seconds for one run
+DIMENSIONS = "time", "lat", "lon"
+# Threads in each of Dask's processes (0: its threaded scheduler), days in a chunk, and flox.
+SETTINGS = [(0, 120, True), (1, 120, True), (0, 370, False)]
 
 
-def anomaly(sst):
-    days = sst.groupby("time.dayofyear")
+class Analysis(NamedTuple):
+    work: Callable
+    chunks: dict  # in which the result is written. Any other dimension is whole.
+    archive: str = "maps"
+    sampled: str = "lat"  # a dimension along which each position depends on no other
+    by_series: bool = False  # Dask must be given whole time series.
+    memory: float | None = None  # that Skerry may use, as a share of the archive
+
+
+def anomaly(ds):
+    days = ds.groupby("time.dayofyear")
     return (days - days.mean()).drop_vars("dayofyear")
 
 
-# Each analysis, and the chunks in which its result is written.
+def area_mean(ds):
+    return ds.weighted(np.cos(np.deg2rad(ds.lat))).mean(("lat", "lon"))
+
+
+def warmest_month(ds):
+    return ds.rolling(time=30).mean().groupby("time.year").max()
+
+
+def detrended_spread(ds):
+    def spread(series):
+        import scipy.signal
+
+        return scipy.signal.detrend(series).std(-1)
+
+    options = {"input_core_dims": [["time"]], "output_dtypes": ["f4"]}
+    return xr.apply_ufunc(spread, ds, dask="parallelized", **options)
+
+
+def regrid(ds):
+    lat, lon = (np.linspace(x[1], x[-2], len(x) * 2 // 3) for x in (ds.lat.values, ds.lon.values))
+    return ds.interp(lat=lat, lon=lon)
+
+
+BY_DAYS = {"time": CHUNK}
 ANALYSES = {
-    "climatology": (lambda sst: sst.groupby("time.dayofyear").mean(), {"dayofyear": CHUNK}),
-    "anomaly": (anomaly, {"time": CHUNK}),
-    "quantile": (lambda sst: sst.quantile([0.1, 0.9], "time", skipna=False), {}),
-    "resample": (lambda sst: sst.resample(time="MS").mean(), {"time": 1}),
-    "rechunk": (lambda sst: sst, {"time": DAYS, "lat": 1}),
-    "rolling": (lambda sst: sst.rolling(time=31, center=True).mean(), {"time": CHUNK}),
+    "climatology": Analysis(lambda ds: ds.groupby("time.dayofyear").mean(), {"dayofyear": CHUNK}),
+    "anomaly": Analysis(anomaly, BY_DAYS),
+    "quantile": Analysis(
+        lambda x: x.quantile([0.1, 0.9], "time", skipna=False), {}, by_series=True
+    ),
+    "resample": Analysis(lambda ds: ds.resample(time="MS").mean(), {"time": 1}),
+    "rechunk": Analysis(lambda ds: ds, {"lat": 1}, by_series=True),
+    "rolling": Analysis(lambda ds: ds.rolling(time=31, center=True).mean(), BY_DAYS),
+    "netcdf_reduced": Analysis(lambda ds: ds.groupby("time.month").mean(), {}, "packed"),
+    "netcdf_converted": Analysis(lambda ds: ds - 273.15, BY_DAYS, "packed"),
+    "many_variables": Analysis(lambda ds: ds.resample(time="YS").mean(), {}, "variables"),
+    "small_chunks": Analysis(lambda ds: ds.mean("time"), {}, "tiles"),
+    "weighted": Analysis(area_mean, {}, sampled="time"),
+    "windows_reduced": Analysis(warmest_month, {}),
+    "group_quantiles": Analysis(
+        lambda x: x.groupby("time.month").quantile(0.9), {}, by_series=True
+    ),
+    "apply_ufunc": Analysis(detrended_spread, {}, by_series=True),
+    "regrid": Analysis(regrid, BY_DAYS, sampled="time"),
+    "beyond_memory": Analysis(anomaly, BY_DAYS, memory=0.25),
 }
-# Threads in each of Dask's processes (0: its threaded scheduler), days in a chunk, and extras.
-SETTINGS = [
-    (0, 120, "zarrs"),
-    (0, 120, "flox zarrs"),
-    (0, 120, "flox zarrs dask-array"),
-    (1, 120, "flox zarrs"),
-    (1, 370, "flox"),
-]
 
 
-def generate(path, gib):
+def generate(path, archive, gib):
     """A seasonal cycle and noise, kept to a hundredth of a degree as an instrument's would be."""
-    ny = round(math.sqrt(gib * 2**30 / (8 * DAYS)))
-    shape, names = (DAYS, ny, 2 * ny), ("time", "lat", "lon")
-    xr.Dataset(coords={"time": pd.date_range("2000-01-01", periods=DAYS)}).to_zarr(path)
-    options = {"chunks": (CHUNK, *shape[1:]), "dimension_names": names, "fill_value": np.nan}
-    sst = zarr.create_array(path, name="sst", shape=shape, dtype="f4", **options)
+    names = [f"v{k}" for k in range(24)] if archive == "variables" else ["sst"]
+    ny = round(math.sqrt(gib * 2**30 / (8 * DAYS * len(names))))
+    coords = {"time": xr.date_range("2000", periods=DAYS), "lat": np.linspace(-80, 80, ny)}
+    coords["lon"] = np.linspace(0, 360, 2 * ny, endpoint=False)
+
+    def maps(first, count, variable=0):
+        days = np.arange(first, min(DAYS, first + count))[:, None, None]
+        noise = np.random.default_rng([first, variable]).standard_normal((len(days), ny, 2 * ny))
+        return np.round(288 + 5 * np.sin(days / 58.13) + noise, 2).astype("f4")
+
+    if archive == "packed":
+        packing = {"dtype": "i2", "scale_factor": np.float32(0.01), "add_offset": np.float32(288)}
+        packing |= {"_FillValue": -32768, "zlib": True, "complevel": 1}
+        packing["chunksizes"] = 1, ny, 2 * ny
+        os.mkdir(path)
+        for first in range(0, DAYS, 366):
+            own = coords | {"time": coords["time"][first : first + 366]}
+            year = xr.Dataset({"sst": (DIMENSIONS, maps(first, 366))}, own)
+            year.to_netcdf(f"{path}/{first:04}.nc", encoding={"sst": packing})
+        return
+
+    import zarr
+
+    xr.Dataset(coords=coords).to_zarr(path)
+    chunks = {"tiles": (CHUNK, 32, 64), "variables": (12 * CHUNK, ny, 2 * ny)}
+    options = {"chunks": chunks.get(archive, (CHUNK, ny, 2 * ny)), "dimension_names": DIMENSIONS}
+    options |= {"shape": (DAYS, ny, 2 * ny), "dtype": "f4", "fill_value": np.nan}
+    arrays = [zarr.create_array(path, name=name, **options) for name in names]
 
     def fill(first):
-        days = np.arange(first, min(DAYS, first + CHUNK))[:, None, None]
-        noise = np.random.default_rng(first).standard_normal((len(days), *shape[1:]), "f4")
-        sst[first : first + CHUNK] = np.round(288 + 5 * np.sin(days / 58.13) + noise, 2)
+        for k, array in enumerate(arrays):
+            array[first : first + 12 * CHUNK] = maps(first, 12 * CHUNK, k)
 
     with ThreadPoolExecutor(8) as threads:
-        list(threads.map(fill, range(0, DAYS, CHUNK)))
+        list(threads.map(fill, range(0, DAYS, 12 * CHUNK)))
     zarr.consolidate_metadata(path)
 
 
-def write(result, name, target):
-    chunks = dict(result.sizes) | ANALYSES[name][1]
-    if type(result.data).__module__.startswith("dask"):  # each of its chunks holds whole ones
-        held = {d: max(own) for d, own in result.chunksizes.items()}
-        result = result.chunk({d: n * max(1, held[d] // n) for d, n in chunks.items()})
-    encoding = {"sst": {"chunks": tuple(chunks.values())}}
-    result.drop_encoding().to_dataset(name="sst").to_zarr(target, encoding=encoding)
+def opened(source, **options):
+    if source.endswith("packed"):
+        return xr.open_mfdataset(f"{source}/*.nc", **options)
+    return xr.open_zarr(source, **options)
 
 
-def with_skerry(name, source, target, cores, limit):
-    import flox.xarray  # noqa: F401
+def write(result, chunks, target):
+    chunks = dict(result.sizes) | chunks
+    if type(next(iter(result.values())).data).__module__.startswith("dask"):
+        held = {d: max(own) for d, own in result.unify_chunks().chunksizes.items()}
+        result = result.chunk({d: n * max(1, held.get(d, n) // n) for d, n in chunks.items()})
+    encoding = {name: {"chunks": [chunks[d] for d in x.dims]} for name, x in result.items()}
+    result.drop_encoding().to_zarr(target, encoding=encoding)
 
+
+def with_skerry(name, source, target, cores, gib):
     import skerry as sk
 
-    with sk.Mesh(cores, memory_limit=limit) as mesh:
-        xr.open_zarr(source, chunked_array_type="skerry", chunks={})
-        mesh.wait()
+    analysis = ANALYSES[name]
+    limit = analysis.memory and int(analysis.memory * gib * 2**30 / cores)
+    with sk.Mesh(cores, memory_limit=limit and max(limit, 2**27)):
         start = time.perf_counter()
-        sst = xr.open_zarr(source, chunked_array_type="skerry", chunks={}).sst
-        write(ANALYSES[name][0](sst), name, target)
-        seconds, stats = time.perf_counter() - start, mesh.stats()
-        passes, spilled = stats.bytes_read / sst.nbytes, stats.bytes_spilled / sst.nbytes
-    return seconds, f"read {passes:.2f}, spilled {spilled:.2f}"
+        ds = opened(source, chunks={}, chunked_array_type="skerry")
+        write(analysis.work(ds), analysis.chunks, target)
+        return time.perf_counter() - start
 
 
-def with_dask(name, source, target, cores, threads, days, extras):
-    import dask.array  # noqa: F401
-    import distributed
-    import flox.xarray  # noqa: F401
+def use_zarrs():
+    import zarr
 
-    def configure():
-        if "zarrs" in extras:
-            zarr.config.set({"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"})
+    if importlib.util.find_spec("zarrs"):
+        zarr.config.set({"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"})
 
-    configure()
-    if "dask-array" in extras:
-        importlib.import_module("dask_array.xarray").register()
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(xr.set_options(use_flox="flox" in extras, use_numbagg=False))
+
+def with_dask(name, source, target, cores, threads, days, with_flox):
+    analysis = ANALYSES[name]
+    use_zarrs()
+    with xr.set_options(use_flox=with_flox, use_numbagg=False), contextlib.ExitStack() as stack:
         if threads:
+            import distributed
+
             options = {"threads_per_worker": threads, "memory_limit": 0, "dashboard_address": None}
-            client = distributed.Client(n_workers=max(1, cores // threads), **options)
-            stack.enter_context(client).run(configure)
+            client = distributed.Client(n_workers=cores // threads, host="127.0.0.1", **options)
+            stack.enter_context(client).run(use_zarrs)
         start = time.perf_counter()
-        sst = xr.open_zarr(source, chunks={"time": days}).sst
-        if name in ("quantile", "rechunk"):
-            sst = sst.chunk(time=-1, lat=max(1, sst.sizes["lat"] // (4 * cores)))
-        write(ANALYSES[name][0](sst), name, target)
-        return time.perf_counter() - start, f"{threads} threads, {days} days, {extras}"
+        ds = opened(source, chunks={"time": days, "lat": -1, "lon": -1})
+        if analysis.by_series:
+            ds = ds.chunk(time=-1, lat=max(1, ds.sizes["lat"] // (4 * cores)))
+        write(analysis.work(ds), analysis.chunks, target)
+        return time.perf_counter() - start
 
 
-def measured(*arguments):
-    shutil.rmtree(arguments[2], ignore_errors=True)
-    command = [sys.executable, __file__, "--child", json.dumps(arguments)]
+def measured(side, name, source, target, *arguments, patience):
+    """The seconds of a whole process, and of its work alone. They are infinite if it fails."""
+    shutil.rmtree(target, ignore_errors=True)
+    child = json.dumps([side, name, source, target, *arguments])
+    command = ["timeout", str(patience), sys.executable, __file__, "--child", child]
     one_thread = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-    command = ["timeout", str(PATIENCE), *command]
+    start = time.perf_counter()
     done = subprocess.run(command, capture_output=True, text=True, env=one_thread, check=False)
     if done.returncode:
-        return math.inf, f"failed: {done.stderr.strip()[-200:]}"
-    return tuple(json.loads(done.stdout.splitlines()[-1]))
+        print(f"{name} failed on {side} {arguments}: {done.stderr.strip()[-300:]}", file=sys.stderr)
+        return math.inf, math.inf
+    return time.perf_counter() - start, float(done.stdout.splitlines()[-1])
+
+
+def check(name, source, target, other=None):
+    analysis, result = ANALYSES[name], xr.open_zarr(target)
+    length = result.sizes[analysis.sampled]
+    sample = {analysis.sampled: [0, length // 3, length - 1]}
+    with xr.set_options(use_flox=False, use_numbagg=False, use_bottleneck=False):
+        expected = analysis.work(opened(source, chunks={}).isel(sample).compute().astype("f8"))
+    for variable in expected:
+        pairs = [(result[variable].isel(sample), expected[variable])]
+        pairs += [(result[variable], xr.open_zarr(other)[variable])] if other else []
+        for ours, theirs in pairs:
+            xr.align(ours, theirs, join="exact")
+            # Dask's running sums of singles drift by some thousandths of a degree.
+            is_close = (abs(ours - theirs) < 0.01) | (ours.isnull() & theirs.isnull())
+            assert ours.dims == theirs.dims and is_close.all(), f"{name} has a wrong {variable}"
 
 
 def floor(source, result, cores):
-    """The seconds that the codec alone takes, on every core, to read one and write the other."""
-    codec = numcodecs.Zstd()
+    """The seconds that zstd alone takes, on every core, to read one and write the other."""
+    import numcodecs
 
-    def seconds(path, is_written):
-        data = path.read_bytes()
-        data = codec.decode(data) if is_written else data
-        start = time.thread_time()
-        (codec.encode if is_written else codec.decode)(data)
-        return time.thread_time() - start
-
-    total = 0
-    with ThreadPoolExecutor(cores) as threads:
-        for store in (source, result):
-            chunks = [path for path in Path(store, "sst/c").rglob("*") if path.is_file()]
-            total += sum(threads.map(seconds, chunks, [store == result] * len(chunks)))
+    codec, total = numcodecs.Zstd(), 0
+    for store in source, result:
+        paths = [path for path in sorted(Path(store).glob("*/c/**/*")) if path.is_file()]
+        for path in (sample := paths[:: len(paths) // 100 + 1]):
+            data = codec.decode(path.read_bytes()) if store == result else path.read_bytes()
+            start = time.thread_time()
+            (codec.encode if store == result else codec.decode)(data)
+            total += (time.thread_time() - start) * len(paths) / len(sample)
     return total / cores
 
 
-def difference(ours, theirs):
-    ours, theirs = (xr.open_zarr(path).sst for path in (ours, theirs))
-    return float(abs(ours.fillna(-1) - theirs.fillna(-1)).max())
+def compare(name, folder, options):
+    """Print one analysis's times, and return Dask's over ours."""
+    source = f"{options.input or folder}/{ANALYSES[name].archive}"
+    if not os.path.exists(source):
+        os.makedirs(os.path.dirname(source), exist_ok=True)
+        generate(source, ANALYSES[name].archive, options.gib)
+    ours, theirs, limit = f"{folder}/a", f"{folder}/b", {"patience": options.patience}
+    own, others = [], []
+    for _ in range(options.repeats):
+        own.append(measured("Skerry", name, source, ours, options.cores, options.gib, **limit))
+        for setting in SETTINGS[: options.settings]:
+            others.append(measured("Dask", name, source, theirs, options.cores, *setting, **limit))
+    if math.inf in max(own):
+        sys.exit(f"{name} did not finish")
+    check(name, source, ours, theirs if others and others[-1][0] < math.inf else None)
+    (whole, work), (peer, peers_work) = min(own), min(others, default=(math.nan, math.nan))
+    line = f"{name:17} Skerry {whole:5.1f} s (work {work:4.1f})"
+    line += f"  Dask {peer:5.1f} s (work {peers_work:4.1f})  speed {peer / whole:4.2f}"
+    print(f"{line}  zstd {floor(source, ours, options.cores):.1f} s", flush=True)
+    return peer / whole
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(ANALYSES))
-    parser.add_argument("--gib", type=float, default=4)
-    parser.add_argument("--cores", type=int, default=16)
-    # This holds both sides to the same processors. It is off since it needs them idle; use it for
-    # figures that will be published. Its gain was not measured. See journal/general-speed.md.
-    parser.add_argument("--pin", action="store_true", help="use only so many of the processors")
-    parser.add_argument("--input", help="keep the generated data here, for later runs")
+    parser.add_argument("--gib", type=float, default=2, help="of each archive, once decoded")
+    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--input", help="a folder that keeps the archives, for later runs")
     parser.add_argument("--settings", type=int, help="try only this many of Dask's")
-    # This shows the time when memory is short. It is off since it adds runs; use it after a change
-    # to spill or streaming. It has no gain to measure. See journal/readings/by-chunks.md.
-    parser.add_argument("--tight", action="store_true", help="also with a third of the memory")
+    parser.add_argument("--repeats", type=int, default=1, help="of each run; the best counts")
+    parser.add_argument("--patience", type=int, default=600, help="seconds for one run")
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     warnings.simplefilter("ignore")
     if options.child:
-        print(json.dumps((with_dask if options.child[5:] else with_skerry)(*options.child)))
+        side, *arguments = options.child
+        print((with_dask if side == "Dask" else with_skerry)(*arguments))
         return
-    if options.pin:
-        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
     with tempfile.TemporaryDirectory() as folder:
-        source, ours, theirs = options.input or f"{folder}/in", f"{folder}/a", f"{folder}/b"
-        if not os.path.exists(source):
-            generate(source, options.gib)
-        third = int(xr.open_zarr(source).sst.nbytes / 3 / options.cores)
-        for name in options.names:
-            seconds, note = measured(name, source, ours, options.cores, None)
-            line = f"{name}: Skerry {seconds:.2f} s ({note})"
-            line += f"; codec {floor(source, ours, options.cores):.2f} s"
-            if options.tight:
-                tight, note = measured(name, source, ours, options.cores, third)
-                line += f"; tight {tight:.2f} s ({note})"
-            settings = SETTINGS[: options.settings]
-            if tried := [measured(name, source, theirs, options.cores, *x) for x in settings]:
-                best, note = min(tried)
-                note += "; all: " + " ".join(f"{own:.1f}" for own, _ in tried)
-                line += f"; Dask {best:.2f} s ({note}); {best / seconds:.2f} times as fast"
-                if tried[-1][0] < math.inf:
-                    line += f"; differs by {difference(ours, theirs):.0e}"
-            print(line, flush=True)
+        speeds = [compare(name, folder, options) for name in options.names]
+    if speeds := [x for x in speeds if math.isfinite(x)]:
+        mean = statistics.geometric_mean(speeds)
+        print(
+            f"Of {len(speeds)}, the geometric mean is {mean:.2f}, and the least {min(speeds):.2f}"
+        )
 
 
 if __name__ == "__main__":
