@@ -192,6 +192,7 @@ class _WriteBehind:
 
     def write(self, target: Target, key: Box, block: np.ndarray, lasts: bool) -> None:
         """Unless the block `lasts`, it may lie in memory that the next read will use again."""
+        target.foresee(key, block)
         most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
         self._wait(max(0, most - 1))
         if most:
