@@ -103,7 +103,8 @@ def einsum(
     """Contracts two operands at a time, least made and moved first, whatever `optimize` says.
 
     Without `optimize`, a sum of floats that is taken before the last product makes it wait, to see
-    if the result has an infinity where NumPy's would have NaN.
+    if the result has an infinity where NumPy's would have NaN. A weighted sum waits only for its
+    weights, if they are finite.
     """
     subscripts, arrays = _subscripts(operands)
     inputs, output = parsed(subscripts, [x.ndim for x in arrays])
@@ -120,7 +121,8 @@ def einsum(
     # As in NumPy, a product of several halves must not overflow on its way.
     work = np.dtype(np.float32) if dtype == np.float16 and len(factors) > 1 else dtype
     product, sums_early = _sum_of_products(factors, output, sizes, work)
-    if sums_early and not optimize and dtype.kind == "f" and _has_infinities(product):
+    may_differ = sums_early and not optimize and dtype.kind == "f"
+    if may_differ and not _has_finite_weights(factors, output) and _has_infinities(product):
         product = where(_is_undefined(factors, output, sizes), np.nan, product)
         product = product if product.ndim else product[()]
     return product.astype(dtype, copy=False)
@@ -155,6 +157,15 @@ def _sum_of_products(
     ((product, labels),) = factors
     order = [labels.index(x) for x in output]
     return product if labels == output else permute_dims(product, order), sums_early
+
+
+def _has_finite_weights(factors: list[_Factor], output: _Labels) -> bool:
+    """Whether the only early sum is of the larger of two factors, and the other has no infinity.
+    The result is then NumPy's, and nothing need wait for the larger, which may be a whole file."""
+    if len(factors) != 2:
+        return False
+    weights, values = sorted(factors, key=lambda factor: factor.array.size)
+    return set(weights.labels) <= {*values.labels, *output} and not _has_infinities(weights.array)
 
 
 def _has_infinities(x: Array) -> bool:
