@@ -2,7 +2,7 @@
 
     python benchmarks/chunk_io.py PATH_OF_A_ZARR_ARRAY
 
-It prints processor seconds for each GiB. `benchmarks/archive.py --input` leaves a suitable array.
+It prints processor seconds for each GiB. `archive.py --input FOLDER` leaves a suitable maps/sst.
 """
 
 import os

@@ -127,6 +127,18 @@ def test_an_append_does_no_harm_to_the_chunks_that_were_there(mesh, array):
     assert_array_equal(x[SECOND], 1)
 
 
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_script_may_update_a_sparse_array_region_by_region(mesh, tmp_path, version):
+    options = {"zarr_format": version, "consolidated": False}
+    xr.Dataset({"sst": (("t", "x"), sk.full((3000, 4), np.nan))}).to_zarr(
+        tmp_path, encoding={"sst": {"chunks": (1, 4)}}, compute=False, **options
+    )
+    ds = xr.open_zarr(tmp_path, **options, **SKERRY)
+    for rows in slice(0, 2), slice(2, 4):
+        ds.isel(t=rows).fillna(7).to_zarr(tmp_path, region={"t": rows}, **options)
+    assert_array_equal(zarr.open_array(tmp_path / "sst")[:5, 0], [7, 7, 7, 7, np.nan])
+
+
 def test_a_clock_that_is_ahead_of_the_stores_mixes_no_versions(mesh, array, monkeypatch):
     now = listing._Finder.now
     monkeypatch.setattr(listing._Finder, "now", lambda self: now(self) + 600 * versions.SECOND)

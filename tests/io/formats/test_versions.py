@@ -63,20 +63,21 @@ def write(folder, value):
     field(value).sst.values.tofile(folder / "a.bin")
 
 
-def by_another_engine(folder, **options):
-    """It is given a folder, which has no version."""
+def by_another_engine(path, **options):
+    """It may be given the folder of its file, and then has no version."""
+    file = path / "a.bin" if path.is_dir() else path
 
     class Records(xr.backends.BackendArray):
         shape, dtype = (SIZE,), np.dtype(float)
 
         def __getitem__(self, key):
-            return np.fromfile(folder / "a.bin")[key.tuple]
+            return np.fromfile(file)[key.tuple]
 
     class Engine(xr.backends.BackendEntrypoint):
         def open_dataset(self, filename_or_obj, *, drop_variables=None):
             return xr.Dataset({"sst": ("x", xr.core.indexing.LazilyIndexedArray(Records()))})
 
-    return xr.open_dataset(folder, engine=Engine, **options).sst
+    return xr.open_dataset(path, engine=Engine, **options).sst
 
 
 def delayed(path):

@@ -75,7 +75,7 @@ class Wrapped(Sliced):
         if isinstance(source, ZarrFile):  # The script's own store may not be fit to send.
             self.array = xarray_layers.layers_over(type(innermost(array))(source.array), array)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
-        if isinstance(source, _Foreign) and not _can_be_pickled(array):
+        if isinstance(source, _Foreign) and not _is_fit_to_send(array):
             raise NoVersion(f"{self.name} can be read only by this process")
 
     @contextlib.contextmanager
@@ -184,13 +184,13 @@ def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
         handles.opened(paths, lambda: manager)
 
 
-def _can_be_pickled(array: Any) -> bool:
-    """Another engine's array may hold an open file or a thread's lock."""
+def _is_fit_to_send(array: Any) -> bool:
+    """Another engine's array may hold an open file or a thread's lock, or its very elements."""
     try:
-        cloudpickle.dumps(array)
+        size = len(cloudpickle.dumps(array))
     except Exception:
         return False
-    return True
+    return size <= max(MiB, math.prod(innermost(array).shape) // 8)
 
 
 def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:

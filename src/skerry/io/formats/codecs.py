@@ -21,6 +21,7 @@ CHECKSUMS = "crc32c", "fletcher32"
 COMPRESSORS = "blosc", "gzip", "zlib", "zstd"
 _MARKS = 0xA5, 0x9A  # bytes with which numbers seldom end
 _FLETCHER = 2**16 - 1
+_QUICKER_LEVELS, _MOST_GROWTH = (2, 1), 1.02  # than zstd's default, which is 3
 _idle = threading.local()  # To make a decoder takes a tenth as long as to decode a small chunk.
 
 
@@ -53,6 +54,29 @@ def encode(pipeline: Sequence[Codec], chunk: np.ndarray) -> Bytes:
 
             data = numcodecs.get_codec({"id": name, **setting}).encode(data)
     return data
+
+
+def quickest_like(pipeline: Sequence[Codec], chunk: np.ndarray) -> tuple[Codec, ...]:
+    """Return a pipeline whose chunks decode alike. If this one leaves zstd's level open, it has the
+    quickest that makes `chunk` hardly larger. See journal/zstd-levels.md."""
+
+    def at(level: int) -> tuple[Codec, ...]:
+        return tuple(
+            Codec(x.name, x.setting | {"level": level}) if _is_open(x) else x for x in pipeline
+        )
+
+    best = tuple(pipeline)
+    # A chunk that is nearly constant, as one of land is, tells nothing of its neighbours.
+    if any(map(_is_open, pipeline)) and (usual := len(encode(best, chunk))) > chunk.nbytes / 50:
+        for level in _QUICKER_LEVELS:
+            if len(encode(at(level), chunk)) > _MOST_GROWTH * usual:
+                break
+            best = at(level)
+    return best
+
+
+def _is_open(codec: Codec) -> bool:
+    return codec.name == "zstd" and not codec.setting.get("level")
 
 
 def decode(pipeline: Sequence[Codec], data: Bytes, out: np.ndarray) -> None:

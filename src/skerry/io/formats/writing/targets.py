@@ -12,7 +12,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats import codecs
-from skerry.io.formats.base import Key, chunks_in, padded
+from skerry.io.formats.base import Key, Part, chunks_in, padded
 from skerry.io.formats.netcdf.extents import Extent
 from skerry.io.formats.netcdf.hdf5_chunks import Encoding, Spool
 from skerry.io.formats.zarr import plain, stores, streaming
@@ -22,6 +22,8 @@ from skerry.system import nfs
 from skerry.units import MiB
 
 _MOST_UNSYNCED = 512  # files. A file system commits its journal once for all of them.
+# Of a worker's blocks. A trial costs as much as two of them, which a short write would not repay.
+_FIRST_TUNED, _TUNED_EVERY = 4, 48
 _RUN = 4 * MiB  # for each write to a plain file
 
 
@@ -44,6 +46,9 @@ class Target(ABC):
     @abstractmethod
     def write(self, key: Key, block: np.ndarray) -> None: ...
 
+    def foresee(self, key: Key, block: np.ndarray) -> None:  # noqa: B027
+        """One thread tells of each block before it is written, in an order that a rerun repeats."""
+
     def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:
         """If a region's chunks can be written in strips, the shape of the least strip."""
         return None
@@ -65,6 +70,7 @@ class ZarrTarget(Target):
     def __init__(self, array: Any) -> None:
         self._array, self.grain = array, tuple(array.shards or array.chunks)
         self.location, self._encoding = stores.location(array.store_path), encoding_of(array)
+        self._foreseen, self._tuned, self._encodings = 0, self._encoding, dict[Part, Any]()
 
     def open(self) -> None:
         store = self._array.store
@@ -76,8 +82,15 @@ class ZarrTarget(Target):
             )
         store.sync_in_batches()
 
+    def foresee(self, key: Key, block: np.ndarray) -> None:
+        self._foreseen += 1
+        if self._encoding and self._foreseen % _TUNED_EVERY == _FIRST_TUNED:
+            self._tuned = self._encoding.tuned_to(block)
+        self._encodings[tuple(side.start for side in key)] = self._tuned
+
     def write(self, key: Key, block: np.ndarray) -> None:
-        plain.assign(self._array, self._encoding, key, block, self.cores)
+        encoding = self._encodings.pop(tuple(side.start for side in key), self._encoding)
+        plain.assign(self._array, encoding, key, block, self.cores)
         self._array.store.sync(_MOST_UNSYNCED)
 
     def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:

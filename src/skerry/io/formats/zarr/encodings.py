@@ -40,6 +40,11 @@ class Encoding(NamedTuple):
         pieces = list(self.pieces([(whole(block.shape), block)], keeps_fill))
         return b"".join(pieces) if len(pieces) > 1 else next(iter(pieces), None)
 
+    def tuned_to(self, block: np.ndarray) -> "Encoding":
+        """Return one that is quicker for chunks like the first of a block, and no worse."""
+        chunk = np.asarray(block[tuple(map(slice, self.grain))], self.fill.dtype)
+        return self._replace(pipeline=codecs.quickest_like(self.pipeline, chunk))
+
     def pieces(self, strips: Strips, keeps_fill: bool) -> Iterator[Bytes]:
         """A file's chunks and then any index, given strips that are made of whole chunks."""
         index, end = np.full((*self.grid, 2), ABSENT, "<u8"), 0

@@ -6,6 +6,7 @@ changed since the opening.
 """
 
 import collections
+import contextlib
 import itertools
 import math
 import os
@@ -13,6 +14,7 @@ import posixpath
 import stat
 import threading
 import time
+import weakref
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -29,6 +31,7 @@ PAGE = 1000  # names in one answer to a listing. An array with no more chunks is
 _MOST_PAGES = 16  # of one listing, which come one after another
 _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one as an array is opened
 _NEVER = 2**63 - 1  # the date of what cannot be shown to be old
+_unfinished = weakref.WeakSet["Late"]()
 _Found = tuple[int, int]  # a version, and the date since which the file has had it
 
 
@@ -62,12 +65,23 @@ def late(array: Any) -> "Late | None":
     return Late(finder, opened_at) if opened_at else None
 
 
+def finish(array: Any) -> None:
+    """List the rest of each opening of an array that this process is about to write to. The write
+    would otherwise cast doubt on its absent chunks. A failure is left for the reads to meet."""
+    for opened in [x for x in list(_unfinished) if x.location == stores.location(array.store_path)]:
+        with contextlib.suppress(Exception):
+            opened.stamps(list(map(np.arange, opened.grid)))
+            _unfinished.discard(opened)
+
+
 class Late(Listing):
     _lock = threading.Lock()
 
     def __init__(self, finder: "_Finder", opened_at: int) -> None:
         self._finder, self._opened_at, self._identity = finder, opened_at, finder.identity()
         self._stamps, self._is_known = np.zeros(0, np.uint32), np.zeros(0, bool)
+        self.grid, self.location = finder.grid, stores.location(finder.array.store_path)
+        _unfinished.add(self)
 
     def stamps(self, parts: Sequence[np.ndarray]) -> np.ndarray:
         finder = self._finder

@@ -24,7 +24,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import span
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.writing.folders import UNDO, planted_link
-from skerry.io.formats.zarr import groups, metadata_access, stores
+from skerry.io.formats.zarr import groups, listing, metadata_access, stores
 from skerry.io.formats.zarr.publish import identity, leases, staging, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
@@ -82,6 +82,7 @@ class MetadataLast(Holding):
         if self._replacement:
             return stores.placed_at(array, StorePath(self._replacement[2], array.path))
         if array.path not in self._drafts:
+            listing.finish(array)
             key = _key_of(array)
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
