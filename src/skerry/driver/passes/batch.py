@@ -32,6 +32,7 @@ class Batch(NamedTuple):
     everything: bool = False  # compute all that is live, as `wait` does
 
     # What the mesh offers.
+    is_one_machine: bool = False  # so a message costs only the processor's time to copy it
     limit: int = UNLIMITED  # bytes for each worker, so no larger value can ever be in memory
     may_spill: bool = False
     spare: int = UNLIMITED  # bytes that may go to keeping what could be read again from files

@@ -7,13 +7,13 @@ from functools import lru_cache
 
 import numpy as np
 
+from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.terms import NARROW, Term
 from skerry.layout import Spec
 from skerry.layout.layout import parts_by_rank
 from skerry.ops.thin_products import ShortProduct
 from skerry.plan.exchange import Exchange
-from skerry.plan.policy import Policy
 from skerry.plan.slabs import Slabs
 from skerry.plan.stages import Halo, Stage, is_view
 from skerry.plan.steps import Step
@@ -22,17 +22,21 @@ from skerry.worker.stages.boxes import Boxes
 _MOST_SLABS = 64
 _FEW_SLABS = 8  # With fewer along the outermost loop, the next is cut too.
 _FEWEST_SLABS = 4  # The first cannot be hidden, so a halo must be worth this many.
+# Within a machine there is no wait to hide, and a thread only gets in the tiles' way. So slabs serve
+# only to keep a large halo's buffers small. See journal/hiding-the-driver.md.
+_FEWEST_NEARBY = 16
 _PASS, _COSTLY = 4, 8  # simple steps that take as long as a pass over memory, and as a costly step
 
 
 def choose(
-    units: Sequence[Unit], policy: Policy, staged: Callable[[Unit], Stage]
+    units: Sequence[Unit], batch: Batch, staged: Callable[[Unit], Stage]
 ) -> dict[Term, dict[Unit, Slabs]]:
     """Such a halo is large, and only stages read it. Whichever of those runs first fetches it."""
     readers: dict[Term, list[Unit]] = {}
+    least = (_FEWEST_NEARBY if batch.is_one_machine else _FEWEST_SLABS) * batch.policy.floor
     for unit in units:
         for x in unit.inputs:
-            if type(x.step) is Halo and x.nbytes >= _FEWEST_SLABS * policy.floor:
+            if type(x.step) is Halo and x.nbytes >= least:
                 readers.setdefault(x, []).append(unit)
     chosen = {}
     for halo, own in readers.items():

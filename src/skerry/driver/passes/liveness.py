@@ -106,7 +106,7 @@ class Account:
         }
         self._decoded = 0  # bytes of files on one worker, but for the few that halos take
         is_short = batch.lean or batch.spills or on_disk  # A slab's buffers might be too much.
-        self._hidden = {} if is_short else hiding.choose(units, batch.policy, _bare)
+        self._hidden = {} if is_short else hiding.choose(units, batch, _bare)
 
         moved = [x for x in self._held if x in on_disk and x.call not in batch.on_disk]
         self._spilled = set(map(self._slot, moved))
