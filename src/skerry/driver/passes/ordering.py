@@ -1,13 +1,14 @@
 """Putting units in order: operands first, and otherwise as the program finished with them.
 
-There is one exception. A stage that could write over an input lets that input's other readers go
-first, if they leave less in memory than it saves.
+A stage that could write over an input lets that input's other readers go first, if they leave less
+in memory than it saves. And small work that a read does not need may follow that read.
 """
 
 from collections.abc import Iterator, Sequence
 
 from skerry.driver.passes.fusion import Unit
-from skerry.driver.passes.terms import Term
+from skerry.driver.passes.terms import NARROW, Term
+from skerry.plan.steps import Download
 
 
 def order(units: Sequence[Unit]) -> list[Unit]:
@@ -19,6 +20,21 @@ def depth_first(units: Sequence[Unit]) -> list[Unit]:
     turns in memory, where the program took each step for all of them."""
     read = {x for unit in units for x in unit.inputs}
     return _ordered(sorted(units, key=lambda unit: not read.isdisjoint(unit.results)))
+
+
+def answer_first(units: Sequence[Unit], large: int) -> list[Unit]:
+    """Move a final read ahead of the small units that it does not need, and that follow the last
+    one of at least `large` bytes. Workers run those while the script has its answer."""
+    largest = max((unit.largest for unit in units), default=0)
+    if largest < large or not isinstance(units[-1].members[-1].step, Download):
+        return list(units)
+    start = max(k for k, unit in enumerate(units) if NARROW * unit.largest > largest) + 1
+    needed, inputs = {units[-1]}, set(units[-1].inputs)
+    for unit in reversed(units[start:]):
+        if not (unit.results and inputs.isdisjoint(unit.results)):
+            needed.add(unit)
+            inputs.update(unit.inputs)
+    return [*units[:start], *sorted(units[start:], key=lambda unit: unit not in needed)]
 
 
 def _ordered(units: Sequence[Unit]) -> list[Unit]:

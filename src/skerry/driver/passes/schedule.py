@@ -31,6 +31,7 @@ from skerry.errors import Cancelled
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
 _OVERHEAD = 32  # calls that each counts for beyond its own, which bounds the time to count them
+_WORTH_ANSWERING = 16  # in the smallest buffers. Beside less, what could follow a read is too short
 
 known: dict[Batch, Schedule] = {}  # the most recently used is last
 # Each is shown the name of every pass and what it made: terms, units or a schedule.
@@ -66,6 +67,8 @@ def _planned(batch: Batch) -> Schedule:
     on_disk = {calls[k] for k in batch.on_disk}
     # Putting collectives off takes a little memory, so it is the first thing to be given up.
     may_bundle = batch.fuse and not (batch.reordered or batch.spills)
+    if may_bundle and batch.is_one_machine:  # Between machines, more rounds would cost more.
+        units = ordering.answer_first(units, _WORTH_ANSWERING * batch.policy.floor)
     fused, units = units, (bundling.bundled if may_bundle else bundling.rerouted)(units, batch)
     _show("bundling", batch, units)
     account = Account(batch, calls, units, on_disk)

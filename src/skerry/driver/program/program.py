@@ -34,7 +34,7 @@ from skerry.driver.program.graph import (
 from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import Batch, Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
@@ -143,6 +143,7 @@ class Program:
         self._unread: list[Node] = []
         self._haste = _HASTE
         self._uncut = 0  # how many calls were waiting when there was no room for a short batch
+        self.rest: Batch | None = None  # of the last batch, which waits until its read is answered
         self.step_keys: dict[Step, int] = {}
         self.verdicts = Verdicts(self._inquire, self._call_audited)
         self.is_auditing = False  # or its replay is
@@ -390,6 +391,7 @@ class Program:
         has its digests, so no recovery can change it unnoticed."""
         assert self.session
         replies = self.session.wait()
+        sending.send_the_rest(self)
         if self.undigested:
             digests = self._inquire(DIGESTS, tuple(self.undigested))
             by_rank = [reply for _, reply in sorted(digests.items())]
@@ -472,6 +474,7 @@ class Program:
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
         self.step_keys, self.undigested, self.halos = {}, {}, self.halos.blank()
+        self.rest = None
 
     def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
         """After a cancellation, given each rank's digests. Some batches may never have left."""

@@ -12,18 +12,18 @@ from skerry.cluster.session import Payload
 from skerry.driver.memory import residency
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import sites
+from skerry.driver.program import interrupts, sites
 from skerry.driver.program.graph import Node
 from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Step, checksummed
+from skerry.plan.steps import Download, Step, checksummed
 from skerry.shipping.capture import Captured
 from skerry.units import format_bytes
 from skerry.worker.fault_votes import VOTE, runs_users_code
 
 if TYPE_CHECKING:
-    from skerry.driver.program.program import Program
+    from skerry.driver.program.program import Program, Workers
 
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _log = logging.getLogger("skerry")
@@ -80,16 +80,43 @@ def send(
             (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
         )
         _expect_verdicts(program, nodes, planned)
+        batch = Batch(steps, instructions, (before, after), digests, spilled, ledger.limit or 0)
+        send_the_rest(program)
+        if cut := _after_the_read(planned, batch):
+            program.rest = batch._replace(
+                steps={}, instructions=instructions[cut:], drops=([], after)
+            )
+            batch = batch._replace(instructions=instructions[:cut], drops=(before, []))
         session.last_site, session.last_calls = program.site, _users_calls(nodes, planned)
-        try:
-            drops, limit = (before, after), ledger.limit or 0
-            batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
-            session.submit(batch, payloads)
-        except BaseException as error:  # the workers may now lack part of the stream
-            session.fail(f"the driver was interrupted while sending instructions: {error!r}")
-            raise
+        nbytes = _submit(session, batch, payloads)
         if program.checkpoints:
-            program.checkpoints.note_batch(len(nodes), len(batch))
+            program.checkpoints.note_batch(len(nodes), nbytes)
+
+
+def send_the_rest(program: "Program") -> None:
+    """Send what followed a read in its batch. It was held back so that the read need not wait."""
+    if program.rest and program.session:
+        with interrupts.held_back():
+            rest, program.rest = program.rest, None
+            _submit(program.session, rest, ())
+
+
+def _submit(session: "Workers", batch: Batch, payloads: Sequence[Payload]) -> int:
+    try:
+        session.submit(pickled := pickle.dumps(batch, 5), payloads)
+    except BaseException as error:  # the workers may now lack part of the stream
+        session.fail(f"the driver was interrupted while sending instructions: {error!r}")
+        raise
+    return len(pickled)
+
+
+def _after_the_read(planned: Schedule, batch: Batch) -> int:
+    """Count the instructions up to a read that others follow. It is 0 if they must go together."""
+    steps = [x.step for x in planned.instructions]
+    if batch.spilled or batch.digests or any(map(runs_users_code, steps)):
+        return 0
+    cut = max((k + 1 for k, step in enumerate(steps) if step.replies), default=0)
+    return cut if cut < len(steps) and type(steps[cut - 1]) is Download else 0
 
 
 def may_read_anything(node: Node) -> bool:
