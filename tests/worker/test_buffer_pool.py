@@ -70,6 +70,14 @@ def test_a_small_workers_spares_never_pass_its_peak(pool) -> None:
     assert pool.pages[0].kept == 126 * MiB
 
 
+@pytest.mark.parametrize(("limit", "spares"), [(1024, 2), (128, 1)])
+def test_a_loops_small_buffers_are_kept_beside_a_small_shard(pool, limit, spares) -> None:
+    spill.limit, _shard = limit * MiB, memory.empty((128 * MiB,), BYTE)
+    for nbytes in (3 * MiB, 2 * MiB + 1, 3 * MiB):
+        memory.empty((nbytes,), BYTE)
+    assert len(pool.pages) == spares
+
+
 def test_large_arrays_start_in_different_sets_of_the_cache() -> None:
     memory.pool.clear()
     fields = [memory.empty((4 * MiB,), np.dtype(np.uint8)) for _ in range(24)]

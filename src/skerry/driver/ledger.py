@@ -14,8 +14,10 @@ from skerry.worker.spill import SHIELD_MARGIN
 
 
 class Ledger:
-    def __init__(self, limit: int | None, disk: int | None = None) -> None:
-        self.limit = limit
+    def __init__(
+        self, limit: int | None, disk: int | None = None, is_one_machine: bool = False
+    ) -> None:
+        self.limit, self.is_one_machine = limit, is_one_machine
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
@@ -41,7 +43,7 @@ class Ledger:
             self.disk = checkable
 
     def blank(self) -> "Ledger":
-        return Ledger(self.limit, self.disk)
+        return Ledger(self.limit, self.disk, self.is_one_machine)
 
     def can_spill(self, step: Step, large: int) -> bool:
         """Whether it could run with its results on disk. Spill is no way to give every worker a

@@ -25,8 +25,9 @@ _KEPT_SCRATCH = 8 * _LARGE
 # Within the limit, spares may add one part in so many to the peak. With none, each small array in a
 # loop would cost a large one some of its pages.
 _SLACK_SHARE = 128
-# Beside a small shard that is too little to keep a loop's halos and maps, which differ in size.
-_SMALL_SHARE, _SMALL_SLACK = 16, 16 * _LARGE
+# Beside a small shard that is too little for a loop's halos and maps, which differ in size. So
+# spares of under this size may add a larger part.
+_SMALL_SPARE, _SMALL_SHARE = 8 * _LARGE, 16
 # With this, reading memory that nothing has written gives a plainly wrong answer. It is off since
 # it fills every new buffer. The tests set it; set it too when an answer varies from run to run.
 # Neither its gain nor its cost was measured, and it has no journal entry of its own;
@@ -78,10 +79,12 @@ class BufferPool:
 
     def make_room(self, nbytes: int) -> None:
         """For an array that `usage` has yet to count."""
-        wanted = max(self._high // _SLACK_SHARE, min(self._high // _SMALL_SHARE, _SMALL_SLACK))
-        slack = min(wanted, max(0, spill.limit - self._high))
+        small = sum(spare.kept for spare in self.pages if spare.nbytes < _SMALL_SPARE)
+        slack = self._high // _SLACK_SHARE // HUGE_PAGE * HUGE_PAGE
+        slack = max(slack, min(small, self._high // _SMALL_SHARE))
+        slack = min(slack, max(0, spill.limit - self._high))
         kept = sum(spare.kept for spare in self.pages)
-        self._shed(usage.held + nbytes + kept - self._high - slack // HUGE_PAGE * HUGE_PAGE)
+        self._shed(usage.held + nbytes + kept - self._high - slack)
 
     def _fresh(self, nbytes: int) -> _Pages:
         """Arrays that all began at a page would compete for the same sets of every cache, and a

@@ -54,6 +54,7 @@ def usable_limit(graph: Graph, ledger: Ledger) -> int:
 def with_resources(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], has_files: bool
 ) -> Batch:
+    batch = batch._replace(is_one_machine=ledger.is_one_machine)
     if ledger.limit is None:
         return batch
     limit = usable_limit(graph, ledger)

@@ -22,8 +22,8 @@ from skerry.worker.stages.boxes import Boxes
 _MOST_SLABS = 64
 _FEW_SLABS = 8  # With fewer along the outermost loop, the next is cut too.
 _FEWEST_SLABS = 4  # The first cannot be hidden, so a halo must be worth this many.
-# Within a machine there is no wait to hide, and a thread only gets in the tiles' way. So slabs serve
-# only to keep a large halo's buffers small. See journal/hiding-the-driver.md.
+# Within a machine there is no wait to hide, and a thread only gets in the tiles' way. So slabs
+# serve only to keep a large halo's buffers small. See journal/hiding-the-driver.md.
 _FEWEST_NEARBY = 16
 _PASS, _COSTLY = 4, 8  # simple steps that take as long as a pass over memory, and as a costly step
 

@@ -99,7 +99,6 @@ class Program:
 
     owner: "Mesh"  # which arrays give as their device
 
-    is_one_machine = False
     failed_reads = 0  # how often `ask` has raised an error of a file's
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
@@ -594,7 +593,6 @@ class Program:
             nodes, calls = extract(required + optional, self.policy.tile, began)
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
-            first = first._replace(is_one_machine=self.is_one_machine)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
             if self.session:  # A dry run writes nothing.
                 self._plans.recall(first)
