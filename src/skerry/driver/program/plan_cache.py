@@ -155,7 +155,8 @@ def without_cached_properties(x: Any) -> Any:
 
     Returns `NotImplemented` if its ordinary pickle will do.
     """
-    if cached := _cached_properties(type(x)).intersection(getattr(x, "__dict__", ())):
+    kind: type = type(x)
+    if cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
         reduced = x.__reduce_ex__(5)
         if len(reduced) > 2 and type(reduced[2]) is dict:
             state = {name: own for name, own in reduced[2].items() if name not in cached}
