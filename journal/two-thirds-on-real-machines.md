@@ -5,3 +5,19 @@
 A rank of the real size computes for 37 s on a two-core machine, where its two stages alone take 29, and the slowest takes 47.
 What else has those cores in each phase: the tunnels, sealing, the kernel's pages, or Python? Loopback has none of a real link's costs, so one computer cannot say.
 Nine machines are the fewest on which a rank has four different neighbours, and eight peers for its second copies.
+
+These were Zen 4 machines, at 6ea904f7, on 3x3 with the real shard. The job took 147 s: 3 to start, 21 to load, 82 for `run` and 41 to save. Its answers were not checked in this sitting. The bare links gave 114 to 287 MB/s, with a median of 240.
+Two machines were sampled by `perf` throughout. The figures are seconds of their two threads, on a quick one and on the second slowest.
+
+| | Load | `run` | Save |
+|---|---|---|---|
+| Compiled loops | | **80, 84** | |
+| The worker in the kernel, mostly for fresh pages in the load | 7, 15 | 7, 12 | 5, 6 |
+| The worker in Python | 2, 4 | 4, 7 | 3, 4 |
+| Blosc, copies, checksums and sealing in the worker | 4, 7 | 2, 4 | 9, 10 |
+| The disk's server | 1, 2 | 1, 2 | 6, 9 |
+| The tunnels | 1, 2 | 5, 9 | 10, 14 |
+| Idle | 24, 8 | 55, 27 | 35, 17 |
+
+**The loops are three quarters of `run`'s work, and the slow machine's are hardly slower.** It loses its time in the kernel and the tunnels, where the host is involved. So only faster loops can shorten `run` by much.
+In the save, no machine's cores were full, and the slowest link set the pace.
