@@ -182,6 +182,10 @@ The developers, readers and testers in these entries are models. None of their r
 - [The speed targets, side by side](speed-targets.md)
 - [Earlier runs on many machines](earlier-scaling.md)
 - [Earlier measurements](earlier-measurements.md)
+- [Starting the agent beside the driver's imports](starting-early.md)
+- [Keeping schedules on disk](plans-on-disk.md)
+- [Between the main job's two stages, on one machine](hiding-the-driver.md)
+- [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
 - [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
 

@@ -22,7 +22,7 @@ The first five rows are medians of six runs in turn, on 32 quiet Zen 3 cores, wi
 | And a turn's first large stage leaves as soon as it is recorded | 2.72 (2.67 to 2.80) | No |
 | An idle worker touches a spare shard after a load | 2.80 (2.72 to 2.91) | No |
 | Workers poll for 50 ms, and not 2, before they sleep | 3.02 (2.86 to 3.16) | No |
-| The pool keeps a loop's small buffers | No change there. On a Zen 5, with the halo fetched first, a second `run` fell from 1.70 to 1.56 | Yes |
+| The pool keeps a loop's small buffers | 2.94 (2.83 to 3.01) without it, which is noise. On a Zen 5, with the halo fetched first, a second `run` fell from 1.70 to 1.56 | Yes |
 | Workers pinned to cores, on a Zen 5 where two other processes ran | 5.3, against 1.9 | No |
 
 **The pool.** A halo, its four pieces and three maps all differ in size, so each cycle gave back the pages of some to make the others: 610 faults a cycle, and 4 ms of unmapping. Spares of under 8 MiB may now pass the peak by a sixteenth, within the limit.

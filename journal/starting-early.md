@@ -11,7 +11,7 @@ Meanwhile the driver imported zarr-python, for 0.2 s, to write a save's metadata
 | No import of zarr, and no garbage collection during imports | 0.87 | 0.84 to 0.94 |
 | And the early agent | 0.61 | 0.53 to 0.69 |
 
-The import of zarr had been hidden behind the agent's start, so removing it gains little alone. It would have taken the early agent's whole gain.
+The import of zarr had been hidden behind the agent's start, so removing it gains little alone. With the early agent, the mesh would have waited for it.
 `benchmarks/main_job.py` does not time the driver's imports, so it shows the same gain from a smaller figure.
 
 ## When the early agent is not used
