@@ -17,6 +17,7 @@ A lookup costs 15 ms for the three when it misses, and 30 when it hits. Writing 
 - **Equal steps become one object as they are loaded.** Workers and the halo cache know a step by its identity, and would otherwise prepare the same stage for each of the loop's first turns.
 - **The folder is used from a thread, for at most a quarter of a second.** A home folder on a hung file server must not stop a job. After one slow answer the mesh does without.
 - **The default memory limit counts free memory in 32nds of the machine.** The limit is part of the key, and it had differed in every run.
+- **A mesh stops after eight misses.** A serial Kalman filter had 42 batches that all differed, and keeping them took a sixth of its profiled time.
 - **The tests turn the cache off,** but for its own. Many of them change a pass's thresholds, which no key holds. Its own compare each loaded schedule with a new one, on random programs.
 
 ## A mistake
@@ -26,3 +27,7 @@ The digest leaves out cached properties, which may not have been asked for yet. 
 ## Not built
 
 **Keeping the engine's plans** would save about 45 ms more. But two operations share a move only if their plans hold the same step object. A loaded plan beside a new one would move an array twice, so the bytes moved would depend on the cache.
+
+**A serial Kalman filter** is still planned afresh for every batch, at 5 ms an observation on 8 workers. I guessed that its `x[:, i]` needed only to reach the passes as a placeholder. That was not enough:
+the column's layout says which worker had it, and so does the move that follows. The slice and that move would have to be one placeholder.
+With 40 members it took 12 times NumPy's time for 2,000 points, 2.2 times for 20,000, and 0.3 for 200,000.

@@ -64,6 +64,7 @@ def recalled(folder, monkeypatch):
     monkeypatch.setattr(plan_cache.PlanCache, "recall", checked)
     monkeypatch.setattr(plan_cache, "FEWEST_CALLS", 2)
     monkeypatch.setattr(plan_cache, "_PATIENCE", 60)
+    monkeypatch.setattr(plan_cache, "_MOST_MISSES", 10**9)
     return batches
 
 
@@ -135,6 +136,14 @@ def test_nothing_is_kept_of_a_users_function_or_by_a_dry_run(folder, recalled):
         x = sk.apply_along_axis(lambda row: row + 1, 1, sk.ones((300, 300)))
         assert float(x.sum()) == 180_000
     assert not any(b"lambda" in path.read_bytes() for path in folder.glob("*"))
+
+
+def test_a_mesh_whose_batches_keep_differing_keeps_only_the_first(folder, recalled, monkeypatch):
+    monkeypatch.setattr(plan_cache, "_MOST_MISSES", 3)
+    with sk.Mesh(2) as mesh:
+        for function in (np.sin, np.cos, np.tan, np.tanh, np.sqrt):
+            stirred(mesh, function)
+    assert len(list(folder.iterdir())) == 3
 
 
 def test_a_folder_that_hangs_is_asked_once(folder, monkeypatch):

@@ -31,6 +31,7 @@ from skerry.units import KiB, MiB
 from skerry.worker.loops.disk_cache import DiskCache
 
 FEWEST_CALLS = 32  # A shorter batch is planned about as quickly as it is looked up.
+_MOST_MISSES = 8  # A program whose batches keep differing would only fill the folder.
 _PATIENCE = 0.25  # seconds for a read. A home folder may be on a file server that hangs
 _MOST_FILES, _LARGEST_FILE, _LARGEST_ARRAY = 256, 1 * MiB, 64 * KiB
 # The modules whose objects are all that their pickles say, given the versions in the key.
@@ -49,6 +50,7 @@ class PlanCache:
         # Off, a run plans for about 0.1 s more, and writes nothing in the home folder.
         self._is_on = os.environ.get("SKERRY_PLAN_CACHE") != "0"
         self._disk: DiskCache | None = None
+        self._misses = 0
         self._missed: tuple[Batch, str] | None = None
 
     def recall(self, batch: Batch) -> None:
@@ -70,6 +72,8 @@ class PlanCache:
             with contextlib.suppress(*_UNFIT):
                 if len(data := _pickled(planned)) <= _LARGEST_FILE:
                     self._promptly(lambda disk: disk.put(missed[1], data))
+            self._misses += 1
+            self._is_on &= self._misses < _MOST_MISSES
 
     def _promptly(self, use: Callable[[DiskCache], bytes | None]) -> bytes | None:
         """Use the folder on a thread. After one slow answer, this mesh does without it."""
