@@ -139,7 +139,7 @@ def generate(path, archive, gib):
 
 def opened(source, **options):
     if source.endswith("packed"):
-        return xr.open_mfdataset(f"{source}/*.nc", **options)
+        return xr.open_mfdataset(f"{source}/*.nc", engine="netcdf4", **options)
     return xr.open_zarr(source, **options)
 
 
