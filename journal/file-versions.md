@@ -9,6 +9,8 @@ Each guess had exceptions that mixed two versions in silence: [other engines](bu
 
 ## What was chosen
 
+Since then, [large arrays are listed late, and other engines' local files are read lazily](late-listing.md).
+
 - xarray's wrappers go on as a mesh opens. Each opening leaves a record (`xarray_records.py`), which is checked once the versions of the values have been noted. An opening that fails the check is repeated.
 - A file's record is its version from before the opening.
 - A Zarr group has no one version. Its record is its metadata, and a digest of each read that xarray made. The check makes those reads again, beneath any cache.

@@ -103,11 +103,13 @@ def test_nor_is_one_of_an_array_that_is_gone_or_made_anew(mesh, array):
 
 
 @pytest.mark.parametrize("version", [2, 3])
-def test_nor_is_any_that_is_deleted_from_a_folder(mesh, tmp_path, version):
+@pytest.mark.parametrize("rows", [FIRST, slice(None)])
+def test_nor_is_any_that_is_deleted_from_a_folder(mesh, tmp_path, version, rows):
     x = sk.open_zarr(array := create(tmp_path, version))
     delete(array, FIRST.start)
     with pytest.raises(sk.StoreError, match=CHANGED):
-        x[FIRST].to_numpy()
+        x[rows].to_numpy()
+    assert np.nansum(sk.open_zarr(array)[rows]) == (36 if rows == FIRST else 76)
 
 
 @pytest.mark.parametrize("part", ["", "sst", "sst/c", "sst/c/120", "sst/c/120/0"])
@@ -186,7 +188,7 @@ def test_a_listing_that_fails_harms_only_that_read(mesh, tmp_path, monkeypatch):
 
     x = sk.open_zarr(create(tmp_path))
     with monkeypatch.context() as patch:
-        patch.setattr(listing._Folder, "_find", fail)
+        patch.setattr(listing._Folder, "find", fail)
         doomed, other = x[FIRST].sum(), sk.ones(3).sum()
         assert other == 3
         with pytest.raises(sk.StoreError, match=r"cannot be listed.*the disk is away"):

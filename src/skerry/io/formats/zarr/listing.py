@@ -9,13 +9,15 @@ import collections
 import contextlib
 import itertools
 import math
+import operator
 import os
 import posixpath
+import re
 import stat
 import threading
 import time
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -33,6 +35,7 @@ _MOST_UNLISTED = 2**14  # chunks whose versions are asked for one by one as an a
 _NEVER = 2**63 - 1  # the date of what cannot be shown to be old
 _unfinished = weakref.WeakSet["Late"]()
 _Found = tuple[int, int]  # a version, and the date since which the file has had it
+_Columns = tuple[np.ndarray, np.ndarray]  # the same, of many files
 
 
 def grid_of(array: Any) -> tuple[int, ...]:
@@ -124,15 +127,28 @@ class _Finder:
     def __init__(self, array: Any) -> None:
         self.array, self.grid = array, grid_of(array)
 
-    def find(self, numbers: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """Return their versions and dates."""
-        parts = np.transpose(np.unravel_index(numbers, self.grid)).tolist() if numbers.size else []
-        names = [self.array.metadata.encode_chunk_key(tuple(part)) for part in parts]
-        found = np.array(self._find(names, parts), np.int64).reshape(-1, 2)
-        return found[:, 0].astype(np.uint32), found[:, 1]
-
-    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
+    def find(self, numbers: np.ndarray) -> _Columns:
+        """Return their versions and dates. The numbers rise."""
         raise NotImplementedError
+
+    def _names(self, numbers: np.ndarray) -> list[str]:
+        parts = np.transpose(np.unravel_index(numbers, self.grid)).tolist() if numbers.size else []
+        return [self.array.metadata.encode_chunk_key(tuple(part)) for part in parts]
+
+    def _among(self, numbers: np.ndarray, listed: Iterable[tuple[str, _Found]]) -> _Columns:
+        """Pick these chunks out of a listing. Any that it lacks has a version and a date of 0."""
+        stamps, dates = np.zeros(numbers.size, np.uint32), np.zeros(numbers.size, np.int64)
+        for name, found in listed:
+            part, number = tuple(map(int, re.findall(r"\d+", name))), 0
+            inside = len(part) == len(self.grid) and all(map(operator.lt, part, self.grid))
+            if inside and self.array.metadata.encode_chunk_key(part) == name:
+                for k, size in zip(part, self.grid, strict=True):
+                    number = number * size + k
+                if (place := numbers.searchsorted(number)) < numbers.size and numbers[
+                    place
+                ] == number:
+                    stamps[place], dates[place] = found
+        return stamps, dates
 
     def _ask(self, key: str) -> _Found:
         raise NotImplementedError
@@ -175,18 +191,33 @@ class _Folder(_Finder):
     def _ask(self, key: str) -> _Found:
         return versions.dated(os.path.join(self._root, key))
 
-    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
-        self._looks += len(names)
+    def find(self, numbers: np.ndarray) -> _Columns:
+        self._looks += numbers.size
         self.has_paid_for_all = self._looks >= math.prod(self.grid)
-        revalidated = set[str]()
+        # The folders are looked at afterwards, so that their dates cover what was just seen.
+        revalidated, folders = set[str](), dict[str, tuple[int, int]]()
+        is_most = numbers.size > max(_MOST_UNLISTED, math.prod(self.grid) // 4)
+        names = list(self._walk(revalidated)) if is_most else self._names(numbers)
         files = [versions.dated(f"{self._top}/{name}", revalidated) for name in names]
-        # The folders come afterwards, so that their dates cover any change to what was just seen.
-        folders: dict[str, tuple[int, int]] = {}
         dates = (self._dates_of(name.rpartition("/")[0], folders) for name in names)
-        return [
+        found = [
             (version, max(date, moved if version else changed))
             for (version, date), (moved, changed) in zip(files, dates, strict=True)
         ]
+        if not is_most:
+            return _columns(found)
+        stamps, since = self._among(numbers, zip(names, found, strict=True))
+        since[stamps == 0] = max(x for _, x in [self._dates_of("", folders), *folders.values()])
+        return stamps, since
+
+    def _walk(self, revalidated: set[str]) -> Iterator[str]:
+        """Yield the name of every file, which for a sparse array is far fewer than it could have.
+        Each folder is named too, with a slash at its end."""
+        nfs.revalidate(top := f"{self._top}/", revalidated)
+        for folder, below, names in os.walk(top, followlinks=True):
+            if (own := folder[len(top) :]).count("/") >= len(self.grid):
+                below.clear()  # No chunk lies deeper, and a link may lead round in a loop.
+            yield from (posixpath.join(own, name) for name in (*names, ""))
 
     def _dates_of(self, folder: str, known: dict[str, tuple[int, int]]) -> tuple[int, int]:
         """Return when a folder was last moved, and when a name last left it. If it is absent, the
@@ -217,35 +248,35 @@ class _Bucket(_Finder):
     def _ask(self, key: str) -> _Found:
         return _dated(stores.Stamps(self.array.store).of(key))
 
-    def _find(self, names: list[str], parts: list[list[int]]) -> list[_Found]:
-        store, found = stores.Stamps(self.array.store), dict[str, _Found]()
-        rows = collections.Counter(str(part[0]) for part in parts)
-        cost, prefixes = self._cover(store, rows)
+    def find(self, numbers: np.ndarray) -> _Columns:
+        row_of = numbers // max(1, math.prod(self.grid[1:]))
+        rows = {str(row): count for row, count in enumerate(np.bincount(row_of).tolist()) if count}
+        cost, prefixes = self._cover(stores.Stamps(self.array.store), rows)
         self._requests += cost
         try:
-            for listed in stores.ask_together(self._list, prefixes):
-                found |= listed
+            listed = stores.ask_together(self._list, prefixes)
             self.has_paid_for_all = self._requests * PAGE >= math.prod(self.grid)
         except Exception:  # Each client has its own error for a listing that is not allowed.
-            prefixes = {}
-        covered = set(itertools.chain(*prefixes.values()))
-        others = [name for name, part in zip(names, parts) if str(part[0]) not in covered]
-        keys = [posixpath.join(self.array.path, name) for name in others]
-        if keys and self._most_asked < math.inf:
-            self._check_can_ask(keys)
-        found |= zip(others, stores.ask_together(self._ask, keys), strict=True)
-        return [found.get(name, (0, 0)) for name in names]
+            listed, prefixes = [], {}
+        stamps, dates = self._among(numbers, itertools.chain(*listed))
+        is_left = ~np.isin(row_of, [int(row) for own in prefixes.values() for row in own])
+        if (left := numbers[is_left]).size and self._most_asked < math.inf:
+            self._check_can_ask(left)
+        keys = [posixpath.join(self.array.path, name) for name in self._names(left)]
+        stamps[is_left], dates[is_left] = _columns(stores.ask_together(self._ask, keys))
+        return stamps, dates
 
-    def _check_can_ask(self, keys: list[str]) -> None:
+    def _check_can_ask(self, numbers: np.ndarray) -> None:
         name = self.array.store_path
-        if self._ask(keys[0])[0] != self._ask(keys[0])[0]:
+        first = posixpath.join(self.array.path, *self._names(numbers[:1]))
+        if self._ask(first)[0] != self._ask(first)[0]:
             raise NoVersion(f"the server of {name} tells another version each time")
-        if len(keys) > self._most_asked:
+        if numbers.size > self._most_asked:
             raise NoVersion(f"{name} cannot be listed, and has too many chunks to ask about")
 
-    def _list(self, prefix: str) -> dict[str, _Found]:
+    def _list(self, prefix: str) -> list[tuple[str, _Found]]:
         listed = stores.Stamps(self.array.store).under(self.array.path, prefix)
-        return {name: _dated(version) for name, version in listed}
+        return [(name, _dated(version)) for name, version in listed]
 
     def _cover(
         self, store: stores.Stamps, rows: Mapping[str, int]
@@ -292,6 +323,11 @@ def _count_starting(digits: str, limit: int) -> int:
         return 1 if digits else limit
     widths = (10**k for k in range(len(str(limit))))
     return sum(max(0, min(width, limit - int(digits) * width)) for width in widths)
+
+
+def _columns(found: list[_Found]) -> _Columns:
+    table = np.array(found, np.int64).reshape(-1, 2)
+    return table[:, 0].astype(np.uint32), table[:, 1]
 
 
 def _dated(version: int) -> _Found:
