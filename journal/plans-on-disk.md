@@ -16,7 +16,7 @@ A lookup costs 15 ms for the three when it misses, and 30 when it hits. Writing 
 - **Only our own plain steps have a key.** A batch with a file, a save or a user's function is planned afresh, since its pickle does not say all that it depends on. So a script that does not wait after `load` plans its first batch in every run.
 - **Equal steps become one object as they are loaded.** Workers and the halo cache know a step by its identity, and would otherwise prepare the same stage for each of the loop's first turns.
 - **The folder is used from a thread, for at most a quarter of a second.** A home folder on a hung file server must not stop a job. After one slow answer the mesh does without.
-- **The default memory limit counts free memory in 32nds of the machine.** The limit is part of the key, and it had differed in every run.
+- **The default memory limit counts free memory in 64ths of the machine.** The limit is part of the key, and it had differed in every run.
 - **A mesh stops after eight misses.** A serial Kalman filter had 42 batches that all differed, and keeping them took a sixth of its profiled time.
 - **The tests turn the cache off,** but for its own. Many of them change a pass's thresholds, which no key holds. Its own compare each loaded schedule with a new one, on random programs.
 
