@@ -6,6 +6,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.api.functions import products
 from skerry.driver.data import sinks
 from skerry.io.formats import codecs
 from skerry.io.formats.codecs import Codec
@@ -68,13 +69,15 @@ def test_small_variables_are_written_in_one_step(mesh, tmp_path, monkeypatch):
     xr.testing.assert_equal(xr.open_zarr(tmp_path, consolidated=False, chunks=None), ds.compute())
 
 
-def test_a_weighted_mean_decodes_its_file_once(mesh, tmp_path):
+def test_a_weighted_mean_waits_only_for_its_weights(mesh, tmp_path, monkeypatch):
+    asked, ask = set(), products._has_infinities
+    monkeypatch.setattr(products, "_has_infinities", lambda x: asked.add(x.shape) or ask(x))
     values = noise((60, 40, 50))
     values[3, 4, 5] = np.nan
     plain_ = xr.DataArray(values, dims=("t", "y", "x"), name="sst")
     plain_.to_zarr(tmp_path, encoding={"sst": {"chunks": (5, 40, 50)}}, consolidated=False)
     sst = xr.open_zarr(tmp_path, chunked_array_type="skerry", consolidated=False).sst
-    weights, before = xr.DataArray(np.arange(40.0), dims="y"), mesh.stats().bytes_read
+    weights = xr.DataArray(np.arange(40.0), dims="y")
     mean = sst.weighted(weights).mean(("y", "x"))
     xr.testing.assert_allclose(mean.compute(), plain_.weighted(weights).mean(("y", "x")))
-    assert mesh.stats().bytes_read - before == values.nbytes
+    assert asked == {(40,)}
