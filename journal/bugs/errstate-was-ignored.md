@@ -25,6 +25,7 @@ Workers compute later, and ignore every floating-point error.
 
 `api/float_errors.py` is shown each plan of an operation that begins under such settings. A rule is refused unless it is known to be quiet.
 A user's function already ran under the settings. A ufunc of floating scalars is tried by NumPy in the script, since `scipy.optimize.line_search` traps errors round its cost's values.
+A quiet step may still cast a scalar, as `x32 < 1e300` does, and at first that went unreported. NumPy now runs such a step on empty arrays with the real scalars, and a sample of a `linspace`.
 xarray and flox only ever ignore errors, which lets their steps run.
 
 `"warn"` and `"print"` do not change what a script computes, and are still ignored. So a warning that a filter would turn into an error is not raised.

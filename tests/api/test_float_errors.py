@@ -41,6 +41,39 @@ def test_a_step_that_numpy_would_stop_at_is_refused(mesh, kind, line):
         run(line, sk, **{kind: "raise"})
 
 
+@pytest.mark.parametrize(
+    "line",
+    [
+        *("np.where(k > 3, x, 1e300)", "np.maximum(x, 1e300)", "np.fmin(-1e300, x)", "x < 1e300"),
+        *("x == 1e300", "np.where(k > 3, x, 10**40)", "np.where(k > 3, x, 1e-300)"),
+        *("np.maximum(x, 1e300, where=k > 3, out=x)", "np.where(k[0, 0] > 3, x[0, 0], 1e300)"),
+        *("np.full_like(x, 1e300)", "x.__setitem__(0, 1e300)", "x.__setitem__(k > 3, 1e300)"),
+        *("np.pad(x, 1, constant_values=1e300)", "x.fill(1e300)", "np.insert(x, 0, 1e300)"),
+        *("xp.linspace(0, 1e300, 3, dtype='f4')", "xp.linspace(0, 1e30, 10**6, dtype=int)"),
+    ],
+)
+def test_the_cast_of_a_scalar_raises_as_in_numpy(mesh, line):
+    run(line, sk)  # so that its plan is in the cache
+    for xp in (np, sk):
+        with pytest.raises(FloatingPointError):
+            run(line, xp, all="raise")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        *("np.clip(x, 0, 1e300)", "x.max(initial=1e300)", "np.nan_to_num(x, posinf=1e300)"),
+        *("np.copyto(x, xp.full(4, 1e300))", "np.maximum(xp.full(4, 1e300), 0, out=x[0])"),
+        *("np.concatenate([xp.full(4, 1e300)], dtype='f4')", "np.maximum.at(x, 0, 1e300)"),
+    ],
+)
+def test_any_other_cast_raises_or_is_refused(mesh, line):
+    with pytest.raises(FloatingPointError):
+        run(line, np, over="raise")
+    with pytest.raises((FloatingPointError, sk.PlanError)):
+        run(line, sk, over="raise")
+
+
 @pytest.mark.parametrize(("how", "handler"), [("call", print), ("log", io.StringIO())])
 def test_so_is_one_that_numpy_would_tell_a_handler_of(mesh, how, handler):
     with pytest.raises(sk.PlanError, match=f"over='{how}'"):
@@ -66,6 +99,8 @@ def test_seterr_counts_until_it_is_undone_and_a_refused_write_changes_nothing(me
         *("x.astype('f8')", "x.max(0)", "np.isfinite(x).all()", "(x > 0).sum(1)", "np.sort(x)"),
         *("np.where(x > 0, x, 0)", "(k * 3 + 1).sum(0)", "x.__setitem__(0, 1) or x", "xp.ones(3)"),
         *("np.unique(x)", "str(x)", "xr.DataArray(x).isel(dim_0=0).values", "x[1, 1] * 2 + 1"),
+        *("x < 3e38", "np.where(k > 3, x, np.inf)", "np.maximum(x, np.float64(1e300))"),
+        *("k < 1e300", "xp.linspace(0, 1, 5, dtype='f4')"),
         "(xr.DataArray(x) * 2).data",  # xarray ignores errors in its own arithmetic
     ],
 )

@@ -65,6 +65,7 @@ def guarded(operation: Function, /, *args: Any, **kwargs: Any) -> Any:
                 f"report floating-point errors, so {plan.name} would go on in silence. Compute "
                 f'within np.errstate(all="ignore"), and test the result with np.isfinite'
             )
+        _cast_scalars(plan, arguments)
         if outer:
             outer(plan, arguments)
 
@@ -81,6 +82,15 @@ def _is_tried_by_numpy(operation: Function, args: tuple[Any, ...]) -> bool:
         return False
     scalars = [x.to_numpy() if hasattr(x, "to_numpy") else x for x in args]
     return np.asarray(ufunc(*scalars)).dtype.kind in "bfc"
+
+
+def _cast_scalars(plan: Plan, scalars: tuple[Any, ...]) -> None:
+    """Let NumPy run a quiet step on empty arrays, to signal what casting its scalars would."""
+    for kernel in plan.kernels:
+        if isinstance(kernel, Elementwise) and scalars and not _is_users(kernel):
+            given = [*(np.empty(0, x.dtype) for x in plan.specs[: plan.arity]), *scalars]
+            kernel.function(*(given[index] for index in kernel.order))
+            return
 
 
 def _may_signal(plan: Plan, arguments: tuple[Any, ...]) -> bool:

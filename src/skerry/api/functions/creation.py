@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import chunks, dtype_metadata, files, foreign_arrays, memory_order
+from skerry.api import chunks, dtype_metadata, files, float_errors, foreign_arrays, memory_order
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -22,6 +22,7 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.program.graph import Value
+from skerry.layout.tiles import TILE
 from skerry.ops import creation, placing
 from skerry.ops.creation import Generator
 from skerry.shipping.capture import Captured
@@ -368,6 +369,8 @@ def linspace(
     start, stop = read_number(start), read_number(stop)
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), checked_shape(num)
+    if float_errors.trapped(float_errors.settings()):  # NumPy meets the errors in a sample.
+        np.linspace(start, stop, min(shape[0], TILE), endpoint, dtype=dtype)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
     return generated(shape, dtype, device, placements, creation.evenly_spaced, *arguments)
 
