@@ -15,7 +15,7 @@ from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import can_overlap, overlap, positions_of_cuts, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
-from skerry.plan.rounds import FEW_PEERS, Rounds, in_phases
+from skerry.plan.rounds import FEW_PEERS, Rounds, by_source, in_phases
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 
@@ -24,6 +24,7 @@ Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
+_MANY_SOURCES = 8  # for each round. With fewer, whole sources would fill the rounds unevenly
 
 
 def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -> Maps:
@@ -114,6 +115,10 @@ class Exchange(Step):
             self.rounds, self.scratch = phased or (self.rounds, self.scratch)
         # How far the result may run ahead of the release of its sources.
         self._lag = self.results[0].shard_bytes // min(slices, 4) + 2 * self.floor
+        if 1 < slices <= len(self.sources) // _MANY_SOURCES and self._is_end_to_end():
+            each = (_counts(source, target) * dtype.itemsize for source in self.sources)
+            whole_sources = by_source(each, self.scratch, self._lag)
+            self.rounds, self.scratch = whole_sources or (self.rounds, self.scratch)
 
     def _see_as_view(self) -> None:
         ((target, dtype),) = self.results
@@ -203,6 +208,12 @@ class Exchange(Step):
             layout.dims[1:] == target.dims[1:] and not any(maps[1:]) and not layout.partial
             for layout, maps in self.sources
         )
+
+    def _is_end_to_end(self) -> bool:
+        """Whether each source fills one stretch of a shard's memory, and is not folded into it."""
+        dims = self.results[0].layout.dims
+        outermost = next((d for d, dim in enumerate(dims) if dim.longest > 1), 0)
+        return self._is_boxes() and not any(any(x.maps[outermost + 1 :]) for x in self.sources)
 
     def _is_boxes(self) -> bool:
         """Whether the result is simply boxes of the sources, side by side."""

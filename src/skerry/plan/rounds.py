@@ -1,7 +1,10 @@
 """How an exchange is cut into rounds, which bound its buffers and pace its source's release."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
+
+import numpy as np
 
 from skerry.layout import Layout
 from skerry.layout.layout import parts_by_rank
@@ -27,6 +30,7 @@ class Rounds(NamedTuple):
     axes: tuple[int, ...] = ()
     block: int = 1  # ranks
     is_crowded: bool = False  # what a worker keeps for each peer adds up to much of its shard
+    by_source: tuple[int, ...] = ()  # If given, the phase in which each source goes, whole.
 
     @property
     def total(self) -> int:
@@ -68,6 +72,26 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
             if block < ranks and stretch * itemsize * turns >= _STRETCH:
                 return Rounds(slices, phases, axes, block, is_crowded), 2 * chunk * block
     return None
+
+
+def by_source(sources: Iterable[np.ndarray], buffer: int, lag: int) -> tuple[Rounds, int] | None:
+    """Likewise, for many small sources, which slices would cut into crumbs. Each is given as the
+    bytes that every rank receives, keeps and sends of it.
+
+    None if a round would overflow, or the result would outrun the release of the sources by `lag`.
+    """
+    phases: list[int] = []
+    totals: dict[int, np.ndarray] = {}
+    before = np.zeros((), np.int64)
+    for counts in sources:
+        volume = counts.sum(0)
+        phases.append(phase := int(np.where(volume, before, 0).max()) // buffer)
+        totals[phase], before = totals.get(phase, 0) + counts, before + volume
+    received, kept, sent = np.stack([totals[phase] for phase in sorted(totals)], 1)
+    most, ahead = int((received + kept + sent).max()), (received - sent).cumsum(0) + kept + sent
+    if 4 * most > 5 * buffer or ahead.max() > lag:
+        return None
+    return Rounds(1, max(phases) + 1, by_source=tuple(phases)), most
 
 
 def in_pairs(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rounds, int] | None:

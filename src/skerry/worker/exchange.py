@@ -1,9 +1,10 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 import contextlib
-from collections.abc import Iterator
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -23,6 +24,8 @@ from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_p
 from skerry.worker.send_ahead import AHEAD, SendAhead
 from skerry.worker.spill import spill
 from skerry.worker.stages.views import halo_pieces
+
+_T = TypeVar("_T")
 
 
 class Exchanger:
@@ -44,7 +47,8 @@ class Exchanger:
         self._phase = (
             step.rounds.phase_by_peer(layout.mesh, worker.rank) if step.rounds.axes else []
         )
-        self._send_ahead = SendAhead(worker, step.rounds) if step.rounds.phases > AHEAD else None
+        is_long = self._phase and step.rounds.phases > AHEAD
+        self._send_ahead = SendAhead(worker, step.rounds) if is_long else None
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         self._folded_into = {parent for parent, _ in self._foldings}
@@ -72,33 +76,70 @@ class Exchanger:
         for index in range(len(step.sources)):
             if step.rounds.total > 1 and memory.is_donated(shards[index]):
                 donated.setdefault(memory.address(memory.owner(shards[index])), []).append(index)
-        releases = [self._release(shards, sharing) for sharing in donated.values()]
-        growing = bool(releases) and not step.onto
+        releases = self._releases(shards, donated.values())
+        growing = bool(donated) and not step.onto
         out = self._result(shards, growing) if given is None else given
         targets = [(piece, piece.target.of(out)) for piece in self._incoming]
-        small_pages = growing and self._needs_small_pages(targets)
+        due = self._by_round(targets, [piece.operand for piece in self._incoming])
+        small_pages = growing and self._needs_small_pages(due[0])
         if small_pages:
             memory.use_small_pages(out)
         with memory.recycling() if step.rounds.total > 1 else contextlib.nullcontext():
             for index in range(step.rounds.total):
-                written = self._round(index, shards, targets, small_pages)
+                written = self._round(index, shards, due[index], small_pages)
                 for part in self._chunk(out, index) if self._is_identity else ():
                     part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
                     written += part.nbytes
                 if growing:
                     memory.usage.adjust(out, written)
-                for release in releases:
-                    release.after_round(index)
+                for release, turn in releases[index]:
+                    release.after_round(turn)
         return out
 
-    def _release(self, shards: list[Any], sharing: list[int]) -> Release:
+    def _rounds_of(self, operand: int) -> Sequence[int]:
+        rounds = self._step.rounds
+        return rounds.by_source[operand : operand + 1] or range(rounds.total)
+
+    def _by_round(self, items: list[_T], operands: Iterable[int]) -> list[list[_T]]:
+        """For each round, the items whose operands take part in it."""
+        rounds = self._step.rounds
+        if not rounds.by_source:
+            return [items] * rounds.total
+        found: list[list[_T]] = [[] for _ in range(rounds.total)]
+        for item, operand in zip(items, operands, strict=True):
+            found[rounds.by_source[operand]].append(item)
+        return found
+
+    def _releases(
+        self, shards: list[Any], buffers: Collection[list[int]]
+    ) -> list[list[tuple[Release, int]]]:
+        """For each round, the releases of the buffers that it reads, and their own count of it."""
+        found: list[list[tuple[Release, int]]] = [[] for _ in range(self._step.rounds.total)]
+        given = self._given() if buffers else {}
+        for sharing in buffers:
+            reads: dict[int, list[tuple[int, pieces.Window]]] = {}
+            for k in sharing:
+                for index in self._rounds_of(k):
+                    due = (x for peer, x in given.get(k, ()) if self._is_due(peer, index))
+                    reads.setdefault(index, []).extend((k, window) for window in due)
+            release = self._release(shards, sharing, sorted(reads.items()))
+            for turn, index in enumerate(sorted(reads)):
+                found[index].append((release, turn))
+        return found
+
+    def _release(
+        self,
+        shards: list[Any],
+        sharing: list[int],
+        reads: list[tuple[int, list[tuple[int, pieces.Window]]]],
+    ) -> Release:
         operand = sharing[0]
 
-        def reads(index: int) -> Iterator[np.ndarray]:
-            return (view for k in sharing for view in self._reads(shards, k, index))
+        def views(index: int, windows: list[tuple[int, pieces.Window]]) -> Iterator[np.ndarray]:
+            return (view for k, x in windows for view in self._chunk(x.of(shards[k]), index))
 
         def release() -> Release:
-            return Release(shards[operand], list(map(reads, range(self._step.rounds.total))))
+            return Release(shards[operand], list(itertools.starmap(views, reads)))
 
         first = release()
         if first.lags and is_permuted(shards[operand]) and sharing == [operand]:
@@ -127,8 +168,8 @@ class Exchanger:
         out = memory.empty((self._step.most_received // self._dtype.itemsize,), self._dtype)
         arrivals = halo_pieces(self._step, self._rank)
         targets = [(piece, out[place].reshape(piece.target.shape)) for piece, place in arrivals]
-        for index in range(self._step.rounds.total):
-            self._round(index, shards, targets)
+        for index, due in enumerate(self._by_round(targets, [x.operand for x, _ in targets])):
+            self._round(index, shards, due)
         return [out]
 
     def in_slabs(self, step: SlabExchange, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
@@ -182,7 +223,7 @@ class Exchanger:
         sent, beside = array.transpose(step.sent), array.transpose(step.beside)
         due, release = self._due, None
         if len(rounds) > 1 and memory.is_donated(array):
-            reads = [[*self._reads([sent], 0, k), *due(k, beside)] for k in rounds]
+            reads = [[*self._reads(sent, k), *due(k, beside)] for k in rounds]
             release = Release(array, reads)
         out = (memory.untouched if release else memory.empty)(self._shape, step.results[0].dtype)
         if release and huge_page_overshoot([*due(0, out)]) > out.nbytes // (5 * phases):
@@ -303,7 +344,7 @@ class Exchanger:
         """The chunks that are due in this round, but for those that were sent ahead."""
         sends = []
         for operand, window, peers in self._outgoing:
-            if not self._is_due(peers[0], index):
+            if not self._is_due(peers[0], index) or index not in self._rounds_of(operand):
                 continue
             gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
             for view in self._to_send(window, shards[operand], index)[gone:]:
@@ -345,15 +386,21 @@ class Exchanger:
         return [tuple(x.get(d, slice(0, n)) for d, n in enumerate(shape)) for x in sides]
 
     def _is_due(self, peer: int, index: int) -> bool:
-        phases = self._step.rounds.phases
-        return phases == 1 or self._phase[peer] == index % phases
+        return not self._phase or self._phase[peer] == index % self._step.rounds.phases
 
-    def _reads(self, shards: list[Any], operand: int, index: int) -> Iterator[np.ndarray]:
-        sent = [(p.operand, p.peers[0], p.window) for p in self._outgoing]
-        kept = [(p.operand, p.peer, p.source) for p in self._incoming if p.peer == self._rank]
-        for place, peer, window in sent + kept:
-            if place == operand and self._is_due(peer, index):
-                yield from self._chunk(window.of(shards[operand]), index)
+    def _given(self) -> dict[int, list[tuple[int, pieces.Window]]]:
+        """For each operand, the windows that are sent or kept, each with a peer that takes it."""
+        found: dict[int, list[tuple[int, pieces.Window]]] = {}
+        for operand, window, peers in self._outgoing:
+            found.setdefault(operand, []).append((peers[0], window))
+        for piece in (x for x in self._incoming if x.peer == self._rank):
+            found.setdefault(piece.operand, []).append((piece.peer, piece.source))
+        return found
+
+    def _reads(self, shard: np.ndarray, index: int) -> Iterator[np.ndarray]:
+        for peer, window in self._given().get(0, ()):
+            if self._is_due(peer, index):
+                yield from self._chunk(window.of(shard), index)
 
 
 def _combine(
