@@ -325,8 +325,9 @@ def _freed(unit: Unit, dying: list[Term]) -> dict[int, int]:
     # If one of those goes another way, each page may be read late, and so be freed late.
     turned = {x.base for x in term.operands if may_share and x in lazy and _turns(x, lazy[x][0])}
     most = {base: term.nbytes // views[base] for base in turned if views[base] > 1}
+    first = {inputs[0]: place for place, inputs in [*enumerate(reads)][::-1] if len(inputs) == 1}
     return {
-        place: min(base.nbytes, most.get(base, base.nbytes)) * ([base] not in reads[:place])
+        place: min(base.nbytes, most.get(base, base.nbytes)) * (first[base] == place)
         for place, (base, inputs) in enumerate(zip(bases, reads, strict=True))
         if inputs == [base] and base in dying and uses[base] == (views[base] if may_share else 1)
     }
