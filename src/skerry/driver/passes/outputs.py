@@ -5,18 +5,30 @@ that cost nothing to leave, values too large to keep, and files that nothing has
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import Kind, Term, shares_needed
 
 _PARTLY = 0.5  # a file of which less is needed is not being read through
+# Work on unread files waits to share a pass over them, and is planned again with every batch.
+# A chain of this many steps is a loop, so it waits no longer.
+_LONGEST_WAIT = 256
+
+
+class _Unread(NamedTuple):
+    """The files beneath a term."""
+
+    bits: int  # one for each. Sets would take room as the square of a loop's length
+    depth: int  # the most steps that lead from one of them
 
 
 def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
     """Mark the outputs, and give them."""
     outputs = [term for term in terms if term.required]
     files, pinned = _unread_files(terms), _dead_operands(terms)
-    being_read = _read_through(terms, outputs)
+    read = _read_through(terms, outputs)
+    being_read = sum(files[x].bits for x in read if files[x].depth == 1)
     covered: set[Term] = set()  # elementwise steps on the way to an output of their own size
     for term in reversed(terms):
         if term.live and not (term.transient or term.required or term.kind is Kind.HELD):
@@ -33,21 +45,20 @@ def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
     return outputs + _load(terms, outputs)
 
 
-def _is_wanted(
-    term: Term, batch: Batch, files: frozenset[Term], being_read: set[Term], is_free: bool
-) -> bool:
+def _is_wanted(term: Term, batch: Batch, files: _Unread, being_read: int, is_free: bool) -> bool:
     """It `is_free` if it can be computed later at no cost, and with nothing else kept for that."""
     if len(term.results) > 1:  # Only its picks can be stored, so without them it would run in vain.
         return False
-    if files and not batch.everything:
+    if files.bits and not batch.everything:
         # One pass over a large file need not be followed by another.
         is_worth_room = term.nbytes <= batch.spare and (
             term.seen or term.nbytes <= batch.policy.large
         )
         term.is_deferred = is_worth_room and not _is_file(term)
-        return is_worth_room and files <= being_read
+        is_overdue = term.is_deferred and files.depth > _LONGEST_WAIT
+        return is_overdue or (is_worth_room and not files.bits & ~being_read)
     if _is_file(term):
-        return batch.everything and not files
+        return batch.everything and not files.bits
     return batch.everything or not batch.fuse or not (is_free or term.step.uniform)
 
 
@@ -100,12 +111,14 @@ def _is_file(term: Term) -> bool:
     return step.is_file or step.stays_loaded
 
 
-def _unread_files(terms: Sequence[Term]) -> dict[Term, frozenset[Term]]:
+def _unread_files(terms: Sequence[Term]) -> dict[Term, _Unread]:
     """Those beneath each term. Saved arrays do not count, since work on them is started unasked."""
-    files: dict[Term, frozenset[Term]] = {}
-    for term in terms:
-        is_file = term.step.is_file and not term.step.stays_loaded
-        files[term] = frozenset([term] * is_file).union(*(files[x] for x in term.operands))
+    files: dict[Term, _Unread] = {}
+    for place, term in enumerate(terms):
+        bits, depth = (term.step.is_file and not term.step.stays_loaded) << place, 0
+        for x in term.operands:
+            bits, depth = bits | files[x].bits, max(depth, files[x].depth)
+        files[term] = _Unread(bits, depth + bool(bits))
     return files
 
 
