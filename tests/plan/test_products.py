@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.driver import hooks
 from skerry.ops.products import product
 from skerry.plan.grids import Grid
 from skerry.tools.checking.checker import TIGHT
@@ -103,3 +104,29 @@ def test_planning_on_a_long_mesh_does_not_look_into_each_of_hundreds_of_panels(m
         a, b = (sk.random.default_rng(k).random((320_000,) * 2).persist() for k in range(2))
         (a.T @ b).persist()
     assert len(looks) < 20
+
+
+@pytest.mark.parametrize("places", [(0, 1), (0, 0)], ids=str)
+def test_a_gram_matrix_of_nearly_a_shard_is_reduced_in_panels(places: tuple[int, int]) -> None:
+    """Forty years of days, on 4,096 workers. SUMMA would move x sixty times."""
+    with sk.Mesh((64, 64), dry_run=True, sandbox=False) as mesh:
+        placements = tuple(map(sk.Shard, places))
+        x = sk.random.default_rng(0).random((14_600, 73_000_000), placements=placements).persist()
+        (x @ x.T).persist()
+        cost = mesh.stats()
+    assert cost.bytes_moved < 5 * x.nbytes
+    assert cost.peak_bytes < 2.1 * x.nbytes / 4096
+
+
+@pytest.mark.parametrize("shape", [(3,), (2, 3)], ids=str)
+def test_nested_panels_give_the_product(meshes: Any, shape: tuple[int, ...]) -> None:
+    rng, ways = np.random.default_rng(2), set()
+    a, b = (sample(rng, size, float, edges=False) for size in [(37, 251), (251, 29)])
+    with meshes(shape).as_default() as mesh, pytest.MonkeyPatch.context() as patch:
+        rows, columns = ((sk.Shard(d),) * len(shape) for d in range(2))
+        x, y = sk.asarray(a, placements=rows), sk.asarray(b, placements=columns)
+        with hooks.setting(hooks.on_plan, lambda plan, _: ways.update(plan.decisions)):
+            for forced in range(16):
+                patch.setattr(mesh._program, "policy", TIGHT._replace(large=64, forced=forced))
+                assert_matches(x @ y, a @ b)
+    assert "nested panels" in {decision.way for decision in ways}

@@ -71,6 +71,9 @@ class Candidate:
     def cost(self) -> Cost:
         mesh = self.operands[0].layout.mesh
         prices = [price(steps, mesh, self.policy) for steps in self.routes + self.put_off]
+        if self.operation.kernel.accumulates and self._folds and (x := self.stream) and x.inner:
+            for index in (k for k in x.sliced if x.label not in self.operation.inputs[k]):
+                prices[index] *= x.panels
         sizes = [x.nbytes for x in (*self.operands, *self.choice.gives)]
         stays = any(size == max(sizes) and not own for size, own in zip(sizes, prices))
         moves_largest = self.operation.kernel.accumulates and not stays
@@ -109,12 +112,17 @@ class Candidate:
     @cached_property
     def stream(self) -> Stream | None:
         """How to work in panels, if the moved operands or the result would take too much room."""
-        fold = (self._oversized or self._has_whole_result) and self.choice.gives[0].layout.partial
-        too_large = self._too_large(self.choice.needs)
+        fold, too_large = self._folds, self._too_large(self.choice.needs)
         if not (fold or too_large or sum(self._copies) > self._room) or self.operation.kernel.view:
             return None
         operation, operands = self.operation, self.operands
-        return find_stream(operation, operands, self.choice, bool(fold), too_large, self.policy)
+        return find_stream(operation, operands, self.choice, fold, too_large, self.policy)
+
+    @cached_property
+    def _folds(self) -> bool:
+        """Whether its result is a partial that is too large to keep."""
+        is_partial = bool(self.choice.gives[0].layout.partial)
+        return is_partial and (self._oversized or self._has_whole_result)
 
     def _too_large(self, arrays: Sequence[Spec]) -> list[int]:
         """Which of these operands, and then results, would be whole though nobody asked."""
@@ -136,6 +144,8 @@ class Candidate:
     def way(self) -> str:
         if not self.stream:
             return "labels"
+        if self.stream.inner:
+            return "nested panels"
         if self.stream.results != self.choice.gives:
             return "folding panels"
         return "mapped panels" if self.stream.label in self.operation.mapped else "reduced panels"

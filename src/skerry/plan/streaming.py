@@ -5,7 +5,8 @@ differently placed arrays within the memory bound. A panel takes the same fracti
 of the label, so that all workers send and compute in every panel.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.defaults import scattered, spread_over
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
-from skerry.plan.choices import Choice
+from skerry.plan.choices import Choice, label_sizes
 from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.movement import copied_axes, route
 from skerry.plan.operation import Label, Labels, Operation
@@ -27,6 +28,8 @@ from skerry.plan.views import Transpose
 _FINE = 16  # panels of a large operand, so that one fits in memory even if the operand is on disk
 _MOST_RUNS = 2**15  # in all panels together
 
+_Panel = dict[Label | None, tuple[Dim, DimMap]]  # each label that is cut, and the map that fills it
+
 
 class Stream(NamedTuple):
     label: Label
@@ -34,6 +37,7 @@ class Stream(NamedTuple):
     panels: int
     sliced: tuple[int, ...]  # operands that are moved a panel at a time
     results: tuple[Spec, ...]
+    inner: "Stream | None" = None  # of a reduced label, within each of these panels
 
 
 def find_stream(
@@ -51,13 +55,12 @@ def find_stream(
         results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
     share = 0.5 if operation.kernel.accumulates and not fold else 0.4
     room = max(share * max(x.shard_bytes for x in (*operands, *results)), 4 * policy.floor)
-    arrays = list(zip((*operation.inputs, *operation.outputs), (*choice.needs, *choice.gives)))
     labels = operation.mapped
     if operation.kernel.accumulates and not fold:
         labels = operation.reduced + labels
     found = []
     for label in labels:
-        dim = next(x.layout.dims[own.index(label)] for own, x in arrays if label in own)
+        dim = _dim_of(operation, choice, label)
         sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
         if label in operation.mapped:
             per_panel += sum(x.shard_bytes for x in choice.gives)
@@ -69,7 +72,39 @@ def find_stream(
             panels = max(panels, 2 if fold or too_large else 1)
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
+    if not found and fold and operation.kernel.accumulates and not operation.kernel.moves_any:
+        found += _nested(operation, operands, choice, results, too_large, room, policy)
     return min(found, key=lambda stream: stream.panels, default=None)
+
+
+def _nested(
+    operation: Operation,
+    operands: Sequence[Spec],
+    choice: Choice,
+    results: tuple[Spec, ...],
+    too_large: Collection[int],
+    room: float,
+    policy: Policy,
+) -> Iterator[Stream]:
+    """For a product of which neither the partial nor a moved operand fits. Each panel of the
+    partial is summed over panels of a reduced label, so one operand is moved again for each."""
+    panels = max(2, int(sum(x.shard_bytes for x in choice.gives) // room) + 1)
+    sizes = label_sizes(operation, operands)  # The longest is cut, as the other side is smaller.
+    longest_first = sorted(operation.mapped, key=lambda label: -sizes[label])
+    for outer, label in itertools.product(longest_first, operation.reduced):
+        across, dim = (_dim_of(operation, choice, x) for x in (outer, label))
+        sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
+        cut = {k for k, own in enumerate(operation.inputs) if outer in own or label in own}
+        is_plain = across.plain and dim.plain and all(x.layout.plain for x in results)
+        if is_plain and whole < room and {*too_large, *cut} <= {*sliced}:
+            inner = Stream(label, dim, int(per_panel // (room - whole)) + 1, (*sliced,), results)
+            if panels <= across.longest and inner.panels <= dim.longest:
+                yield Stream(outer, across, panels, inner.sliced, results, inner)
+
+
+def _dim_of(operation: Operation, choice: Choice, label: Label) -> Dim:
+    arrays = zip((*operation.inputs, *operation.outputs), (*choice.needs, *choice.gives))
+    return next(x.layout.dims[own.index(label)] for own, x in arrays if label in own)
 
 
 def _finest(operation: Operation, choice: Choice, label: Label, per_panel: int) -> int:
@@ -106,8 +141,45 @@ def streamed(
         index if index in stream.sliced else plan.chain(route(x, need.layout, policy), index)
         for index, (x, need) in enumerate(zip(operands, choice.needs, strict=True))
     ]
-    mapped = label in operation.mapped
-    results = [plan.add(Allocate((x,))) for x in stream.results if mapped]
+
+    def moved(panel: _Panel) -> Iterator[int]:
+        for slot, labels, need in zip(slots, operation.inputs, choice.needs, strict=True):
+            if not panel.keys().isdisjoint(labels):
+                wanted, maps = _narrowed(need, labels, panel), _maps(labels, panel)
+                turn = len(labels) == 2 and labels[1] in panel.keys() - operation.mapped
+                stop = _panel_stop(plan.specs[slot], need, wanted, policy)
+                slot = _add_panel(plan, slot, maps, stop, turn and stop == wanted, policy)
+                slot = plan.chain(route(stop, wanted.layout, policy), slot)
+            yield slot
+
+    def total(gives: tuple[Spec, ...], panels: Iterable[_Panel]) -> range:
+        results = range(0)
+        for panel in panels:
+            step = Compute(operation.kernel, gives, adds=bool(results))
+            results = range(first := plan.add(step, *moved(panel), *results), first + len(gives))
+        return results
+
+    if label not in operation.mapped:
+        return plan.returning(*total(choice.gives, _panels(operation, operands, stream)))
+    results = [plan.add(Allocate((x,))) for x in stream.results]
+    inner = list(_panels(operation, operands, stream.inner)) if stream.inner else [{}]
+    for panel in _panels(operation, operands, stream):
+        gives = tuple(_narrowed(x, own, panel) for x, own in zip(choice.gives, operation.outputs))
+        made, (dim, gather) = total(gives, (panel | x for x in inner)), panel[label]
+        scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
+        for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
+            result, slot = stream.results[index], made[index]
+            if len(steps := route(choice.gives[index], result.layout, policy)) > 1:
+                folded = {*x.layout.partial} - {*steps[-2].results[0].layout.partial}
+                slot = plan.chain(route(x, scattered(x.layout, folded), policy), slot)
+            source = Source(plan.specs[slot].layout, _maps(labels, {label: (dim, scatter)}))
+            step = Exchange((source,), (result,), policy.floor, onto=True)
+            results[index] = plan.add(step, slot, results[index])
+    return plan.returning(*results)
+
+
+def _panels(operation: Operation, operands: Sequence[Spec], stream: Stream) -> Iterator[_Panel]:
+    label, mapped = stream.label, stream.label in operation.mapped
     ends = zip((*operation.inputs, *operation.outputs), (*operands, *stream.results), strict=True)
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
     # A stride would have a file stored first, so it is only for products.
@@ -115,33 +187,7 @@ def streamed(
     # A group-by's source is mostly a file, of which every worker should decode some for each panel.
     others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
     for (dim,), gather in panels_of([stream.dim], others, stream.panels, may_stride):
-        panel = list(slots)
-        for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
-            if label in labels:
-                wanted = _narrowed(need, labels, label, dim)
-                turn = not mapped and labels[1:] == (label,)
-                maps = _maps(labels, label, gather)
-                stop = _panel_stop(plan.specs[slots[index]], need, wanted, policy)
-                slot = _add_panel(plan, slots[index], maps, stop, turn and stop == wanted, policy)
-                panel[index] = plan.chain(route(stop, wanted.layout, policy), slot)
-        if not mapped:
-            first = plan.add(
-                Compute(operation.kernel, choice.gives, adds=bool(results)), *panel, *results
-            )
-            results = list(range(first, first + len(choice.gives)))
-            continue
-        gives = [_narrowed(x, own, label, dim) for x, own in zip(choice.gives, operation.outputs)]
-        first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
-        scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
-        for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
-            result, slot = stream.results[index], first + index
-            if len(steps := route(choice.gives[index], result.layout, policy)) > 1:
-                folded = {*x.layout.partial} - {*steps[-2].results[0].layout.partial}
-                slot = plan.chain(route(x, scattered(x.layout, folded), policy), slot)
-            source = Source(plan.specs[slot].layout, _maps(labels, label, scatter))
-            step = Exchange((source,), (result,), policy.floor, onto=True)
-            results[index] = plan.add(step, slot, results[index])
-    return plan.returning(*results)
+        yield {label: (dim, gather)}
 
 
 def _panel_stop(x: Spec, need: Spec, wanted: Spec, policy: Policy) -> Spec:
@@ -206,9 +252,10 @@ def panels_of(
             yield [Dim.cut(x.axes, ends[at].tolist()) for x, at in zip(dims, places)], gather
 
 
-def _narrowed(x: Spec, labels: Labels, label: Label, dim: Dim) -> Spec:
-    return Spec(x.layout.with_dim(labels.index(label), dim), x.dtype)
+def _narrowed(x: Spec, labels: Labels, panel: _Panel) -> Spec:
+    dims = (panel[own][0] if own in panel else dim for own, dim in zip(labels, x.layout.dims))
+    return Spec(x.layout.with_dims(dims), x.dtype)
 
 
-def _maps(labels: Labels, label: Label, mapping: DimMap) -> Maps:
-    return tuple(mapping if own == label else None for own in labels)
+def _maps(labels: Labels, panel: _Panel) -> Maps:
+    return tuple(panel[own][1] if own in panel else None for own in labels)
