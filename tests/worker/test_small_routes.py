@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.plan.bundles import Bundle
+from skerry.plan.bundles import Bundle, relay_for
+from skerry.plan.policy import Policy
 from tests.driver.passes.support import steps, watching
 
 DATA = np.random.default_rng(1).normal(size=(11, 5, 7))
@@ -89,3 +90,50 @@ def test_a_crowded_all_to_all_of_small_shards_goes_in_two_legs():
     legs = [leg for part in parts(seen) for leg in part.legs]
     assert {leg.rounds.total > 1 for leg in legs} == {False, True}
     assert max(leg.most_peers for leg in legs) <= 4
+
+
+ORDERS = {
+    "random": lambda rng, n: rng.normal(size=n),
+    "few values": lambda rng, n: rng.integers(0, 40, n).astype("i1"),
+    "skewed": lambda rng, n: rng.normal(size=n) * np.linspace(0, 1, n) + np.linspace(3, 0, n),
+    "zeros and gaps": lambda rng, n: rng.choice([0.0, -0.0, np.nan, 1.0, -2.0], n),
+}
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (8,)], ids=str)
+@pytest.mark.parametrize("floor", [2**20, 2**11], ids=["one round", "several"])
+def test_a_forwarded_sort_has_the_same_bits_and_keeps_to_its_bound(shape, floor):
+    rng, places = np.random.default_rng(5), [S(0)] * len(shape)
+    with sk.Mesh(shape, shard_above=0) as mesh:
+        mesh._program.policy = mesh._program.policy._replace(long_axis=2, floor=floor)
+        for (name, make), n in itertools.product(ORDERS.items(), (3, 20_011)):
+            x = sk.asarray(data := make(rng, n), placements=places).persist()
+            before, predicted = mesh.stats().bytes_moved, mesh._program.ledger.moved
+            ordered = sk.sort(x).to_numpy()
+            moved = mesh.stats().bytes_moved - before
+            assert ordered.tobytes() == np.sort(data, stable=True).tobytes()
+            assert moved <= mesh._program.ledger.moved - predicted
+            assert moved > data.nbytes or name != "random" or n == 3
+            np.testing.assert_array_equal(sk.argsort(x).to_numpy(), np.argsort(data, stable=True))
+            np.testing.assert_array_equal(np.unique(x).to_numpy(), np.unique(data))
+
+
+def test_a_sort_of_runs_that_would_crowd_through_one_rank_goes_directly():
+    """Each row of the grid holds all that belongs in one of its columns."""
+    data = np.arange(4.0 * 6000).reshape(2, 2, -1).transpose(1, 0, 2).ravel()
+    data = np.random.default_rng(6).permuted(data.reshape(2, -1), axis=1).ravel()
+    with sk.Mesh(4, shard_above=0) as mesh:
+        mesh._program.policy = mesh._program.policy._replace(long_axis=2, floor=2**11)
+        np.testing.assert_array_equal(sk.sort(sk.asarray(data)).to_numpy(), np.sort(data))
+        assert mesh.stats().bytes_moved < 0.8 * data.nbytes  # Forwarding would move it all.
+
+
+@pytest.mark.parametrize(
+    ("members", "shard", "grid"),
+    [
+        *((32, 2**17, ()), (256, 2**17, (16, 16)), (256, 2**23, ()), (257, 2**17, ())),
+        *((4096, 2**28, (64, 64)), (4096, 2**30, ()), (16384, 2**30, (8, 16, 8, 16))),
+    ],
+)
+def test_a_sort_is_forwarded_only_where_its_pieces_are_short(members, shard, grid):
+    assert relay_for(members, shard, Policy()).grid == grid

@@ -8,9 +8,12 @@ import numpy as np
 from skerry.layout.folding import relatives
 from skerry.layout.layout import peers
 from skerry.net.transport import Message
+from skerry.plan.bundles import Relay
 from skerry.worker.context import Worker
+from skerry.worker.forwarding import forward
 
 _FAN_IN = 8
+_UNEVEN = 1.25  # times the largest share, that may pass through a member
 _RADIX = 8  # no member talks to more peers than this in one hop
 
 
@@ -29,6 +32,30 @@ class Group:
         for data, into in zip(*kept, strict=True):
             into[...] = data
         self._worker.transfer(self._addressed(sends), self._addressed(receives))
+
+    def should_forward(self, relay: Relay, sizes: np.ndarray) -> bool:
+        """Whether to `forward` an all-to-all, given the bytes for each member in each round. It is
+        worth it if some member has many peers, and none would have to pass on too much."""
+        if not relay.grid:
+            return False
+        is_crowded = np.count_nonzero(sizes.any(1)) > relay.most_peers + 1
+        own, count = np.unravel_index(self.member, relay.grid), len(relay.grid)
+        sizes = sizes.reshape(*relay.grid, -1)
+        # What each member holds once the last few axes have been crossed.
+        held = np.zeros((count + 1, *sizes.shape), np.int64)
+        for left in range(count + 1):
+            held[(left, *own[:left])] = sizes.sum(tuple(range(left)))
+        total = self.all_reduce(np.append(held, is_crowded), np.add)
+        share, *passing = total[:-1].reshape(count + 1, -1).max(1)
+        return bool(total[-1] and max(passing) <= max(_UNEVEN * share, relay.room))
+
+    def forward(
+        self, relay: Relay, dtype: np.dtype, sends: Sequence[Message], receives: Sequence[Message]
+    ) -> None:
+        """Like `transfer`, but along one axis of a grid at a time, the last first."""
+        filled = ([x for x in messages if x[1].size] for messages in (sends, receives))
+        axes = range(len(relay.grid))[::-1]
+        forward(self._worker, self.transfer, self.member, dtype, relay.grid, axes, *filled)
 
     def all_reduce(self, term: np.ndarray, combine: Callable[[Any, Any], Any]) -> np.ndarray:
         """Combine up a fixed tree, in the members' order, and pass the total back down."""

@@ -23,6 +23,7 @@ from skerry.ops.blockwise import lines_fit
 from skerry.ops.conservation import account, accounting, conserving
 from skerry.ops.group import Group
 from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
+from skerry.plan.bundles import Relay, relay_for
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -66,8 +67,9 @@ def sort(
     rounds = _rounds(policy, even.dims[axis].longest * sent, most)
     line = dim.longest * (sent + _INTP.itemsize * positions)
     scratch = line // min(3, rounds) + max(0, dim.longest * itemsize - result.shard_bytes)
-    moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent
-    task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds)
+    relay = relay_for(dim.parts, even.dims[axis].longest * sent, policy)
+    moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent * relay.most_hops
+    task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds, relay)
     costs = {"moved": moved, "scratch": scratch, "spills_buffers": True}
     yield plan.returning(plan.task(task, [slot], result, **costs))
 
@@ -82,8 +84,9 @@ def distinct(operands: Operands, policy: Policy) -> Plan:
     ways = x.layout.ways(axes)
     padded = Spec(Layout(mesh, [Dim.balanced(ways * capacity, axes, mesh)]), x.dtype)
     counts = Spec(Layout.replicated(mesh, [ways]), _INTP)
-    task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS))
-    moved = (ways > 1) * math.prod(mesh) * x.shard_bytes
+    relay = relay_for(ways, x.shard_bytes, policy)
+    task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS), relay)
+    moved = (ways > 1) * math.prod(mesh) * x.shard_bytes * relay.most_hops
     scratch = x.shard_bytes // min(3, task.rounds)  # the sorted run is given back round by round
     costs = {"moved": moved, "scratch": scratch, "spills_buffers": True}
     first = plan.task(task, [slot], padded, counts, **costs)
@@ -127,6 +130,7 @@ class SortLines:
     descending: bool
     positions: bool  # argsort
     rounds: int
+    relay: Relay
     may_forget = True
 
     @conserving
@@ -144,7 +148,7 @@ class SortLines:
             run = _sorted_run(line, spare and not self.positions, self.descending)
             # If the disk is full, the others are sent the run's zeros.
             line, descending = (run, False) if failure_of(run) else (line, self.descending)
-            buckets = Buckets(group, run, lengths, rounds)
+            buckets = Buckets(group, run, lengths, rounds, self.relay)
             if self.positions:
                 marks = buckets.marks(run)
                 del run
@@ -220,6 +224,7 @@ class Distinct:
     axes: tuple[int, ...]
     capacity: int
     rounds: int
+    relay: Relay
     may_forget = True
 
     @accounting
@@ -245,7 +250,7 @@ class Distinct:
         share = out[: lengths[group.member]]
         rounds = min(self.rounds, 1 + int(total) // group.size // TILE)
         rounds = _rounds_within_limit(rounds, int(lengths.max()) * x.itemsize)
-        _send_values(Buckets(group, run, lengths.tolist(), rounds), run, share)
+        _send_values(Buckets(group, run, lengths.tolist(), rounds, self.relay), run, share)
         before = group.concatenate(share[-1:])[: np.count_nonzero(lengths[: group.member])]
         kept = _drop_repeats(share, before[-1:])
         _give_back(share[len(kept) :])
@@ -265,7 +270,9 @@ def _front(layout: Layout, worker: Worker, shards: list[Any]) -> list[np.ndarray
 class Buckets:
     """Bucket `member * rounds + round` is the stretch of this member's run between two `cuts`."""
 
-    def __init__(self, group: Group, run: np.ndarray, lengths: Sequence[int], rounds: int) -> None:
+    def __init__(
+        self, group: Group, run: np.ndarray, lengths: Sequence[int], rounds: int, relay: Relay
+    ) -> None:
         self.group, self.rounds = group, rounds
         starts = (np.cumsum(lengths) - lengths)[:, None]
         targets = starts + np.outer(lengths, np.arange(rounds)) // rounds
@@ -273,7 +280,9 @@ class Buckets:
         sizes = np.diff(self.cuts)
         if group.all_reduce(sizes.min(keepdims=True, initial=self.cuts[0]), np.minimum)[0] < 0:
             raise disorder()
-        self._incoming = group.transpose(sizes.reshape(group.size, rounds))
+        self._incoming = group.transpose(sizes := sizes.reshape(group.size, rounds))
+        widest = max(run.itemsize, _INTP.itemsize)
+        self._relay = relay if group.should_forward(relay, sizes * widest) else None
 
     def marks(self, run: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The value at each cut within the run, and how many equal ones come before the cut."""
@@ -294,6 +303,10 @@ class Buckets:
         spill.trim()
         group, going = self.group, self.going(index)
         coming = np.split(into, np.cumsum(self._incoming[:-1, index]))
+        if self._relay:
+            parcels = [(taker, get(stretch)) for taker, stretch in enumerate(going)]
+            group.forward(self._relay, into.dtype, parcels, list(enumerate(coming)))
+            return
         sends: list[Message] = []
         receives: list[Message] = []
         held = 0

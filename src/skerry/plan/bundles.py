@@ -11,7 +11,7 @@ from typing import NamedTuple
 from skerry.layout import Dim, Spec
 from skerry.layout.folding import FAN_IN
 from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
-from skerry.plan.forwarding import Forwarding, forwarding_for
+from skerry.plan.forwarding import Forwarding, forwarding_for, sides_of
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Step
 
@@ -81,6 +81,27 @@ class Bundle(Step):
 def most_forwarded(policy: Policy) -> int:
     """The bytes that one rank may hold of an exchange that is forwarded all at once."""
     return 2 * policy.floor
+
+
+class Relay(NamedTuple):
+    """When to forward an all-to-all whose sizes depend on the data; see `Group.should_forward`."""
+
+    grid: tuple[int, ...] = ()  # of the members. With none, it goes directly
+    most_peers: int = 0  # that a member may have, if it goes directly
+    room: int = 0  # bytes that may pass through a member at once, however small its own share
+
+    @property
+    def most_hops(self) -> int:
+        return max(1, len(self.grid))
+
+
+def relay_for(members: int, shard: int, policy: Policy) -> Relay:
+    """It weighs links against bytes as `_forwarded` does, for shards of so many bytes."""
+    longest, room = policy.long_axis, most_forwarded(policy)
+    most_peers = longest if shard <= room else longest**2 // _CROWD
+    grid = tuple(sides_of(members, longest))
+    is_worth_it = members > most_peers + 1 and shard <= max(room, members * policy.tiny)
+    return Relay(grid, most_peers, room) if is_worth_it and len(grid) > 1 else Relay()
 
 
 def as_part(step: Step, policy: Policy) -> Part | None:

@@ -38,7 +38,7 @@ class Forwarding:
         """It has no hops if no rank has more than `few` peers."""
         ((target, dtype),) = exchange.results
         self._mesh = target.mesh
-        cut = [(a, side) for a, n in enumerate(self._mesh) for side in _sides(n, longest)]
+        cut = [(a, side) for a, n in enumerate(self._mesh) for side in sides_of(n, longest)]
         self._owners, self.grid = [axis for axis, _ in cut], tuple(side for _, side in cut)
         self._tables = [_tables(source, target) for source in exchange.sources]
 
@@ -109,7 +109,7 @@ def forwarding_for(exchange: Exchange, most_peers: int, longest: int) -> Forward
     ranks = math.prod(target.mesh)
     if all(ranks // target.ways(_uncrossed(x, target)) <= most_peers + 1 for x in sources):
         return None
-    if sum(len(_sides(n, longest)) for n in target.mesh) < 2:  # A prime mesh is no grid.
+    if sum(len(sides_of(n, longest)) for n in target.mesh) < 2:  # A prime mesh is no grid.
         return None
     dims = (pair for x in sources for pair in zip(x.layout.dims, target.dims, strict=True))
     if any(_is_too_long(old, new, ranks) for old, new in dims):
@@ -168,9 +168,9 @@ def _is_too_long(old: Dim, new: Dim, ranks: int) -> bool:
     return not _is_product(old, new) and old.parts * new.parts > most * ranks
 
 
-def _sides(length: int, longest: int) -> Sequence[int]:
+def sides_of(length: int, longest: int) -> Sequence[int]:
     """A prime length cannot be cut."""
     first = max(k for k in range(1, math.isqrt(length) + 1) if not length % k)
     if length <= longest or first == 1:
         return [length] * (length > 1)
-    return [*_sides(first, longest), *_sides(length // first, longest)]
+    return [*sides_of(first, longest), *sides_of(length // first, longest)]

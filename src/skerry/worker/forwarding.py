@@ -6,7 +6,8 @@ sender. Those whose place is level with this rank on a hop's axis stay where the
 
 import itertools
 import math
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -77,43 +78,57 @@ class ForwardingExchanger(Exchanger):
 
 
 class _Forwarder(Worker):
-    """Stands in for a worker. Every rank must make each transfer, even if it has no messages.
-
-    Only a parcel's two ends know how large it is in this round, so the others are told first.
-    """
+    """Stands in for a worker. Every rank must make each transfer, even if it has no messages."""
 
     def __init__(self, worker: Worker, forwarding: Forwarding, dtype: np.dtype) -> None:
         super().__init__(worker.rank, worker.mesh, worker.board)
-        self._worker, self._forwarding, self._dtype = worker, forwarding, dtype
+        self._forward = partial(forward, worker, worker.transfer, worker.rank, dtype)
+        self._forwarding = forwarding
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
-        by_peer: dict[int, list[np.ndarray]] = {}
-        for peer, data in sends:
-            by_peer.setdefault(peer, []).append(data.ravel())
-        parcels = {peer: joined(own) for peer, own in by_peer.items()}
-        before, axes = self._sizes(sends), self._forwarding.hops
-        for axis in axes:
-            after = self._sizes(receives) if axis == axes[-1] else self._told(before, axis)
-            for messages in Hop.between(before, after, axis, self.rank).cross(parcels, self._dtype):
-                self._worker.transfer(*messages)
-            before, messages = after, ((), ())
-        for peer, into in receives:
-            parcel = parcels[peer]
-            into.reshape(-1)[:], parcels[peer] = parcel[: into.size], parcel[into.size :]
+        self._forward(self._forwarding.grid, self._forwarding.hops, sends, receives)
 
-    def _sizes(self, messages: Sequence[Message]) -> np.ndarray:
-        sizes = np.zeros(self._forwarding.grid, np.int64)
+
+def forward(
+    worker: Worker,
+    transfer: Callable[[Sequence[Message], Sequence[Message]], None],
+    rank: int,
+    dtype: np.dtype,
+    grid: tuple[int, ...],
+    axes: Sequence[int],
+    sends: Sequence[Message],
+    receives: Sequence[Message],
+) -> None:
+    """Deliver messages by hops along these `axes` of a grid, whose ranks `transfer` addresses.
+
+    Only a parcel's two ends know how large it is, so the others are told first.
+    """
+
+    def sizes_of(messages: Sequence[Message]) -> np.ndarray:
+        sizes = np.zeros(grid, np.int64)
         for peer, data in messages:
             sizes.flat[peer] += data.size
         return sizes
 
-    def _told(self, before: np.ndarray, axis: int) -> np.ndarray:
-        """The sizes after a hop."""
+    def sizes_after(before: np.ndarray, axis: int) -> np.ndarray:
         told = np.ascontiguousarray(np.moveaxis(before, axis, 0))
-        heard, line = told.copy(), list(_line(before.shape, axis, self.rank))
-        with self._worker.uncounted():
-            self._worker.transfer(*([(peer, x[k]) for k, peer in line] for x in (told, heard)))
+        heard, line = told.copy(), list(_line(grid, axis, rank))
+        with worker.uncounted():
+            transfer(*([(peer, x[k]) for k, peer in line] for x in (told, heard)))
         return np.moveaxis(heard, 0, axis)
+
+    by_peer: dict[int, list[np.ndarray]] = {}
+    for peer, data in sends:
+        by_peer.setdefault(peer, []).append(data.ravel())
+    parcels, before = {peer: joined(own) for peer, own in by_peer.items()}, sizes_of(sends)
+    for axis in axes:
+        after = sizes_of(receives) if axis == axes[-1] else sizes_after(before, axis)
+        for messages in Hop.between(before, after, axis, rank).cross(parcels, dtype):
+            transfer(*messages)
+        before, messages = after, ((), ())
+    for peer, into in receives:
+        parcel = parcels[peer]
+        into.reshape(-1)[:], parcels[peer] = parcel[: into.size], parcel[into.size :]
 
 
 def _line(grid: tuple[int, ...], axis: int, rank: int) -> Iterator[tuple[int, int]]:
