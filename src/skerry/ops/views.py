@@ -96,6 +96,21 @@ def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     return sliced(operands[0].layout, key)
 
 
+@index_map
+def leading(operands: Sequence[Spec], axis: int, counts: tuple[int, ...]) -> Remapping:
+    """Of each of the equal groups along an axis, the first few. They stay where they lie."""
+    x = operands[0].layout.made_plain([axis])
+    dim, ends = x.dims[axis], list(itertools.accumulate(counts, initial=0))
+    width = dim.size // len(counts)
+    runs = [
+        (range(k * width, k * width + n), range(*ends[k : k + 2])) for k, n in enumerate(counts)
+    ]
+    places = (divmod(cut, width) for cut in dim.cuts[:-1])
+    cuts = [ends[k] + min(rest, counts[k]) if rest else ends[k] for k, rest in places]
+    result = x.with_dim(axis, Dim.cut(dim.axes, (*cuts, ends[-1])))
+    return Remapping((maps_along(x, axis, runs),), (result,))
+
+
 def sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
     maps, dims = [], []
     for dim, chosen in zip(x.dims, key, strict=True):

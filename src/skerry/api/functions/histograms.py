@@ -33,7 +33,7 @@ def histogram(
     edges = _edges(x, bins, range, weights)
     final = _INTP if weights is None else weights.dtype
     work = np.promote_types(final, _FLOAT) if final.kind in "fc" else np.ones(1, final).sum().dtype
-    counts = _counts([x], [edges], weights, work).astype(final, copy=False)
+    counts = counts_in_bins([x], [edges], weights, work).astype(final, copy=False)
     if density:
         counts = counts / np.diff(edges).astype(float) / counts.sum()
     return counts, asarray(edges)
@@ -66,7 +66,8 @@ def histogramdd(
     weights = None if weights is None else asarray(weights)
     if weights is not None and not np.can_cast(weights.dtype, _FLOAT):
         raise TypeError(f"Cannot cast weights from {weights.dtype} to float64 to add them up")
-    counts = _counts(samples, edges, weights, _INTP if weights is None else _FLOAT).astype(float)
+    work = _INTP if weights is None else _FLOAT
+    counts = counts_in_bins(samples, edges, weights, work).astype(float)
     if density:
         widths = np.ix_(*map(np.diff, edges))
         counts = functools.reduce(operator.truediv, widths, counts) / counts.sum()
@@ -173,16 +174,23 @@ def _extremes(x: Array, bins: Any, ends: Any) -> np.ndarray:
     return transfers.read_or_assume(extremes._get(), [0, 1])
 
 
-def _counts(
-    samples: Sequence[Array], edges: Sequence[np.ndarray], weights: Array | None, dtype: np.dtype
+@operation
+def counts_in_bins(
+    samples: Sequence[Array],
+    edges: Sequence[np.ndarray],
+    weights: Array | None,
+    dtype: np.dtype,
+    kept: tuple[int, ...] = (),
 ) -> Array:
+    """The samples' joint histogram, for each place along their `kept` dimensions."""
     samples = samples if weights is None else [*samples, weights]
     if len({x.shape for x in samples}) > 1:
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
     if not all(map(len, edges)):
         raise ValueError("bins must have at least one edge")
-    wanted = ShapeDtype(tuple(len(line) - 1 for line in edges), dtype)
-    return reduced_once(by_rule(lookups.tally, [*edges, *samples], lookups.histogram, wanted))
+    shape = (*(samples[0].shape[d] for d in kept), *(len(line) - 1 for line in edges))
+    params = lookups.histogram, ShapeDtype(shape, dtype), kept
+    return reduced_once(by_rule(lookups.tally, [*edges, *samples], *params))
 
 
-publish(globals())
+publish(globals(), but=["counts_in_bins"])

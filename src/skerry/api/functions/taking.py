@@ -15,7 +15,7 @@ from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
-from skerry.api.functions.manipulation import concat, standing
+from skerry.api.functions.manipulation import broadcast_to, concat, standing
 from skerry.driver import operations
 from skerry.driver.program.graph import Value
 from skerry.errors import PlanError
@@ -25,6 +25,7 @@ from skerry.ops.elementwise import Bound
 from skerry.ops.indexing import takes_whole_lines
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
+_MOST_PADDED = 3  # times the result, that `take_rows` may broadcast to
 
 
 @operation_with(order=memory_order.c_order)
@@ -40,6 +41,25 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
         if mode != "raise":
             indices = indices % (last + 1) if mode == "wrap" else indices.clip(0, last)
     return subscripts.get_by_arrays(x, (*[slice(None)] * axis, indices))
+
+
+@operation
+def take_rows(x: Array, indices: np.ndarray, axis: int) -> Array:
+    """`take`, for indices that are in bounds. If they rise, and repeat each row about equally often,
+    the result is a view of a broadcast, which can be streamed where a gather must be stored."""
+    before, first = (slice(None),) * axis, int(indices[0]) if len(indices) else 0
+    if len(indices) < 2 or not x.size or (np.diff(indices) < 0).any():
+        return x[*before, indices]
+    counts = np.bincount(indices - first)
+    if not len(counts) < len(indices) >= len(counts) * (most := int(counts.max())) / _MOST_PADDED:
+        return x[*before, indices]
+    rows, (outer, inner) = (
+        x[*before, first : first + len(counts), None],
+        (x.shape[:axis], x.shape[axis:]),
+    )
+    padded = broadcast_to(rows, (*outer, len(counts), most, *inner[1:]))
+    padded = padded.reshape(*outer, -1, *inner[1:])
+    return Array(operations.rearrange(views.leading, [padded._get()], axis, tuple(counts.tolist())))
 
 
 @operation_with(chunks=chunks.like_first)
@@ -217,4 +237,4 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     return operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
 
 
-publish(globals(), but=["along", "check_mode"])
+publish(globals(), but=["along", "check_mode", "take_rows"])

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from skerry.api.functions.histograms import counts_in_bins
+from skerry.api.functions.taking import take_rows
 from skerry.tools.checking.checker import Case
 from tests.ops.rules.cases.groups import counted, grouped
 
@@ -17,7 +19,21 @@ def repeats(xp, x, table):
     return x - table[np.arange(len(x)) // 20 % len(table)]
 
 
+def rising_rows(xp, x):
+    indices = np.repeat(np.arange(1, 8), [3, 2, 0, 2, 3, 1, 2])
+    return x[indices] if xp is np else take_rows(x, indices, 0)
+
+
+def histograms_of_rows(xp, x):
+    edges = np.array([-2, -1.5, 0, 2])
+    if xp is np:
+        return np.array([np.histogram(row, edges)[0] for row in x])
+    return counts_in_bins([x], [edges], None, np.dtype(np.intp), (0,))
+
+
 CASES = [
+    Case("rows that rise and repeat", rising_rows, [(9, 4)]),
+    Case("histograms of rows", histograms_of_rows, [(7, 9)], ["f8"], edges=False),
     Case("yearly sums", lambda xp, x: x.reshape(2, 36, 2).sum(1), [(72, 2)]),
     Case("yearly peaks", lambda xp, x: x.reshape(4, 24).max(1, keepdims=True), [(96,)]),
     Case("coarsen", lambda xp, x: x.reshape(2, 18, 2, 12).sum((1, 3)), [(36, 24)], ["f8"]),
