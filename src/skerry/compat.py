@@ -26,6 +26,7 @@ _switch = Switch(
         "xclim": ("for_xclim",),
         "xeofs": ("for_xeofs",),
         "xgcm": ("for_xgcm",),
+        "xhistogram": ("for_xhistogram",),
         "xrft": ("for_xrft",),
         "xskillscore": ("for_xskillscore",),
     },
