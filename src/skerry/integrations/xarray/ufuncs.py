@@ -19,6 +19,7 @@ from skerry.api.calls import running
 from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
+from skerry.api.functions.taking import take_rows
 from skerry.api.wrappers import is_sparse
 from skerry.driver.program import sites
 from skerry.errors import MeshError, PlanError
@@ -293,8 +294,11 @@ def _nearest(func: Any, x: Array, known: np.ndarray, wanted: np.ndarray, dtype: 
     """xarray's own function chooses the places, here in the script, so ties fall as they would."""
     places = func(np.arange(float(len(known))), known, wanted)
     is_outside, order = np.isnan(places), _memory_order(x)
-    before = (slice(None),) * order.index(x.ndim - 1)
-    maps = sk.permute_dims(x, order)[*before, np.where(is_outside, 0, places).astype(np.intp)]
+    # A place outside takes the row before it, so that indices which rise still do.
+    rows = np.where(is_outside, np.fmax.accumulate(places), places)
+    rows = np.nan_to_num(rows, nan=np.nanmin([*places[~is_outside][:1], len(known) - 1]))
+    take = take_rows if is_split(x, -1) else sk.take
+    maps = take(sk.permute_dims(x, order), rows.astype(np.intp), order.index(x.ndim - 1))
     taken = sk.permute_dims(maps.astype(dtype), np.argsort(order).tolist())
     return sk.where(is_outside, dtype.type(np.nan), taken) if is_outside.any() else taken
 
@@ -315,14 +319,16 @@ def _linear(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) ->
     offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
 
     order = _memory_order(x)
-    maps, axis, places = sk.permute_dims(x, order), order.index(x.ndim - 1), above
+    maps, axis = sk.permute_dims(x, order), order.index(x.ndim - 1)
     before, column = (slice(None),) * axis, (-1, *[1] * (x.ndim - 1 - axis))
     if is_split(x, -1):  # only the maps on either side of each new one are read, and few move
         needed = np.union1d(above - 1, above)
         # Without the `+`, each side would be read from the file for itself.
         maps = +(maps if len(needed) == len(known) else maps[*before, needed])
         places = needed.searchsorted(above)
-    low, high = maps[*before, places - 1], maps[*before, places]
+        low, high = (take_rows(maps, side, axis) for side in (places - 1, places))
+    else:
+        low, high = maps[*before, above - 1], maps[*before, above]
     between = (high - low) / width.reshape(column) * offset.reshape(column) + low
     return sk.permute_dims(between.astype(dtype), np.argsort(order).tolist())
 
