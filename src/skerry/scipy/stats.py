@@ -1,5 +1,6 @@
 """`scipy.stats`: statistics and tests along an axis, and distributions element by element."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -101,6 +102,15 @@ def _limits(call: Call) -> tuple[str, float, float]:
     return name, -np.inf if low is None else float(low), np.inf if high is None else float(high)
 
 
+class _Pairwise(Samples):
+    """SciPy holds two tables of doubles, with an entry for every pair of a line's elements."""
+
+    def over(self, call: Call, operands: Operands) -> Any:
+        shapes = ((np.shape(call.given[slot]), axes) for slot, axes in operands.items())
+        length = max((math.prod(shape[d] for d in axes) for shape, axes in shapes), default=0)
+        return Samples.over(replace(self, workspace=self.workspace + 16 * length), call, operands)
+
+
 class _Described(Samples):
     """To omit a gap in any line, SciPy takes the statistics of masked arrays for every line."""
 
@@ -161,7 +171,7 @@ TABLE: dict[str, Handler] = {
     "moment": _with_orders("a"),
     "pearsonr": _drawing_nothing(Samples("x y")),
     "quantile": Samples("x p weights"),
-    "siegelslopes": Samples("y x"),
+    "siegelslopes": _Pairwise("y x"),
     "theilslopes": Samples("y x", longest=1500),  # It holds several tables of every pair.
     "ttest_1samp": Samples("a popmean"),
     "ttest_ind": _drawing_nothing(_alone("a b")),
