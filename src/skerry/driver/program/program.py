@@ -31,9 +31,10 @@ from skerry.driver.program.graph import (
     next_serial,
     quietest_cut,
 )
+from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import Batch, Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
@@ -98,11 +99,12 @@ class Program:
 
     owner: "Mesh"  # which arrays give as their device
 
+    is_one_machine = False
     failed_reads = 0  # how often `ask` has raised an error of a file's
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph, self.halos = Graph(), HaloCache()
+        self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
         self.job: Job | None = None  # under `resume=`
@@ -141,6 +143,7 @@ class Program:
         self._unread: list[Node] = []
         self._haste = _HASTE
         self._uncut = 0  # how many calls were waiting when there was no room for a short batch
+        self.rest: Batch | None = None  # of the last batch, which waits until its read is answered
         self.step_keys: dict[Step, int] = {}
         self.verdicts = Verdicts(self._inquire, self._call_audited)
         self.is_auditing = False  # or its replay is
@@ -388,6 +391,7 @@ class Program:
         has its digests, so no recovery can change it unnoticed."""
         assert self.session
         replies = self.session.wait()
+        sending.send_the_rest(self)
         if self.undigested:
             digests = self._inquire(DIGESTS, tuple(self.undigested))
             by_rank = [reply for _, reply in sorted(digests.items())]
@@ -470,6 +474,7 @@ class Program:
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
         self.step_keys, self.undigested, self.halos = {}, {}, self.halos.blank()
+        self.rest = None
 
     def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
         """After a cancellation, given each rank's digests. Some batches may never have left."""
@@ -589,7 +594,10 @@ class Program:
             nodes, calls = extract(required + optional, self.policy.tile, began)
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
+            first = first._replace(is_one_machine=self.is_one_machine)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
+            if self.session:  # A dry run writes nothing.
+                self._plans.recall(first)
             fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
@@ -602,6 +610,7 @@ class Program:
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
+        self._plans.keep()
         if everything:
             self._report_unfit(nodes, first, batch)
 
