@@ -1,6 +1,6 @@
 # A product computed a formula of flattened maps many times over
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by the random programs, with seed 71001222.
 
@@ -22,13 +22,13 @@ With maps of 600 by 600, the product took 0.15 s instead of 0.69 s.
 
 Such a tile's buffers can be twice as large as those of a stage with no reshape.
 
-## What is left
+## Long rows
 
-Where one row of a map is longer than the product's blocks, the repeats remain: 68 times for maps of 6 by 60,000. We tried the reader's tiles there too.
+Where one row of every map fills a tile, the repeats remained: 68 times for maps of 6 by 60,000. We tried the reader's tiles there too.
 That was quicker, but a worker's memory rose by 67 MiB that no plan had counted, as each tile held a whole row of every map.
-The planner could store such an operand if it knew the product's blocks. That was not tried. Call `persist()` on the operand.
+`driver/passes/roots.py` now stores such a formula, unless memory is too short for it. [The figures](../cliffs.md#formulas-of-flattened-maps) are with the other cliffs.
 
 ## Tests
 
-`tests/plan/cases_bounds.py`: `a_product_computes_a_formula_of_flattened_maps_about_once`, and `a_product_computes_a_formula_of_maps_with_long_rows_about_once`, which is expected to fail.
+`tests/plan/cases_bounds.py`: `a_product_computes_a_formula_of_flattened_maps_about_once`, and `a_product_computes_a_formula_of_maps_with_long_rows_about_once`.
 The program is `tests/programs/wrong/71001222.txt`.

@@ -740,11 +740,10 @@ def a_product_computes_a_formula_of_flattened_maps_about_once():
     check_product_of_flattened_maps((37, 300, 300))
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_product_computes_a_formula_of_maps_with_long_rows_about_once():
-    """Cause: a tile computes whole rows of what it flattens, and these are longer than the blocks
-    that the product reads."""
+    """A tile computes whole rows of what it flattens, and these are longer than the blocks that the
+    product reads. So the formula is stored."""
     check_product_of_flattened_maps((37, 6, 20000))
 
 

@@ -6,6 +6,7 @@ source within a stage: its group takes in the steps beneath it, of which the wor
 only the boxes that it needs.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,8 +14,9 @@ from skerry.driver.passes import tiling
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.spilling import SLACK
 from skerry.driver.passes.terms import NARROW, Kind, Term, shares_needed
-from skerry.layout.tiles import extent
+from skerry.layout.tiles import TILE, extent
 from skerry.layout.tiles import tiles as tiles_of
+from skerry.plan.maps import Regrouped
 from skerry.plan.stages import SlabExchange
 from skerry.plan.steps import Reading
 from skerry.units import MiB
@@ -138,11 +140,27 @@ def _suits_readers(term: Term, group: Group, batch: Batch) -> bool:
     """Whether the whole steps that read a value can have it computed as they go, about once."""
     files = [x for x in group.members if x.step.is_file]
     kernels = [x.map for x in group.members if x.kind is Kind.KERNEL]
+    is_cut_across = any(x.step.reading is Reading.BOXES for x in term.readers if not x.is_staged)
+    may_store = kernels and not (batch.lean or term.rematerialised)
+    if is_cut_across and may_store and any(map(_merges_long_rows, group.members)):
+        return False
     has_lines = any(x.shifts or any(x.domain[d].size > 1 for d in x.whole) for x in kernels)
     if not (files or has_lines or (kernels and any(x.exchange for x in term.readers))):
         return True
     readers = (x for x in term.readers if not x.is_staged)
     return all(_suits_reader(group.members, reader, files, batch) for reader in readers)
+
+
+def _merges_long_rows(term: Term) -> bool:
+    """Whether it flattens maps of which one row each would fill a tile. A box that crosses from one
+    row to the next needs both whole, so a product's blocks would compute them many times over."""
+    return any(
+        type(relation) is Regrouped
+        and len(long := [x.dims[d].longest for d in relation.before if x.dims[d].longest > 1]) > 1
+        and math.prod(dim.longest for dim in x.dims) > TILE * long[0]
+        for x in term.map.operands
+        for relation in x.relations
+    )
 
 
 def _suits_reader(members: list[Term], reader: Term, files: list[Term], batch: Batch) -> bool:
