@@ -96,19 +96,27 @@ def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     return sliced(operands[0].layout, key)
 
 
-@index_map
-def leading(operands: Sequence[Spec], axis: int, counts: tuple[int, ...]) -> Remapping:
-    """Of each of the equal groups along an axis, the first few. They stay where they lie."""
-    x = operands[0].layout.made_plain([axis])
-    dim, ends = x.dims[axis], list(itertools.accumulate(counts, initial=0))
-    width = dim.size // len(counts)
-    runs = [
-        (range(k * width, k * width + n), range(*ends[k : k + 2])) for k, n in enumerate(counts)
-    ]
-    places = (divmod(cut, width) for cut in dim.cuts[:-1])
-    cuts = [ends[k] + min(rest, counts[k]) if rest else ends[k] for k, rest in places]
-    result = x.with_dim(axis, Dim.cut(dim.axes, (*cuts, ends[-1])))
-    return Remapping((maps_along(x, axis, runs),), (result,))
+@rule
+def repetition(
+    operands: Operands, policy: Policy, axis: int, counts: tuple[int, ...]
+) -> list[Plan]:
+    """Each row along an axis, so many times, beside where it lies. It is only views: each row is
+    broadcast to the largest count, and its first few copies are kept."""
+    plan, dtype, most = Draft("repetition", operands, policy), operands[0].dtype, max(counts)
+    x = plan.layout(slot := plan.resolve(0)).made_plain([axis])
+    even = Dim.balanced(len(counts), x.dims[axis].axes, x.mesh)
+    dim = even if 2 * x.dims[axis].longest > 3 * even.longest else x.dims[axis]
+    slot = plan.align(slot, x := x.with_dim(axis, dim))
+    for kernel, n in (views.Reshape(), 1), (views.Broadcast(), most):
+        dims = (*x.dims[: axis + 1], Dim.whole(n), *x.dims[axis + 1 :])
+        slot = plan.compute(kernel, [slot], Spec(x.with_dims(dims), dtype))
+    padded = x.with_dim(axis, Dim.cut(dim.axes, (most * cut for cut in dim.cuts)))
+    slot = plan.compute(views.Reshape(), [slot], Spec(padded, dtype))
+    ends = list(itertools.accumulate(counts, initial=0))
+    kept = (range(k * most, k * most + n) for k, n in enumerate(counts))
+    maps = maps_along(padded, axis, zip(kept, map(range, ends, ends[1:])))
+    result = x.with_dim(axis, Dim.cut(dim.axes, (ends[cut] for cut in dim.cuts)))
+    return remapped(plan, [slot], lambda _: Remapping((maps,), (result,)))
 
 
 def sliced(x: Layout, key: tuple[range, ...]) -> Remapping:

@@ -15,7 +15,7 @@ from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
-from skerry.api.functions.manipulation import broadcast_to, concat, standing
+from skerry.api.functions.manipulation import concat, standing
 from skerry.driver import operations
 from skerry.driver.program.graph import Value
 from skerry.errors import PlanError
@@ -45,21 +45,16 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
 
 @operation
 def take_rows(x: Array, indices: np.ndarray, axis: int) -> Array:
-    """`take`, for indices that are in bounds. If they rise, and repeat each row about equally often,
-    the result is a view of a broadcast, which can be streamed where a gather must be stored."""
-    before, first = (slice(None),) * axis, int(indices[0]) if len(indices) else 0
-    if len(indices) < 2 or not x.size or (np.diff(indices) < 0).any():
+    """`take`, for indices that are in bounds. If they rise and repeat each row about as often, the
+    result is a view of a broadcast, which can be streamed where a gather must be stored."""
+    before = (slice(None),) * axis
+    if not (x.size and indices.size) or (np.diff(indices) < 0).any():
         return x[*before, indices]
-    counts = np.bincount(indices - first)
-    if not len(counts) < len(indices) >= len(counts) * (most := int(counts.max())) / _MOST_PADDED:
+    counts = np.bincount(indices - indices[0])
+    if not len(counts) < len(indices) or len(counts) * counts.max() > _MOST_PADDED * len(indices):
         return x[*before, indices]
-    rows, (outer, inner) = (
-        x[*before, first : first + len(counts), None],
-        (x.shape[:axis], x.shape[axis:]),
-    )
-    padded = broadcast_to(rows, (*outer, len(counts), most, *inner[1:]))
-    padded = padded.reshape(*outer, -1, *inner[1:])
-    return Array(operations.rearrange(views.leading, [padded._get()], axis, tuple(counts.tolist())))
+    rows = x[*before, int(indices[0]) : int(indices[-1]) + 1]._get()
+    return Array(operations.rearrange(views.repetition, [rows], axis, tuple(counts.tolist())))
 
 
 @operation_with(chunks=chunks.like_first)
