@@ -17,13 +17,14 @@ from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, by_source, in_phases
 from skerry.plan.steps import Reading, Step
-from skerry.units import MiB
+from skerry.units import KiB, MiB
 
 Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it is
 
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
+_PAGE = 4 * KiB
 _MANY_SOURCES = 8  # for each round. With fewer, whole sources would fill the rounds unevenly
 
 
@@ -210,10 +211,11 @@ class Exchange(Step):
         )
 
     def _is_end_to_end(self) -> bool:
-        """Whether each source fills one stretch of a shard's memory, and is not folded into it."""
-        dims = self.results[0].layout.dims
-        outermost = next((d for d, dim in enumerate(dims) if dim.longest > 1), 0)
-        return self._is_boxes() and not any(any(x.maps[outermost + 1 :]) for x in self.sources)
+        """Whether the sources follow each other along so few rows of a shard's memory that the
+        pages which a round leaves half full hardly count."""
+        mapped = max((d for x in self.sources for d, m in enumerate(x.maps) if m), default=0)
+        rows = math.prod(dim.longest for dim in self.results[0].layout.dims[:mapped])
+        return (rows - 1) * 2 * _PAGE <= self.floor and self._is_boxes()
 
     def _is_boxes(self) -> bool:
         """Whether the result is simply boxes of the sources, side by side."""
