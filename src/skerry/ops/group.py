@@ -44,7 +44,7 @@ class Group:
         # What each member holds once the last few axes have been crossed.
         held = np.zeros((count + 1, *sizes.shape), np.int64)
         for left in range(count + 1):
-            held[(left, *own[:left])] = sizes.sum(tuple(range(left)))
+            held[left][own[:left]] = sizes.sum(tuple(range(left)))
         total = self.all_reduce(np.append(held, is_crowded), np.add)
         share, *passing = total[:-1].reshape(count + 1, -1).max(1)
         return bool(total[-1] and max(passing) <= max(_UNEVEN * share, relay.room))

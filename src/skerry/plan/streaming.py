@@ -53,13 +53,11 @@ def find_stream(
     results = choice.gives
     if fold:
         results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
-    share = 0.5 if operation.kernel.accumulates and not fold else 0.4
+    may_sum = operation.kernel.accumulates and not fold
+    share = 0.5 if may_sum else 0.4
     room = max(share * max(x.shard_bytes for x in (*operands, *results)), 4 * policy.floor)
-    labels = operation.mapped
-    if operation.kernel.accumulates and not fold:
-        labels = operation.reduced + labels
     found = []
-    for label in labels:
+    for label in operation.reduced * may_sum + operation.mapped:
         dim = _dim_of(operation, choice, label)
         sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
         if label in operation.mapped:
@@ -72,7 +70,7 @@ def find_stream(
             panels = max(panels, 2 if fold or too_large else 1)
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
-    if not found and fold and operation.kernel.accumulates and not operation.kernel.moves_any:
+    if fold and not found:
         found += _nested(operation, operands, choice, results, too_large, room, policy)
     return min(found, key=lambda stream: stream.panels, default=None)
 
@@ -88,6 +86,8 @@ def _nested(
 ) -> Iterator[Stream]:
     """For a product of which neither the partial nor a moved operand fits. Each panel of the
     partial is summed over panels of a reduced label, so one operand is moved again for each."""
+    if operation.kernel.moves_any or not operation.kernel.accumulates:
+        return
     panels = max(2, int(sum(x.shard_bytes for x in choice.gives) // room) + 1)
     sizes = label_sizes(operation, operands)  # The longest is cut, as the other side is smaller.
     longest_first = sorted(operation.mapped, key=lambda label: -sizes[label])
