@@ -225,4 +225,4 @@ def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
         if dim is not Dim.balanced(dim.size, dim.axes, x.mesh) and 8 * ends[-1] <= 9 * dim.size:
             choices.reverse()  # it was cut unevenly for a reason, such as a file's chunks
     even = [choice for choice in choices if choice.longest <= 1.5 * min(x.longest for x in choices)]
-    return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in even))
+    return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in dict.fromkeys(even)))
