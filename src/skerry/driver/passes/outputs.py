@@ -12,8 +12,8 @@ from skerry.driver.passes.terms import Kind, Term, shares_needed
 
 _PARTLY = 0.5  # a file of which less is needed is not being read through
 # Work on unread files waits to share a pass over them, and is planned again with every batch.
-# A chain of this many steps is a loop, so it waits no longer.
-_LONGEST_WAIT = 256
+# A chain of this many steps is a loop, so it waits no longer. So is a shorter one of many reads.
+_LONGEST_WAIT, _MOST_READS = 256, 64
 
 
 class _Unread(NamedTuple):
@@ -21,6 +21,10 @@ class _Unread(NamedTuple):
 
     bits: int  # one for each. Sets would take room as the square of a loop's length
     depth: int  # the most steps that lead from one of them
+
+    @property
+    def is_loop(self) -> bool:
+        return self.depth > _LONGEST_WAIT or min(self.depth, self.bits.bit_count()) > _MOST_READS
 
 
 def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
@@ -55,7 +59,7 @@ def _is_wanted(term: Term, batch: Batch, files: _Unread, being_read: int, is_fre
             term.seen or term.nbytes <= batch.policy.large
         )
         term.is_deferred = is_worth_room and not _is_file(term)
-        is_overdue = term.is_deferred and files.depth > _LONGEST_WAIT
+        is_overdue = term.is_deferred and files.is_loop
         return is_overdue or (is_worth_room and not files.bits & ~being_read)
     if _is_file(term):
         return batch.everything and not files.bits
