@@ -14,6 +14,7 @@ An exchange cut every source into one chunk for each round. To learn when a sour
 | And `liveness` finds first uses in one pass | 0.6 | 0.7 | not run |
 
 The floor is the same time for each array at any count. The run of 200 is the second, whose plan and schedule are cached, which saves it 0.4 ms an array.
+So the ratio is still 1.3 to 1.5, and it was 1.6 to 2.1 with the cache of plans on disk turned off.
 
 `rounds.by_source` gives each source a round. The driver checks that no round overflows, and that the result does not outrun the release of its sources.
 If either would, or the sources interleave along many rows, they are still sliced. That cost is linear too, but the rounds grow with the shard until there are about 32.
@@ -27,7 +28,9 @@ Work on unread files waits, so that several results can share one pass. The wait
 |---|---|---|---|
 | Before | 1.4 | 9.8 | 1,066 MiB |
 | A chain of over 256 steps is started, and the sets are bits | 1.3 to 1.8 | 2.0 to 2.3 | 120 MiB |
-| So is a chain of over 64 steps and 64 reads, which is then planned only once | 1.5 | 1.9 | not run |
+| So is a chain of over 64 steps and 64 reads, which is then planned only once | 1.1 to 1.5 | 1.3 to 2.0 | not run |
+
+The last row's ratio was 1.23, 1.24 and 1.44 in three runs. What is left of it was not traced.
 
 We weighed two other rules, and built neither. To start once a result waits on many files would read a concatenated archive unasked, and then again for the next result.
 To hide the chain from later batches would leave the driver's graph and the last batch as long as the loop.
