@@ -96,6 +96,29 @@ def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     return sliced(operands[0].layout, key)
 
 
+@rule
+def repetition(
+    operands: Operands, policy: Policy, axis: int, counts: tuple[int, ...]
+) -> list[Plan]:
+    """Each row along an axis, so many times, beside where it lies. It is only views: each row is
+    broadcast to the largest count, and its first few copies are kept."""
+    plan, dtype, most = Draft("repetition", operands, policy), operands[0].dtype, max(counts)
+    x = plan.layout(slot := plan.resolve(0)).made_plain([axis])
+    even = Dim.balanced(len(counts), x.dims[axis].axes, x.mesh)
+    dim = even if 2 * x.dims[axis].longest > 3 * even.longest else x.dims[axis]
+    slot = plan.align(slot, x := x.with_dim(axis, dim))
+    for kernel, n in (views.Reshape(), 1), (views.Broadcast(), most):
+        dims = (*x.dims[: axis + 1], Dim.whole(n), *x.dims[axis + 1 :])
+        slot = plan.compute(kernel, [slot], Spec(x.with_dims(dims), dtype))
+    padded = x.with_dim(axis, Dim.cut(dim.axes, (most * cut for cut in dim.cuts)))
+    slot = plan.compute(views.Reshape(), [slot], Spec(padded, dtype))
+    ends = list(itertools.accumulate(counts, initial=0))
+    kept = (range(k * most, k * most + n) for k, n in enumerate(counts))
+    maps = maps_along(padded, axis, zip(kept, map(range, ends, ends[1:])))
+    result = x.with_dim(axis, Dim.cut(dim.axes, (ends[cut] for cut in dim.cuts)))
+    return remapped(plan, [slot], lambda _: Remapping((maps,), (result,)))
+
+
 def sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
     maps, dims = [], []
     for dim, chosen in zip(x.dims, key, strict=True):
@@ -202,4 +225,4 @@ def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
         if dim is not Dim.balanced(dim.size, dim.axes, x.mesh) and 8 * ends[-1] <= 9 * dim.size:
             choices.reverse()  # it was cut unevenly for a reason, such as a file's chunks
     even = [choice for choice in choices if choice.longest <= 1.5 * min(x.longest for x in choices)]
-    return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in even))
+    return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in dict.fromkeys(even)))
