@@ -7,8 +7,6 @@ import sys
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from skerry import booting
-
 __version__ = "0.1.0"
 
 if TYPE_CHECKING:
@@ -26,7 +24,7 @@ if TYPE_CHECKING:
 else:
 
     def __getattr__(name):
-        if name in ("compat", "scipy", "testing"):
+        if name in ("booting", "compat", "scipy", "testing"):
             return import_module(f"skerry.{name}")
         public = _public()
         globals().update(public, __all__=list(public))
@@ -38,6 +36,7 @@ else:
         return list(_public())
 
     def _public():
+        booting = import_module("skerry.booting")
         if "skerry.api" not in sys.modules and sys.platform == "linux" and not booting.is_worker:
             import_module("skerry.cluster.agent_process").start_early("skerry.driver.data.saving")
         with booting.no_collections():
