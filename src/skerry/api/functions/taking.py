@@ -25,6 +25,7 @@ from skerry.ops.elementwise import Bound
 from skerry.ops.indexing import takes_whole_lines
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
+_MOST_PADDED = 3  # times the result, that `take_rows` may broadcast to
 
 
 @operation_with(order=memory_order.c_order)
@@ -40,6 +41,20 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
         if mode != "raise":
             indices = indices % (last + 1) if mode == "wrap" else indices.clip(0, last)
     return subscripts.get_by_arrays(x, (*[slice(None)] * axis, indices))
+
+
+@operation
+def take_rows(x: Array, indices: np.ndarray, axis: int) -> Array:
+    """`take`, for indices that are in bounds. If they rise and repeat each row about as often, the
+    result is a view of a broadcast, which can be streamed where a gather must be stored."""
+    before = (slice(None),) * axis
+    if not (x.size and indices.size) or (np.diff(indices) < 0).any():
+        return x[*before, indices]
+    counts = np.bincount(indices - indices[0])
+    if not len(counts) < len(indices) or len(counts) * counts.max() > _MOST_PADDED * len(indices):
+        return x[*before, indices]
+    rows = x[*before, int(indices[0]) : int(indices[-1]) + 1]._get()
+    return Array(operations.rearrange(views.repetition, [rows], axis, tuple(counts.tolist())))
 
 
 @operation_with(chunks=chunks.like_first)
@@ -217,4 +232,4 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     return operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
 
 
-publish(globals(), but=["along", "check_mode"])
+publish(globals(), but=["along", "check_mode", "take_rows"])
