@@ -15,6 +15,7 @@ from skerry.errors import Cancelled, MeshError, StoreError
 from skerry.io.store.disks.courier import courier_for
 from skerry.io.store.disks.direct import is_worth_caching
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.format import frames
 from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.grids import STREAMS, Pace, Slab, edges, pace_for
 from skerry.io.store.format.manifest import Index, Saved
@@ -25,6 +26,7 @@ from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import rooms, values
 from skerry.plan.steps import acting
 from skerry.system.threads import in_parallel
+from skerry.units import MiB
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker
@@ -32,6 +34,7 @@ from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.tree import Tree
 
 _GOLDEN = 0.618  # Any few of its multiples in a row have fractions that are far apart.
+_SMALL_FILE, _SMALL_STREAMS = 1 * MiB, 6
 
 
 class Target(NamedTuple):
@@ -139,7 +142,7 @@ def write(
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
     pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
-    lent = list(shards)
+    lent, small = list(shards), list[tuple[Job, Index]]()
     for number, target in enumerate(targets):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
@@ -150,12 +153,16 @@ def write(
             job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
-            tasks += [(job, index) for index in saved.indices(box)]
+            is_small = len(targets) > 1 and saved.file_bytes <= _SMALL_FILE
+            (small if is_small else tasks).extend((job, index) for index in saved.indices(box))
+    # A small file is mostly a wait for its sync, so those have streams of their own.
+    more = memory.spare_for(4 * _SMALL_FILE, min(len(small), _SMALL_STREAMS))
+    lanes = [(tasks, streams), (small, more)] if tasks and more else [(small + tasks, streams + more)]
     try:
         with worker.timing(Slot.WROTE), memory.recycling():
             if disks.identity and not any(address.server for address in disks.addresses):
-                _for_each(worker, find_store, [disks.addresses], 1)
-            _for_each(worker, put, tasks, streams)
+                _for_each(worker, find_store, ([disks.addresses], 1))
+            _for_each(worker, put, *lanes)
     except OSError:
         if not written.failures:
             raise
@@ -295,7 +302,7 @@ def _scatter(
     note: Callable[[np.ndarray, np.ndarray], None] = lambda *_: None,
 ) -> int:
     """Read the chunks that `wanted` touches, into each target that they overlap. `note` is
-    given each target with each part that goes into it."""
+    given each spilled target with each part that goes into it."""
 
     def plan(index: Index) -> None:
         pieces = reader.pieces(index, wanted)
@@ -304,11 +311,16 @@ def _scatter(
         else:
             later.append(pieces)
 
-    def place_chunk(place: Box, chunk: np.ndarray) -> None:
+    def place_chunk(place: Box, chunk: frames.Decoded) -> None:
         for box, array in targets:
-            if (both := intersect(place, box)) is not None:
-                note(array, part := inside(chunk, relative(both, place)))
-                inside(array, relative(both, box))[...] = part
+            if (both := intersect(place, box)) is None:
+                continue
+            part, out = relative(both, place), inside(array, relative(both, box))
+            if pages_of(array):
+                note(array, elements := frames.elements(chunk, part))
+                out[...] = elements
+            else:
+                frames.place(chunk, part, out)
 
     def get(piece: Piece) -> None:
         spill.trim(is_running=True)
@@ -321,12 +333,12 @@ def _scatter(
         reader.operation = _backlog(worker)
         streams = reader.hedges = _afforded(reader.pace, reader.for_a_stream).streams
         with worker.timing(Slot.READ):
-            _for_each(worker, plan, list(reader.saved.indices(wanted)), streams)
+            _for_each(worker, plan, (list(reader.saved.indices(wanted)), streams))
             # Many streams hide the links' delays. At the own disk they would queue for the cores,
             # until it seemed slow, and its pieces were fetched from afar.
             far = sum(not reader.is_near(pieces[0]) for pieces in later)
             few = worker.cores + STREAMS + 2 * streams * far // max(1, len(later))
-            _for_each(worker, get, in_turns(later), min(streams, few))
+            _for_each(worker, get, (in_turns(later), min(streams, few)))
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
@@ -349,9 +361,10 @@ def _backlog(worker: Worker) -> str:
 
 
 def _for_each(
-    worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any], threads: int
+    worker: Worker, function: Callable[[Any], None], *lanes: tuple[Sequence[Any], int]
 ) -> None:
-    """The first failure ends it. Waiting counts as progress, as a disk has a limit of its own."""
+    """Each lane is some tasks, and how many threads do them. The first failure ends them all.
+    Waiting counts as progress, as a disk has a limit of its own."""
     failures: list[OSError] = []
 
     def attempt(task: Any) -> None:
@@ -367,7 +380,13 @@ def _for_each(
     def advance() -> None:
         worker.board[Slot.PROGRESS] += 1
 
-    in_parallel(attempt, tasks, threads, advance)
+    def run(lane: tuple[Sequence[Any], int]) -> None:
+        in_parallel(attempt, *lane, advance)
+
+    if len(lanes) > 1:
+        in_parallel(run, lanes)
+    else:
+        run(*lanes)
     try:
         worker.cancellation_point()
         if failures:

@@ -7,14 +7,13 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
-import numpy as np
-
 from skerry.errors import DiskAwayError, StoreError
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.courier import Courier, courier_for
 from skerry.io.store.disks.disk import may_pass
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format import codec, shards
+from skerry.io.store.format.frames import Decoded
 from skerry.io.store.format.grids import PEERS, STREAMS, Pace, pace_for
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.shards import Bytes, Entry
@@ -118,7 +117,7 @@ class Reader:
         homes = self.saved.homes[self.saved.block_of(piece.file)]
         return own in (*homes, piece.known.found) and own not in piece.known.lacking
 
-    def read(self, piece: Piece, use: Callable[[Box, np.ndarray], None]) -> None:
+    def read(self, piece: Piece, use: Callable[[Box, Decoded], None]) -> None:
         """`use` is given each chunk's place, and its elements for as long as that call lasts."""
         _, payloads = self._fetch(piece)
         with self._cores:

@@ -119,7 +119,7 @@ class FileWriter:
         began, grace, disks = time.monotonic(), 0.0, self._candidates()
         for number, piece in enumerate(self._pieces(encoder)):
             sent = time.monotonic()
-            request = self._request(uploads, piece, bool(encoder.mark))
+            request = self._request(uploads, piece, encoder.checksum, bool(encoder.mark))
             spare = len(job.courier.links) - len({*self.errors, *self._laggards}) - len(self.homes)
             limit = None if not number else grace if may_drop and spare > 0 else math.inf
             done, errors, overdue = job.courier.race(
@@ -144,7 +144,7 @@ class FileWriter:
         return True
 
     def _request(
-        self, uploads: dict[str, Upload], piece: memoryview, is_last: bool
+        self, uploads: dict[str, Upload], piece: memoryview, checksum: int, is_last: bool
     ) -> Callable[[str], None]:
         def request(disk: str) -> None:
             if disk not in uploads:
@@ -157,7 +157,6 @@ class FileWriter:
             uploads[disk].send(piece, checksum, is_last)
 
         job, links = self._job, self._job.courier.links
-        checksum = shards.crc(piece) if job.courier.served else 0
         return request
 
     def _note(

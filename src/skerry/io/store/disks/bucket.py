@@ -16,9 +16,9 @@ from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import GCSStore, S3Store
 
 from skerry.io.store.disks.keys import HEADER, VERSION
-from skerry.io.store.disks.stalls import advance
+from skerry.io.store.disks.stalls import advance, on_behalf
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
-from skerry.system.threads import in_background
+from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 
 _P = ParamSpec("_P")
@@ -28,6 +28,7 @@ _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, 
 # Seconds for which a bucket may say "Slow Down", or take no connection. Google's takes one write a
 # second to each name, so each step of a commit may be retried a few times.
 _RETRYING = 15.0
+_WRITTEN_TOGETHER = 32  # small blobs
 
 
 def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -116,6 +117,23 @@ class Bucket:
     def create(self, key: str, data: Bytes) -> None:
         self._put(key, data, "overwrite")
 
+    def create_all(self, blobs: Mapping[str, Bytes]) -> None:
+        """The first goes alone, since a bucket that refuses it would refuse them all."""
+
+        def create(key: str) -> None:
+            if not errors:
+                try:
+                    self.create(key, blobs[key])
+                except OSError as error:
+                    errors.append(error)
+            advance()
+
+        keys, errors = list(blobs), list[OSError]()
+        for some in keys[:1], keys[1:]:
+            in_parallel(on_behalf(create), some, _WRITTEN_TOGETHER)
+        if errors:
+            raise errors[0]
+
     def replace(self, key: str, data: Bytes) -> None:
         self._put(key, data, getattr(self._here, "seen", {}).pop(key, "overwrite"))
 
@@ -126,7 +144,8 @@ class Bucket:
     def make_folder(self, key: str) -> None:
         """A bucket has no folders."""
 
-    sync_folder = make_folder
+    def sync_folder(self, *keys: str) -> None:
+        """A bucket has no folders."""
 
     @_outlasting_pauses
     def sizes(self, key: str) -> dict[str, int]:

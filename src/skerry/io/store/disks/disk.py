@@ -66,7 +66,7 @@ class Disk:
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired", "append", "abandon"}
         | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest", "many"}
-        | {"uncache", "note_readers", "readers", "recount"}
+        | {"uncache", "note_readers", "readers", "recount", "finish_all"}
     )
 
     def __init__(
@@ -209,11 +209,8 @@ class Disk:
         """Like a link, but there is nothing to close."""
 
     def begin(self, metadata: Mapping[str, str]) -> None:
-        """Make a version's folders, with Zarr's metadata in them."""
-        for key, text in metadata.items():
-            self._volume.make_folder(_path(key).rpartition("/")[0])
-            self._volume.create(_path(key), text.encode())
-            advance()
+        """Make a version's folders, with Zarr's metadata in them. `finish` syncs the folders."""
+        self._volume.create_all({_path(key): text.encode() for key, text in metadata.items()})
         folders = {key.rpartition("/")[0] for key in metadata}
         counts = Counter(map(str.lower, folders))
         for folder in (x for x in sorted(folders) if counts[x.lower()] > 1):
@@ -232,11 +229,20 @@ class Disk:
 
     def finish(self, folder: str, strays: Sequence[str] = ()) -> int:
         """Sync a folder of chunks, and count them. Nobody waited for `strays` to be written."""
-        for name in strays:
-            self._volume.remove(_path(f"{folder}/{name}"))
-            advance()
-        self._volume.sync_folder(_path(folder))
-        names = self.sizes(folder).keys() - set(strays)
+        return self.finish_all({folder: strays})[0]
+
+    def finish_all(self, strays: Mapping[str, Sequence[str]]) -> list[int]:
+        """`finish` each of these folders. Those above them are synced only once."""
+        for folder, names in strays.items():
+            for name in names:
+                self._volume.remove(_path(f"{folder}/{name}"))
+                advance()
+        self._volume.sync_folder(*map(_path, strays))
+        with browsing():
+            return list(map(self._count, strays, strays.values()))
+
+    def _count(self, folder: str, strays: Sequence[str]) -> int:
+        names = set(self._volume.names(_path(folder))) - set(strays)
         drafts = {name for name in names if name.endswith(DRAFT)}
         for name in drafts:  # of a repair that was cut short
             with contextlib.suppress(OSError):

@@ -8,7 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -211,13 +211,19 @@ class Folders(Folder):
         for part in holders or [self._choose(key, len(data))]:
             Folder.replace(part, key, data)
 
-    def make_folder(self, key: str) -> None:
-        self._on_any(Folder.make_folder, key)
+    def _part_for(self, key: str, size: int) -> Folder:
+        return self._choose(key, size)
 
-    def sync_folder(self, key: str) -> None:
-        having = [part for part in self._parts(key) if (part._root / key).exists()]
-        for part in having or [self]:
-            Folder.sync_folder(part, key)
+    def make_folder(self, key: str, syncs: bool = True) -> None:
+        self._on_any(partial(Folder.make_folder, syncs=syncs), key)
+
+    def sync_folder(self, *keys: str) -> None:
+        parts, held = self._parts(keys[0]), defaultdict[Folder, list[str]](list)
+        for key in keys:
+            for part in [x for x in parts if (x._root / key).exists()] or [self]:
+                held[part].append(key)
+        for part, own in held.items():
+            Folder.sync_folder(part, *own)
 
     def sizes(self, key: str) -> dict[str, int]:
         parts = reversed(self._parts(key))

@@ -80,7 +80,7 @@ class Guard:
                 self._need(self._owns(version))
             case ["many", str(each), list(requests)]:
                 self._admit_many(each, requests)
-            case ["begin", dict(files)]:
+            case ["begin" | "finish_all", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:
                 self._need(self._owns(path))

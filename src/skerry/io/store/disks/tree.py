@@ -63,6 +63,7 @@ class Tree:
         makes: bool = False,
         changes: bool = False,
         for_links: bool = False,
+        syncs: bool = True,
     ) -> Iterator[int]:
         """A descriptor of `root/names...`. Every path that the store uses passes through here.
 
@@ -70,13 +71,15 @@ class Tree:
             makes: Make the folders that are missing.
             changes: Files in it are about to be replaced or removed.
             for_links: The names are a part of a saved array's, which anybody may have chosen.
+            syncs: Sync each new folder's name now. Otherwise that is left to the caller.
         """
         with contextlib.closing(self._at_root(makes)) as cursor:
             for depth, name in enumerate(names):
                 if makes and _is_to_be_made(cursor.fd, beneath.check_name(name)):
                     is_a_disk = not depth and _OWN_ROOT.fullmatch(name)  # A store is being founded.
                     (self._make_root if is_a_disk else self._make_inside)(cursor.fd, name)
-                    beneath.sync(cursor.fd)
+                    if syncs:
+                        beneath.sync(cursor.fd)
                 if self._is_private:
                     cursor.enter(name, _is_own)
                 elif for_links:

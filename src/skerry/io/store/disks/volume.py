@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol
+from typing import Any, BinaryIO, NamedTuple, Protocol
 
 from skerry.io.store.disks import beneath, direct, warm
 from skerry.io.store.disks.keys import VERSION_FILE, draft_of
@@ -39,6 +39,7 @@ _LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
 _SYNCED_TOGETHER = 64  # files. A file system commits the syncs that are waiting as one.
+_SYNCING_THREADS = 8
 # The names of all that is ever removed from within a folder.
 _TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile(r"draft\d*")
 _VERSION_FILE = re.compile(rf"(?:{VERSION_FILE.pattern})(\.[0-9a-f]{{8}}\.draft)?")
@@ -78,6 +79,9 @@ class Volume(Protocol):
     def create(self, key: str, data: Bytes) -> None:
         """Write into a folder that exists. It is safe once that folder is synced."""
 
+    def create_all(self, blobs: Mapping[str, Bytes]) -> None:
+        """`create` each of these, in a folder that is made if need be."""
+
     def replace(self, key: str, data: Bytes) -> None:
         """Write atomically and durably, into a folder that exists."""
 
@@ -86,7 +90,7 @@ class Volume(Protocol):
 
     def make_folder(self, key: str) -> None: ...
 
-    def sync_folder(self, key: str) -> None: ...
+    def sync_folder(self, *keys: str) -> None: ...
 
     def sizes(self, key: str) -> dict[str, int]:
         """What is directly in a folder, which may be missing."""
@@ -209,6 +213,27 @@ class Folder(Tree):
             os.fsync(fd)
         self._is_slow = time.monotonic() - began > _SLOW_WRITE
 
+    def create_all(self, blobs: Mapping[str, Bytes]) -> None:
+        """All are written before any is synced, so that they share the waits for the drive."""
+        keys = list(blobs)
+        for start in range(0, len(keys), _SYNCED_TOGETHER):
+            with contextlib.ExitStack() as stack:
+                files = []
+                for key in keys[start : start + _SYNCED_TOGETHER]:
+                    self.make_folder(key.rpartition("/")[0], syncs=False)
+                    with self._part_for(key, len(blobs[key]))._for_writing(key) as fd:
+                        files.append(stack.enter_context(open(os.dup(fd), "wb")))
+                    files[-1].write(blobs[key])
+                    files[-1].flush()
+                    advance()
+                for error in in_parallel(on_behalf(_sync), files, _SYNCING_THREADS):
+                    if error:
+                        raise error
+
+    def _part_for(self, key: str, size: int) -> "Folder":
+        """Return the folder that is to have a new file."""
+        return self
+
     def replace(self, key: str, data: Bytes) -> None:
         def write(draft: str) -> None:
             try:
@@ -267,13 +292,14 @@ class Folder(Tree):
                 Folder.remove(self, draft)
             raise
 
-    def make_folder(self, key: str) -> None:
-        with self._descending(Path(key).parts, makes=True):
+    def make_folder(self, key: str, syncs: bool = True) -> None:
+        with self._descending(Path(key).parts, makes=True, syncs=syncs):
             pass
 
-    def sync_folder(self, key: str) -> None:
+    def sync_folder(self, *keys: str) -> None:
         """Up to the root's own entry, as whoever made those may not have lived to sync them."""
-        for each in (Path(key), *Path(key).parents):
+        paths = {each for key in map(Path, keys) for each in (key, *key.parents)}
+        for each in sorted(paths, reverse=True):
             with self._descending(each.parts) as folder:
                 beneath.sync(folder)
             advance()
@@ -502,6 +528,11 @@ def _in_turn() -> Iterator[None]:
         if error.errno in (errno.ENOENT, errno.ESTALE):
             raise Conflict(_LOST_TURN) from None
         raise
+
+
+def _sync(file: BinaryIO) -> None:
+    os.fsync(file.fileno())
+    advance()
 
 
 def _turns_in(writers: int) -> list[str]:

@@ -4,28 +4,22 @@ by Blosc, and then a CRC-32C.
 Workers need nothing else of Zarr, so they are spared the time and memory of importing it.
 """
 
-import struct
 from typing import Any
 
 import numpy as np
 
-from skerry.io.store.format import shards
+from skerry.io.store.format import frames, shards
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.shards import CHECKSUM, Bytes, Entry
 from skerry.net import rooms
 
-# Blosc's header: two versions, flags, an element's size, and the lengths of the elements, of one
-# block of them, and of the whole.
-_HEADER = struct.Struct("<BBBBIII")
-_VERSIONS, _UNCOMPRESSED = (2, 1), 0x02
-_BLOCK = 2**13  # elements. With more, Blosc's buffers are fresh pages for every chunk
 _WORTHWHILE = 1.1  # the least ratio that is worth decoding
 _SKIPPED = 15  # chunks that are not tried, after one that did not shrink as much
 
 
 def largest_chunk(saved: Saved) -> int:
     """The room that one takes in a file, at most."""
-    return shards.paged(saved.grain_bytes + _HEADER.size + CHECKSUM)
+    return shards.paged(saved.grain_bytes + frames.HEADER.size + CHECKSUM)
 
 
 class Encoder:
@@ -35,8 +29,9 @@ class Encoder:
     def __init__(self, saved: Saved) -> None:
         self._saved, self._dtype = saved, np.dtype(saved.dtype).newbyteorder("<")
         self._entries: list[Entry | None] = []
-        self._end = self._to_skip = 0
+        self._end = self._to_skip = self._in_pieces = 0
         self.size, self.mark = 0, ""  # of the pieces so far, and of the finished file
+        self.checksum = 0  # of the latest piece
 
     def add(self, chunk: np.ndarray | None, room: memoryview) -> None:
         """`room` is for the piece, and `None` for a chunk beyond the array's edge."""
@@ -69,7 +64,10 @@ class Encoder:
                 self._pad(room, shards.paged(self._end + len(tail)) - len(tail))
             room[self._end - self.size :][: len(tail)] = tail
             self._end, self.mark = self._end + len(tail), shards.mark_of(tail)
-        piece, self.size = room[: self._end - self.size], self._end
+        piece = room[: self._end - self.size]
+        added = [x for x in self._entries[self._in_pieces :] if x]
+        self.checksum = shards.crc_of_piece(piece, self.size, added)
+        self.size, self._in_pieces = self._end, len(self._entries)
         return piece
 
     def _pad(self, room: memoryview, end: int) -> int:
@@ -80,52 +78,35 @@ class Encoder:
     def _encode(self, chunk: np.ndarray, out: memoryview) -> int:
         saved, size = self._saved, self._saved.grain_bytes
         if not saved.codec:
-            self._gather(chunk, np.frombuffer(out[:size], self._dtype))
+            self._gather(chunk, out[:size])
             return size
         if self._to_skip:
             self._to_skip -= 1
         else:
-            from numcodecs import blosc
-
-            name, level, shuffle = saved.codec
-            elements = self._gather(chunk, np.frombuffer(rooms.take(size), self._dtype))
-            packed = blosc.compress(elements, name.encode(), level, shuffle, _BLOCK)
-            if len(packed) * _WORTHWHILE <= size:
-                out[: len(packed)] = packed
-                return len(packed)
+            if (chunk.shape, chunk.dtype) != (saved.grain, self._dtype):
+                chunk = self._gather(chunk, rooms.take(size))
+            length = frames.compress(chunk, out)  # It may borrow from the tail's room.
+            if length and length * _WORTHWHILE <= size:
+                return length
             self._to_skip = _SKIPPED
-        length = _HEADER.size + size
-        _HEADER.pack_into(out, 0, *_VERSIONS, _UNCOMPRESSED, saved.itemsize, size, size, length)
-        self._gather(chunk, np.frombuffer(out[_HEADER.size : length], self._dtype))
-        return length
+        self._gather(chunk, frames.plain(out, size, saved.itemsize))
+        return frames.HEADER.size + size
 
-    def _gather(self, chunk: np.ndarray, flat: np.ndarray) -> np.ndarray:
+    def _gather(self, chunk: np.ndarray, room: memoryview) -> np.ndarray:
         """A chunk at the array's edge may be short, and is padded with zeros."""
-        if chunk.shape != self._saved.grain:
-            flat[...] = 0
-        flat.reshape(self._saved.grain)[tuple(map(slice, chunk.shape))] = chunk
-        return flat
+        padded = np.frombuffer(room, self._dtype).reshape(self._saved.grain)
+        if chunk.shape != padded.shape:
+            padded[...] = 0
+        padded[tuple(map(slice, chunk.shape))] = chunk
+        return padded
 
 
-def decode(saved: Saved, payload: Bytes, spare: Any) -> np.ndarray:
+def decode(saved: Saved, payload: Bytes, spare: Any) -> frames.Decoded:
     """The elements of a chunk that has passed its checksum: in `payload`, or else in `spare`.
 
     Anybody may have written it, so this raises `ValueError` if its lengths are not as they must be.
     """
-    size, dtype = saved.grain_bytes, np.dtype(saved.dtype).newbyteorder("<")
+    dtype = np.dtype(saved.dtype).newbyteorder("<")
     if saved.codec:
-        if len(payload) < _HEADER.size:
-            raise ValueError("it is too short")
-        _, _, flags, _, unpacked, _, packed = _HEADER.unpack_from(payload)
-        if (unpacked, packed) != (size, len(payload)):
-            raise ValueError("its header does not fit it")
-        if flags & _UNCOMPRESSED:
-            payload = payload[_HEADER.size :]
-        else:
-            from numcodecs import blosc
-
-            try:
-                payload = blosc.decompress(payload, spare[:size])
-            except RuntimeError as error:
-                raise ValueError(str(error)) from None
+        return frames.decompress(payload, saved.grain, dtype, spare[: saved.grain_bytes])
     return np.frombuffer(payload, dtype).reshape(saved.grain)

@@ -9,6 +9,7 @@ both, and so leads from the manifest to every chunk.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache
 from typing import Any, NamedTuple
 
 import google_crc32c
@@ -25,6 +26,7 @@ LONGEST_READ = 8 * MiB  # that a disk will do
 MOST_CHUNKS = 2**16  # in a file
 _ABSENT = 2**64 - 1  # in the index, for a chunk that lies wholly beyond the array's edge
 _RESIDUE = 0x48674BC7  # the CRC of any data followed by its own CRC
+_POLYNOMIAL, _ONE = 0x82F63B78, 2**31  # CRC-32C's, with the highest power in the lowest bit
 
 
 class Entry(NamedTuple):
@@ -47,6 +49,37 @@ class File(NamedTuple):
 def crc(data: Bytes) -> int:
     checksum: int = google_crc32c.value(np.frombuffer(data, np.uint8))
     return checksum
+
+
+def crc_of_piece(piece: Bytes, start: int, entries: Sequence[Entry]) -> int:
+    """Return the CRC of the `piece` of a file from `start`, without reading its chunks again.
+
+    Each of `entries` ends with its own CRC. So the piece's CRC also covers the time since each was
+    encoded.
+    """
+    checksum, stops = 0, [entry.start for entry in entries[1:]] + [start + len(piece)]
+    for entry, stop in zip(entries, stops):
+        rest = np.frombuffer(piece[entry.stop - start : stop - start], np.uint8)
+        earlier = checksum and _product(checksum, _shift(stop - entry.start))
+        checksum = earlier ^ google_crc32c.extend(_RESIDUE, rest)
+    return checksum if entries else crc(piece)
+
+
+@cache
+def _shift(length: int) -> int:
+    """Return the factor by which `length` more bytes multiply a CRC."""
+    if length == 1:
+        return _ONE >> 8
+    return _product(_shift(length // 2), _shift(length - length // 2))
+
+
+def _product(a: int, b: int) -> int:
+    """Multiply two polynomials, modulo the CRC's."""
+    product = 0
+    for bit in f"{a:032b}":
+        product ^= b * (bit == "1")
+        b = b >> 1 ^ _POLYNOMIAL * (b & 1)
+    return product
 
 
 def paged(size: int) -> int:
