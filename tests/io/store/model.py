@@ -69,6 +69,7 @@ class History(NamedTuple):
     finished: frozenset[str] = frozenset([FIRST])  # returned, or died before another began
     outdated: frozenset[str] = frozenset()  # finished before a save that has returned began
     returned: frozenset[str] = frozenset()
+    is_reaffirmed: bool = False  # The first version counts as saved again.
 
 
 class Process(NamedTuple):
@@ -331,6 +332,8 @@ def _noted(state: State, who: int, event: str, subject: Any) -> State:
     if event == "written":
         process = process._replace(version=subject)
         history = history._replace(chunks=history.chunks | {subject})
+    elif event == "reaffirmed":
+        history = history._replace(is_reaffirmed=True)
     else:
         kept = frozenset(version for version in history.chunks if not subject.outdates(version))
         history = history._replace(chunks=kept)

@@ -9,9 +9,10 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import repair
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.bucket import Bucket
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.places import open_store
+from skerry.io.store.places import Store, open_store
 from skerry.io.store.protocol.order import Seen
 from skerry.io.store.protocol.terms import stamp
 from skerry.io.store.protocol.voter import BLANK_ENTRY
@@ -226,7 +227,7 @@ def test_a_buckets_records_are_read_together(s3, monkeypatch, fails):
         with store.catalog() as catalog:
             stamps = [catalog.take_place(name) for name in names]
         monkeypatch.setattr(Bucket, "read", read)
-        assert store._note_saves() != fails and not together.broken
+        assert Store._note_saves(store) != fails and not together.broken
         assert [store.call(name).seen.highest for name in names] == ([""] * 4 if fails else stamps)
 
 
@@ -237,3 +238,55 @@ def test_a_mesh_that_opens_before_its_drive_is_mounted_looks_again(tmp_path):
         (tmp_path / "drive").rename(tmp_path / "lab")
         eventually(lambda: store.call("x").seen.version)
         assert not is_refused(store, 1) and load(store) == 1
+
+
+@pytest.fixture
+def bucket(s3, monkeypatch, request):
+    """Opens the store of a new mesh, in a bucket where "x" has been saved."""
+
+    def opening():
+        store = open_store(url)
+        assert store._note_saves()
+        return stack.enter_context(contextlib.closing(store))
+
+    for name, setting in s3.items():
+        monkeypatch.setenv(name, setting)
+    url = f"s3://ocean/listed-{abs(hash(request.node.name))}"
+    with contextlib.ExitStack() as stack:
+        save(opening(), 0)
+        yield opening
+
+
+def test_a_mesh_reads_none_of_a_buckets_records_as_it_opens(bucket, monkeypatch):
+    with monkeypatch.context() as patches:
+        patches.setattr(Bucket, "read", lambda *_: pytest.fail("a record was read"))
+        store = bucket()
+    assert not is_refused(store, 1) and not is_refused(store, 2) and load(store) == 2
+
+
+@pytest.mark.parametrize("hours", [-1, 1])
+@pytest.mark.parametrize("fate", ["cancelled", "killed", "given up", "returned"])
+def test_a_rerun_in_a_bucket_needs_nothing_new(bucket, monkeypatch, hours, fate):
+    with contextlib.suppress(KeyboardInterrupt), monkeypatch.context() as patches:
+        if fate in ("killed", "given up"):
+            patches.setattr(Catalog, "_clear_up", lambda *_, **__: None)
+        save(first := bucket(), 1, bool if fate == "returned" else die, call=call(first, hours))
+    second = bucket()
+    if fate == "given up":
+        with second.catalog() as catalog:
+            repair.tidy(catalog, abandoned_after=-1.0)
+    assert not is_refused(second, 2) and load(second) == 2
+
+
+@pytest.mark.parametrize("hours", [-1, 1])
+def test_a_save_spares_one_that_began_after_the_bucket_was_listed(bucket, hours):
+    first, second = bucket(), bucket()
+    assert not is_refused(second, 2)
+    assert is_refused(first, 1, call(first, hours)) and load(first) == 2
+
+
+def test_a_mesh_does_not_wait_to_open_for_a_silent_bucket(bucket, monkeypatch):
+    store, back = bucket(), threading.Event()
+    monkeypatch.setattr(Bucket, "names", lambda *_: back.wait(60) and [])
+    assert not store._note_saves(patience=1.0)
+    back.set()

@@ -6,9 +6,10 @@ A saver shows in its nonce whether it knew of any save but the first.
 
 import pytest
 
+from skerry.io.store.knowledge import Call, Knowledge
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.order import Seen
-from skerry.io.store.protocol.terms import stamp
+from skerry.io.store.protocol.terms import Round, stamp
 from skerry.io.store.protocol.voter import Voter
 from tests.io.store import model
 from tests.io.store.model import FIRST, KEY, Scenario, Violation, explore
@@ -32,6 +33,52 @@ def saver(disks, clock, own, opens=False, tries_twice=False):
         yield "returned", found
 
     return act
+
+
+def mesh(disks, clock, own, calls_again=False, checks_tag=True):
+    """It keeps real `Knowledge`. On one disk it only lists the record as it opens, as in a bucket,
+    and reads it after the call. A later call, which never arrives, stops its stamp being raised."""
+
+    def act():
+        roster, knowledge = model.roster_of(disks), Knowledge(own, lambda: clock)
+        listed = (yield from records.entries_by_key(roster)).get(KEY, [])
+        knowledge.nonce = own + KNEW * (Seen(FIRST).including(listed).highest > FIRST) + "0"
+        if len(disks) > 1:
+            knowledge.note(KEY, listed)
+        else:
+            versions = [(KEY, x["record"]["version"]) for x in listed if x["record"]]
+            knowledge.note_listing({KEY: "tag"}, versions)
+        call = knowledge.call(KEY)
+        if calls_again:
+            knowledge.call(KEY)
+        if call.tag:
+            # The model merges pasts that led to the same requests, so this one shows the listing.
+            yield Round(disks, "read", (roster, repr(listed)))
+            now = (yield from records.entries_by_key(roster)).get(KEY, [])
+            call.learn(now if now == listed or not checks_tag else [])
+        version = yield from records.reserve_from(roster, KEY, call.stamp, call.raised, call.seen)
+        assert version > call.seen.highest
+        yield "written", version
+        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def beside_a_mesh(disks, clocks, **options):
+    actors = saver(disks, clocks[0], "9"), mesh(disks, clocks[1], "1", **options)
+    is_alone = len(disks) == 1
+    return Scenario(disks, disks, actors, always_loads=not is_alone, purged=is_alone)
+
+
+def beside_a_resumed_job(disks, clock):
+    """The job skips its save, since the first version stands. That counts as saving it again."""
+
+    def job():
+        taken = yield from records.reaffirm(model.roster_of(disks), KEY, FIRST, "")
+        yield "reaffirmed", taken
+
+    return Scenario(disks, disks, (saver(disks, clock, "9"), job))
 
 
 def pair(disks, clocks, second=(), **options):
@@ -58,6 +105,11 @@ SMALL = {
     "a clock ahead after a crash, on 3": lambda: pair("ABC", (5, 9), in_turn=True),
     "a rerun after a crash, on 2": lambda: pair("AB", (9, 0), OPENS, in_turn=True, snapshots=True),
     "a second attempt, and a later save that is abandoned": passing_an_abandoned_save,
+    "a listing, with its clock behind": lambda: beside_a_mesh("A", (9, 0)),
+    "a listing, with its clock ahead": lambda: beside_a_mesh("A", (5, 9)),
+    "a listing, and a later call": lambda: beside_a_mesh("A", (9, 0), calls_again=True),
+    "a stamp is raised, on 2": lambda: beside_a_mesh("AB", (9, 0)),
+    "a stamp may not be raised, on 2": lambda: beside_a_mesh("AB", (9, 0), calls_again=True),
 }
 LARGE = {
     "at once, on 3": lambda: pair("ABC", (9, 5)),
@@ -77,6 +129,8 @@ def outcomes(monkeypatch):
 
     def problem(names, always_loads, disks, history, forgot, usual=model._problem):
         found.add(returned := history.returned)
+        if returned and history.is_reaffirmed:
+            return f"{max(returned)} has replaced a version that was reaffirmed, unseen"
         if len(returned) > 1 and KNEW not in max(returned).partition("-")[2]:
             return f"{max(returned)} has replaced {min(returned)}, which it had not seen"
         return usual(names, always_loads, disks, history, forgot)
@@ -110,3 +164,27 @@ def test_it_catches_a_disk_that_reserves_without_checking(monkeypatch):
     monkeypatch.setattr(Voter, "reserve", lambda *arguments: real(*arguments[:4]))
     with pytest.raises(Violation, match="had not seen"):
         explore(pair("AB", (9, 5)))
+
+
+@pytest.mark.parametrize("disks", ["AB", "ABC"])
+@pytest.mark.parametrize("clock", [0, 9])
+def test_a_waiting_save_spares_a_version_that_is_reaffirmed(disks, clock, outcomes):
+    explore(beside_a_resumed_job(disks, clock))
+    assert any(outcomes)
+
+
+def test_it_catches_a_reaffirmation_that_passes_for_a_removal(monkeypatch):
+    monkeypatch.setattr(records, "_REAFFIRMED", "0" * 8)
+    with pytest.raises(Violation, match="reaffirmed, unseen"):
+        explore(beside_a_resumed_job("AB", 9))
+
+
+def test_it_catches_a_listed_record_that_is_believed_though_it_has_changed():
+    with pytest.raises(Violation, match="had not seen"):
+        explore(beside_a_mesh("A", (5, 9), checks_tag=False))
+
+
+def test_it_catches_a_call_that_stays_below_what_it_has_learnt(monkeypatch):
+    monkeypatch.setattr(Call, "learn", lambda x, now: setattr(x, "seen", x.seen.including(now)))
+    with pytest.raises(AssertionError):
+        explore(beside_a_mesh("A", (9, 0), calls_again=True))

@@ -255,3 +255,25 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
         assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], data)
         opened = xarray.open_zarr(tmp_path / "x", consolidated=False, chunks=None)
         assert np.array_equal(opened["data"][5:9, 300:400], data[5:9, 300:400])
+
+
+def test_a_saves_arrays_share_their_requests(tmp_path, monkeypatch):
+    def call(self, method, *arguments, real=Disk.call, **more):
+        asked[method] += 1
+        return real(self, method, *arguments, **more)
+
+    def write(labels, order):
+        asked["write"] += 1
+        chunks.write(rank := worker(), [arrays[label] for label in labels], *order)
+        return [rank.reply]
+
+    arrays = {f"small {k}": np.arange(k + 1) for k in range(70)} | {
+        "large": DATA,
+        "last": DATA[0, 0],
+    }
+    specs = {k: Spec(Layout.replicated((1,), x.shape), x.dtype) for k, x in arrays.items()}
+    asked, store = collections.Counter(), store_at(tmp_path, "AB")
+    monkeypatch.setattr(Disk, "call", call)
+    store.save("x", specs, {0: "A"}, write)
+    assert (asked["write"], asked["finish_all"], asked["finish"]) == (1, 2, 0)
+    assert health(store) == (0, 0) and list(store.find("x").arrays) == list(arrays)

@@ -157,7 +157,9 @@ def write(
             (small if is_small else tasks).extend((job, index) for index in saved.indices(box))
     # A small file is mostly a wait for its sync, so those have streams of their own.
     more = memory.spare_for(4 * _SMALL_FILE, min(len(small), _SMALL_STREAMS))
-    lanes = [(tasks, streams), (small, more)] if tasks and more else [(small + tasks, streams + more)]
+    lanes = (
+        [(tasks, streams), (small, more)] if tasks and more else [(small + tasks, streams + more)]
+    )
     try:
         with worker.timing(Slot.WROTE), memory.recycling():
             if disks.identity and not any(address.server for address in disks.addresses):

@@ -3,7 +3,7 @@
 import secrets
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from skerry.io.store.protocol.order import Seen
@@ -13,12 +13,13 @@ from skerry.io.store.protocol.terms import Document, counter_of, stamp
 class Knowledge:
     """It grows as the mesh opens, at each load, and when a save is refused."""
 
-    def __init__(self) -> None:
+    def __init__(self, own: str = "", clock: Callable[[], int] = lambda: time.time_ns()) -> None:
         self._lock = threading.RLock()  # A signal's handler may save.
-        self._own = secrets.token_hex(3)
+        self._own, self._clock = own or secrets.token_hex(3), clock
         self.nonce = f"{self._own}00"  # A save's further attempts count up from this.
         self._seen: dict[str, Seen] = {}  # by key
         self._latest: dict[str, Call] = {}  # by key
+        self._tags: dict[str, str] = {}  # of the records that were listed, and are yet to be read
         self._counter = 0
 
     def note(self, key: str, entries: Collection[Document]) -> None:
@@ -28,12 +29,29 @@ class Knowledge:
     def note_version(self, key: str, version: str) -> None:
         self.note(key, [{"reserved": "", "record": {"version": version}}])
 
+    def note_listing(self, tags: Mapping[str, str], versions: Iterable[tuple[str, str]]) -> None:
+        """Note the tag of each key's record, and the key and stamp of each version's folder.
+
+        A record that still has its tag can be read later; see `Call.learn`. The folders stand for
+        the saves whose records change meanwhile, as they commit or are given up.
+        """
+        with self._lock:
+            self._tags.update(tags)
+            for key, begun in versions:
+                self.note(key, [{"reserved": begun, "record": None}])
+
+    def note_listed(self, key: str, entries: Collection[Document]) -> None:
+        """Note a listed record's entry, or none if it has changed since."""
+        with self._lock:
+            self.note(key, entries)
+            self._tags.pop(key, None)
+
     def call(self, key: str) -> "Call":
         """Note that a save is being called now."""
         with self._lock:
             seen = self._seen_of(key)
             first = self._stamp_above(seen.highest)
-            self._latest[key] = call = Call(self, key, seen, first)
+            self._latest[key] = call = Call(self, key, seen, first, self._tags.get(key, ""))
             return call
 
     def raised(self, call: "Call", bar: str) -> str:
@@ -46,7 +64,7 @@ class Knowledge:
 
     def _stamp_above(self, bar: str) -> str:
         """The clock decides no order. It only keeps stamps rising though a record is lost."""
-        self._counter = max(self._counter + 1, counter_of(bar) + 1, time.time_ns())
+        self._counter = max(self._counter + 1, counter_of(bar) + 1, self._clock())
         return stamp(self._counter, self.nonce)
 
 
@@ -59,6 +77,15 @@ class Call:
     key: str
     seen: Seen
     stamp: str
+    tag: str = ""  # of its name's record as the mesh opened, if that has yet to be read
+
+    def learn(self, entries: Collection[Document]) -> None:
+        """Take in the record's entry, if it still has the `tag`, and so is as it was before this
+        call. The stamp must then be above it, or it stays unseen."""
+        self.knowledge.note_listed(self.key, entries)
+        seen, self.tag = self.seen.including(entries), ""
+        if first := self.stamp if self.stamp > seen.highest else self.raised(seen.highest):
+            self.seen, self.stamp = seen, first
 
     def raised(self, bar: str) -> str:
         return self.knowledge.raised(self, bar)

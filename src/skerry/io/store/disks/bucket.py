@@ -18,6 +18,7 @@ from obstore.store import GCSStore, S3Store
 from skerry.io.store.disks.keys import HEADER, VERSION
 from skerry.io.store.disks.stalls import advance, on_behalf
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
+from skerry.io.store.protocol.voter import Refused
 from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 
@@ -61,7 +62,8 @@ def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
 class Bucket:
     """There are no locks: a replacement is conditional on the blob being as it was last read."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, retrying: float | None = None) -> None:
+        """`retrying` is the seconds for which a request that fails is made again."""
         is_googles = url.startswith("gs://")
         # Google would otherwise serve a public bucket's records from caches, up to an hour old.
         self._attributes: Any = {"Cache-Control": "no-store"} if is_googles else None
@@ -70,7 +72,7 @@ class Bucket:
                 url,
                 client_options={"allow_http": True, "timeout": timedelta(seconds=20)},
                 retry_config={
-                    "retry_timeout": timedelta(seconds=_RETRYING),
+                    "retry_timeout": timedelta(seconds=retrying or _RETRYING),
                     "max_retries": 1000,  # so that only the time ends them
                     "backoff": {
                         "init_backoff": timedelta(seconds=0.1),
@@ -165,6 +167,23 @@ class Bucket:
         return list(self.sizes(key))
 
     @_outlasting_pauses
+    def tags(self, key: str) -> dict[str, str]:
+        """Return the tag of each blob in a folder, which changes with its contents."""
+        tags = {}
+        with _as_os_errors():
+            for blobs in obstore.list(self._store, key, chunk_size=1000):
+                tags |= {x["path"].rpartition("/")[2]: _tag(x) for x in blobs}
+        return tags
+
+    @contextlib.contextmanager
+    def only_if_tagged(self, tag: str) -> Iterator[None]:
+        """Make the block's one read raise `Refused`, if its blob has another tag."""
+        with self.locked():
+            yield
+            if [_tag(x) for x in self._here.seen.values() if x != "create"] != [tag]:
+                raise Refused("it has changed")
+
+    @_outlasting_pauses
     def age(self, key: str) -> float:
         with _as_os_errors():
             return time.time() - obstore.head(self._store, key)["last_modified"].timestamp()
@@ -203,6 +222,10 @@ class Bucket:
         with _as_os_errors():
             options = {"mode": mode, "attributes": self._attributes}
             obstore.put(self._store, key, memoryview(data), use_multipart=False, **options)
+
+
+def _tag(meta: Any) -> str:
+    return str(meta.get("e_tag") or "").strip('"')
 
 
 @contextlib.contextmanager

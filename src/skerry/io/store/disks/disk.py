@@ -66,7 +66,7 @@ class Disk:
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired", "append", "abandon"}
         | {"note_scrub", "since_scrub", "put_manifest", "get_manifest", "hash_manifest", "many"}
-        | {"uncache", "note_readers", "readers", "recount", "finish_all"}
+        | {"uncache", "note_readers", "readers", "recount", "finish_all", "entry_if_tagged"}
     )
 
     def __init__(
@@ -204,6 +204,15 @@ class Disk:
 
     def recount(self) -> None:
         atomically(self._volume, partial(self._rewrite_seat, forgives=True))
+
+    def entry_if_tagged(self, key: str, tag: str) -> Document | None:
+        """Return a key's entry in a bucket, unless it is damaged or has lost this tag."""
+        from skerry.io.store.disks.bucket import Bucket
+
+        if isinstance(self._volume, Bucket):
+            with contextlib.suppress(Refused), self._volume.only_if_tagged(tag):
+                return self._documents.get(key)
+        return None
 
     def close(self) -> None:
         """Like a link, but there is nothing to close."""

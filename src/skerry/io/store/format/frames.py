@@ -105,7 +105,12 @@ def decompress(frame: Bytes, shape: tuple[int, ...], dtype: np.dtype, spare: Any
     *versions, flags, itemsize, size, block, length = HEADER.unpack_from(frame)
     if (size, length) != (len(spare), len(frame)):
         raise ValueError("its header does not fit it")
-    is_ours = (*versions, flags, itemsize, block) == (*_VERSIONS, _SHUFFLED_LZ4, dtype.itemsize, size)
+    is_ours = (*versions, flags, itemsize, block) == (
+        *_VERSIONS,
+        _SHUFFLED_LZ4,
+        dtype.itemsize,
+        size,
+    )
     try:
         if is_ours and size >= _FEWEST * itemsize and planes.can_join(itemsize):
             parts = _planes_in(frame, size // itemsize, spare)

@@ -24,6 +24,7 @@ from skerry.io.store.protocol.terms import (
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
+_REAFFIRMED = "f" * 8  # the nonce of a reservation under which nothing is ever written
 NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
 
 
@@ -96,6 +97,12 @@ def reserve_again(
             return taken
         seen = seen or Seen(bar, own=nonce)
     return (yield from reserve(roster, key, clock, nonce, seen))
+
+
+def reaffirm(roster: Roster, key: str, version: str, reserved: str) -> Procedure[str]:
+    """Reserve a stamp by which `version` counts as saved again. Raises `Unseen`."""
+    seen = Seen(version, [reserved] if reserved.endswith(_REAFFIRMED) else [], _REAFFIRMED)
+    return (yield from reserve(roster, key, 0, _REAFFIRMED, seen))
 
 
 def _take(
