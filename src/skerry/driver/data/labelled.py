@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skerry.io.store.format import frames
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.reading import Reader, Source
 from skerry.io.store.versions import Label
-from skerry.layout.tiles import Box
+from skerry.layout.tiles import Box, whole
 from skerry.system.threads import attended
 
 
@@ -32,8 +33,8 @@ def read(
 
 
 def _elements(source: Source) -> np.ndarray:
-    def place(box: Box, chunk: np.ndarray) -> None:
-        out[box] = chunk[tuple(map(slice, out[box].shape))]  # It may reach beyond the array.
+    def place(box: Box, chunk: frames.Decoded) -> None:
+        out[box] = frames.elements(chunk, whole(out[box].shape))  # It may reach beyond the array.
 
     saved, reader = source.saved, Reader(source)
     out, everything = np.empty(saved.shape, saved.dtype), tuple(slice(0, n) for n in saved.shape)
