@@ -32,7 +32,7 @@ Only the chosen design was built, so these have no figures.
 
 ## What it costs
 
-A mesh reads every record as it opens. That took 1.9 s for 10,000 names on four stand-in disks, on four busy cores. A bucket's are read [64 at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md). Scripts that share a name are refused once for each save that they have not seen. A save that was given up no longer climbs a little way above a later one that was given up too: it is refused.
+A mesh reads every record as it opens. That took 1.9 s for 10,000 names on four stand-in disks, on four busy cores. A bucket's were read [64 at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md), and are now [only listed](listing-a-bucket.md). Scripts that share a name are refused once for each save that they have not seen. A save that was given up no longer climbs a little way above a later one that was given up too: it is refused.
 
 ## Tests
 

@@ -26,7 +26,7 @@ A bucket's are read 64 at a time. These are the seconds for that read, on three 
 The imitation's own work is most of what is left. The cost still grows with the names, by one request each.
 
 A listing gives 1,000 records' tags in one request, and a record whose tag has not changed could be read later.
-That was not built: repair rewrites the record of a save that has died, so a rerun would be refused.
+That was not built at first: repair rewrites the record of a save that has died, so a rerun would be refused. [It has been since](../listing-a-bucket.md).
 
 ## Tests
 

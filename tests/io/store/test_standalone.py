@@ -310,6 +310,8 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("sizes", saved.folder),
             ("begin", {path: "text"}),
             ("finish", saved.folder, ["c.0.0"]),
+            ("finish_all", {saved.folder: ["c.0.0"]}),
+            ("entry_if_tagged", key, ""),
             ("renew", version.folder),
             ("drop", version.folder),
             ("pin", [theirs]),

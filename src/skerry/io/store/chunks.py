@@ -138,11 +138,11 @@ def write(
     own = _as_placed(disks, worker).own.get(worker.rank)
     courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
-    tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
+    computing, begun = threading.Lock(), set[tuple[str, str]]()
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
     pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
-    lent, small = list(shards), list[tuple[Job, Index]]()
+    lent, tasks, small = list(shards), list[tuple[Job, Index]](), list[tuple[Job, Index]]()
     for number, target in enumerate(targets):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved

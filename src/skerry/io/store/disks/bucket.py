@@ -169,7 +169,7 @@ class Bucket:
     @_outlasting_pauses
     def tags(self, key: str) -> dict[str, str]:
         """Return the tag of each blob in a folder, which changes with its contents."""
-        tags = {}
+        tags: dict[str, str] = {}
         with _as_os_errors():
             for blobs in obstore.list(self._store, key, chunk_size=1000):
                 tags |= {x["path"].rpartition("/")[2]: _tag(x) for x in blobs}

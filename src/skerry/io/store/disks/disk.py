@@ -88,7 +88,6 @@ class Disk:
         if self._timeouts:
             with contextlib.suppress(IndexError):
                 raise self._timeouts.pop()
-        is_piece = method == "append" or (method == "get" and len(arguments) > 2)
 
         def work() -> Any:
             if method in ("get", "append"):  # They make no folder, and `finish` counts the files.
@@ -98,7 +97,7 @@ class Disk:
             self._need_mount()
             return answer
 
-        return unless_hung(work, is_piece)
+        return unless_hung(work, is_one_of_many=method in ("get", "put", "append"))
 
     def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":
