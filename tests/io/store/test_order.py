@@ -287,6 +287,7 @@ def test_a_save_spares_one_that_began_after_the_bucket_was_listed(bucket, hours)
 
 def test_a_mesh_does_not_wait_to_open_for_a_silent_bucket(bucket, monkeypatch):
     store, back = bucket(), threading.Event()
+    monkeypatch.setattr("skerry.io.store.disks.stalls.HUNG_AFTER", 600)  # That wait is too long.
     monkeypatch.setattr(Bucket, "names", lambda *_: back.wait(60) and [])
     assert not store._note_saves(patience=1.0)
     back.set()
