@@ -16,9 +16,10 @@ from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import GCSStore, S3Store
 
 from skerry.io.store.disks.keys import HEADER, VERSION
-from skerry.io.store.disks.stalls import advance
+from skerry.io.store.disks.stalls import advance, on_behalf
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
-from skerry.system.threads import in_background
+from skerry.io.store.protocol.voter import Refused
+from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 
 _P = ParamSpec("_P")
@@ -28,6 +29,7 @@ _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, 
 # Seconds for which a bucket may say "Slow Down", or take no connection. Google's takes one write a
 # second to each name, so each step of a commit may be retried a few times.
 _RETRYING = 15.0
+_WRITTEN_TOGETHER = 32  # small blobs
 
 
 def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -60,7 +62,8 @@ def _outlasting_pauses(request: Callable[_P, _T]) -> Callable[_P, _T]:
 class Bucket:
     """There are no locks: a replacement is conditional on the blob being as it was last read."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, retrying: float | None = None) -> None:
+        """`retrying` is the seconds for which a request that fails is made again."""
         is_googles = url.startswith("gs://")
         # Google would otherwise serve a public bucket's records from caches, up to an hour old.
         self._attributes: Any = {"Cache-Control": "no-store"} if is_googles else None
@@ -69,7 +72,7 @@ class Bucket:
                 url,
                 client_options={"allow_http": True, "timeout": timedelta(seconds=20)},
                 retry_config={
-                    "retry_timeout": timedelta(seconds=_RETRYING),
+                    "retry_timeout": timedelta(seconds=retrying or _RETRYING),
                     "max_retries": 1000,  # so that only the time ends them
                     "backoff": {
                         "init_backoff": timedelta(seconds=0.1),
@@ -116,6 +119,23 @@ class Bucket:
     def create(self, key: str, data: Bytes) -> None:
         self._put(key, data, "overwrite")
 
+    def create_all(self, blobs: Mapping[str, Bytes]) -> None:
+        """The first goes alone, since a bucket that refuses it would refuse them all."""
+
+        def create(key: str) -> None:
+            if not errors:
+                try:
+                    self.create(key, blobs[key])
+                except OSError as error:
+                    errors.append(error)
+            advance()
+
+        keys, errors = list(blobs), list[OSError]()
+        for some in keys[:1], keys[1:]:
+            in_parallel(on_behalf(create), some, _WRITTEN_TOGETHER)
+        if errors:
+            raise errors[0]
+
     def replace(self, key: str, data: Bytes) -> None:
         self._put(key, data, getattr(self._here, "seen", {}).pop(key, "overwrite"))
 
@@ -126,7 +146,8 @@ class Bucket:
     def make_folder(self, key: str) -> None:
         """A bucket has no folders."""
 
-    sync_folder = make_folder
+    def sync_folder(self, *keys: str) -> None:
+        """A bucket has no folders."""
 
     @_outlasting_pauses
     def sizes(self, key: str) -> dict[str, int]:
@@ -144,6 +165,23 @@ class Bucket:
 
     def names(self, key: str) -> list[str]:
         return list(self.sizes(key))
+
+    @_outlasting_pauses
+    def tags(self, key: str) -> dict[str, str]:
+        """Return the tag of each blob in a folder, which changes with its contents."""
+        tags: dict[str, str] = {}
+        with _as_os_errors():
+            for blobs in obstore.list(self._store, key, chunk_size=1000):
+                tags |= {x["path"].rpartition("/")[2]: _tag(x) for x in blobs}
+        return tags
+
+    @contextlib.contextmanager
+    def only_if_tagged(self, tag: str) -> Iterator[None]:
+        """Make the block's one read raise `Refused`, if its blob has another tag."""
+        with self.locked():
+            yield
+            if [_tag(x) for x in self._here.seen.values() if x != "create"] != [tag]:
+                raise Refused("it has changed")
 
     @_outlasting_pauses
     def age(self, key: str) -> float:
@@ -184,6 +222,10 @@ class Bucket:
         with _as_os_errors():
             options = {"mode": mode, "attributes": self._attributes}
             obstore.put(self._store, key, memoryview(data), use_multipart=False, **options)
+
+
+def _tag(meta: Any) -> str:
+    return str(meta.get("e_tag") or "").strip('"')
 
 
 @contextlib.contextmanager
