@@ -144,9 +144,11 @@ class Writer:
         defined = [("i1", "false")] * (name != "ctpop")
         return self.call(f"llvm.{name}.i64", "i64", ("i64", a), *defined)
 
-    def prefetch(self, place: str) -> None:
-        """Into the second cache. Any address will do, since a prefetch never faults."""
-        self.call("llvm.prefetch.p0", "void", ("ptr", place), *(("i32", k) for k in "021"))
+    def prefetch(self, place: str, is_near: bool = False) -> None:
+        """Into the second cache, or the first if it `is_near`. Any address will do, since a
+        prefetch never faults."""
+        how = "031" if is_near else "021"
+        self.call("llvm.prefetch.p0", "void", ("ptr", place), *(("i32", k) for k in how))
 
     def word(self, pointer: str, index: str | int) -> str:
         return self.let(f"load i64, ptr {self.offset(pointer, index, 8)}")
@@ -162,6 +164,12 @@ class Writer:
         count = self.integer("smax", self.integer("smin", count, self.lanes), 0)
         limit = self.splat(self.let(f"trunc i64 {count} to i32"), "i32")
         return self.let(f"icmp slt {self.vector('i')} {self._counting('i32')}, {limit}")
+
+    def indices(self, first: str) -> str:
+        """A vector of words that count up from the `first`."""
+        return self.let(
+            f"add {self.vector('l')} {self.splat(first, 'i64')}, {self._counting('i64')}"
+        )
 
     def load(self, place: str, dtype: str, mask: str | None, stride: str | None = None) -> str:
         """A vector of elements that lie side by side, or `stride` bytes apart."""

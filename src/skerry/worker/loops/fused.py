@@ -8,7 +8,7 @@ from skerry.worker import elementary
 from skerry.worker.loops.codegen import Writer, register_bytes
 from skerry.worker.loops.formulas import Vector
 from skerry.worker.loops.ir import Line
-from skerry.worker.loops.nest import Loops, Stream
+from skerry.worker.loops.nest import Loops, Region, Seam, Stream
 
 _STRIP_VECTORS, _SHORT_BODY = 4, 32
 REACH = 7  # of a neighbour, in elements: it must be less than a vector's
@@ -23,34 +23,49 @@ class Neighbour(NamedTuple):
     distance: int
 
 
+class _Row(NamedTuple):
+    """Where the seams lie in the rows of a region, counting from the start of each row."""
+
+    length: str
+    first: str  # from here to `last`, no leaf is across a seam
+    last: str
+    columns: dict[Seam, str]
+
+    @classmethod
+    def of(cls, w: Writer, nest: Loops, region: Region) -> "_Row":
+        first, last, columns = "0", region.lengths[-1], {}
+        for seam, k in nest.beyond.items():
+            columns[seam] = column = w.integer(
+                "sub", region.streams[k].entry.seam, region.starts[-1]
+            )
+            if seam.is_start:
+                first = w.integer("smax", first, column)
+            else:
+                last = w.integer("smin", last, column)
+        return cls(region.lengths[-1], first, w.integer("smax", last, 0), columns)
+
+
 class FusedLoop(NamedTuple):
-    """Its operands are its leaves and then its results."""
+    """Its operands are its leaves, its results, and then any seams."""
 
     nest: Loops
     lines: tuple[Line, ...]
     results: tuple[int, ...]  # the lines that are stored
     neighbours: tuple[Neighbour, ...] = ()
-    aligned: int = 0  # the operand whose vectors should then lie in whole lines of the cache
 
     def assembly(self) -> str:
         nest, widest = self.nest, max(np.dtype(line.dtype).itemsize for line in self.lines)
         w = Writer(min(32, register_bytes() // widest))
-        is_stencil = bool(self.neighbours) and register_bytes() == _HAS_MASKS
+        is_stencil = nest.seams or (self.neighbours and register_bytes() == _HAS_MASKS)
         with nest.regions(w) as region:
-            length = region.lengths[-1]
-            if is_stencil:
-                # Its seams and its halo are regions one element wide, too thin to repay a mask.
-                lanes, w.lanes, is_thin = w.lanes, 1, w.let(f"icmp eq i64 {length}, 1")
-                with w.only_if(is_thin):
-                    constants = splats(w, nest, self.lines, region.streams, "c")
-                    with nest.outer_loops(w, region, 1) as streams:
-                        self._body(w, streams, "0", None, constants)
-                w.lanes = lanes
-            with w.only_if(w.let(f"icmp sgt i64 {length}, {int(is_stencil)}")):
-                constants = splats(w, nest, self.lines, region.streams, "c")
-                with nest.outer_loops(w, region, 1) as streams:
-                    known = constants | splats(w, nest, self.lines, streams, "z")
-                    (self._stencil_row if is_stencil else self._row)(w, streams, length, known)
+            constants = splats(w, nest, self.lines, region.streams, "c")
+            row = _Row.of(w, nest, region) if is_stencil else None
+            with nest.outer_loops(w, region, 1) as streams:
+                known = constants | splats(w, nest, self.lines, streams, "z")
+                if row:
+                    self._stencil_row(w, streams, row, known)
+                else:
+                    self._row(w, streams, region.lengths[-1], known)
         return w.text()
 
     def _row(self, w: Writer, streams: list[Stream], length: str, known: dict[int, str]) -> None:
@@ -72,80 +87,110 @@ class FusedLoop(NamedTuple):
                 self._body(w, streams, index, None, {})
 
     def _stencil_row(
-        self, w: Writer, streams: list[Stream], length: str, known: dict[int, str]
+        self, w: Writer, streams: list[Stream], row: _Row, known: dict[int, str]
     ) -> None:
-        """A wide vector that is not aligned spans two lines, and is slow to load. So the middle of
-        the row is aligned, and neighbours are shuffled out of their centre's last three vectors.
-        Its ends are masked, and so is all of a row whose neighbours lie elsewhere."""
-        size = np.dtype(self._dtype(self.aligned)).itemsize
-        address = w.let(f"ptrtoint ptr {streams[self.aligned].start} to i64")
-        start = w.integer("and", w.integer("sub", 0, w.integer("udiv", address, size)), w.lanes - 1)
-        # The centre is read a vector ahead, which must be within the row too.
-        room = w.integer("sub", length, w.integer("add", start, w.lanes))
-        whole, skipped = w.integer("and", room, -w.lanes), [["i64", "0"]]
-        with (
-            w.only_if(w.let(f"icmp sgt i64 {whole}, 0"), skipped),
-            w.only_if(self._are_neighbours(w, streams), skipped),
-        ):
-            self._middle(w, streams, start, w.integer("add", start, whole), known)
-            skipped[0][1] = whole
-        ((_, middle),) = skipped
-        # The vectors of the ends are counted as if the middle were not there.
-        head = w.let(f"select i1 {w.let(f'icmp ne i64 {middle}, 0')}, i64 {start}, i64 0")
-        first = w.integer(
-            "sub", head, w.integer("and", w.integer("add", head, w.lanes - 1), -w.lanes)
-        )
-        with w.loop(first, w.integer("sub", length, middle), w.lanes) as at:
-            is_head = w.let(f"icmp slt i64 {at}, 0")
-            index = w.let(f"select i1 {is_head}, i64 0, i64 {w.integer('add', at, middle)}")
-            count = w.let(f"select i1 {is_head}, i64 {head}, i64 {w.integer('sub', length, index)}")
-            self._body(w, streams, index, w.first_lanes(count), known)
+        """The middle of a row has whole vectors and no seam, and its ends are masked. A vector that
+        spans two lines is slow to load, so the middle starts where the first centre is aligned."""
+        centre = self.neighbours[0].centre
+        address = w.let(f"ptrtoint ptr {self._at(w, streams[centre], centre, row.first)} to i64")
+        short = w.integer("sub", 0, w.integer("udiv", address, self._itemsize(centre)))
+        start = w.integer("add", row.first, w.integer("and", short, w.lanes - 1))
+        start = w.integer("smin", start, row.last)
+        whole = w.integer("and", w.integer("sub", row.last, start), -w.lanes)
+        stop, done = w.integer("add", start, whole), [["i64", start]]
+        for seam, k in self.nest.beyond.items() if self.nest.fetched else ():
+            place = self._at(w, streams[k], seam.leaf, row.columns[seam])
+            w.prefetch(w.offset(place, streams[k].entry.ahead), self.nest.is_near)
+        self._end(w, streams, ("0", start), row, True, known)
+        with w.only_if(self._has_middle(w, streams, start, stop), done):
+            self._middle(w, streams, start, stop, known)
+            done[0][1] = stop
+        self._end(w, streams, (done[0][1], row.length), row, False, known)
 
-    def _are_neighbours(self, w: Writer, streams: list[Stream]) -> str:
-        are = "true"
-        for leaf, centre, distance in self.neighbours:
-            place = w.offset(streams[centre].start, distance, np.dtype(self._dtype(leaf)).itemsize)
-            are = w.let(f"and i1 {are}, {w.let(f'icmp eq ptr {place}, {streams[leaf].start}')}")
-        return are
+    def _end(
+        self,
+        w: Writer,
+        streams: list[Stream],
+        span: tuple[str, str],
+        row: _Row,
+        is_start: bool,
+        known: dict[int, str],
+    ) -> None:
+        """Take the start or the end of a row, blending each leaf from both sides of its seam."""
+        with w.loop(*span, w.lanes) as index:
+            lanes, values = w.indices(index), dict(known)
+            mask = w.step("less", "l", "?", lanes, w.splat(span[1], "i64"))
+            for seam in (x for x in self.nest.seams if x.is_start == is_start):
+                leaf, other, dtype = seam.leaf, self.nest.beyond[seam], self._dtype(seam.leaf)
+                column = w.splat(row.columns[seam], "i64")
+                sides = [w.step(x, "l", "?", lanes, column) for x in ("less", "greater_equal")]
+                parts = [
+                    w.load(
+                        self._at(w, streams[k], leaf, index),
+                        dtype,
+                        w.step("logical_and", "?", "?", mask, side),
+                    )
+                    for k, side in zip((other, leaf) if is_start else (leaf, other), sides)
+                ]
+                values[leaf] = w.step("where", dtype, dtype, sides[0], *parts)
+            self._body(w, streams, index, mask, values)
+
+    @property
+    def _shuffled(self) -> list[Neighbour]:
+        """The neighbours that are shuffled out of their centre's last two vectors, the furthest
+        last. Those ahead are loaded, since the centre's next vector may lie beyond the row."""
+        behind = (x for x in self.neighbours if x.distance < 0 and register_bytes() == _HAS_MASKS)
+        return sorted(behind, key=lambda x: -x.distance)
+
+    def _has_middle(self, w: Writer, streams: list[Stream], start: str, stop: str) -> str:
+        """Whether a row has a middle. All of one whose neighbours lie elsewhere is masked."""
+        has = w.let(f"icmp slt i64 {start}, {stop}")
+        for leaf, centre, distance in self._shuffled:
+            place = self._at(w, streams[centre], centre, distance)
+            has = w.let(f"and i1 {has}, {w.let(f'icmp eq ptr {place}, {streams[leaf].start}')}")
+        return has
 
     def _middle(
         self, w: Writer, streams: list[Stream], start: str, stop: str, known: dict[int, str]
     ) -> None:
         def load(k: int, index: str) -> str:
-            return w.load(
-                self.nest.place(w, streams, k, index, self._dtype(k))[0], self._dtype(k), None
-            )
+            place, _ = self.nest.place(w, streams, k, index, self._dtype(k))
+            return w.load(place, self._dtype(k), None)
 
-        carried = {}  # for each centre, its vector before this one, and this one
-        for leaf, centre, distance in sorted(self.neighbours, key=lambda x: -x.distance):
-            dtype, here = self._dtype(centre), load(centre, start)
-            # Only as much of the vector before is needed as the furthest neighbour has.
-            before = here
-            if distance < 0:
-                before = w.window(dtype, "poison", load(leaf, start), -distance)
-            carried[centre] = [[w.vector(dtype), before], [w.vector(dtype), here]]
-        with w.loop(start, stop, w.lanes, [x for pair in carried.values() for x in pair]) as index:
-            values = known | {centre: here for centre, (_, (_, here)) in carried.items()}
-            after = {centre: load(centre, w.integer("add", index, w.lanes)) for centre in carried}
-            for leaf, centre, distance in self.neighbours:
-                (_, before), (_, here) = carried[centre]
+        before = {}  # for each centre, as much of its last vector as the furthest neighbour has
+        for leaf, centre, distance in self._shuffled:
+            dtype = self._dtype(centre)
+            before[centre] = [
+                w.vector(dtype),
+                w.window(dtype, "poison", load(leaf, start), -distance),
+            ]
+        with w.loop(start, stop, w.lanes, list(before.values())) as index:
+            values = known | {centre: load(centre, index) for centre in before}
+            for leaf, centre, distance in self._shuffled:
                 self.nest.place(w, streams, leaf, index, self._dtype(leaf))  # which may prefetch
-                pair = (before, here) if distance < 0 else (here, after[centre])
+                pair = before[centre][1], values[centre]
                 values[leaf] = w.window(self._dtype(leaf), *pair, distance % w.lanes)
             self._body(w, streams, index, None, values)
-            for centre, (earlier, this) in carried.items():
-                earlier[1], this[1] = this[1], after[centre]
+            for centre, vector in before.items():
+                vector[1] = values[centre]
 
     def _dtype(self, operand: int) -> str:
         leaves = [line.dtype for line in self.lines if line.name == "leaf"]
         return [*leaves, *(self.lines[k].dtype for k in self.results)][operand]
+
+    def _itemsize(self, operand: int) -> int:
+        return np.dtype(self._dtype(operand)).itemsize
+
+    def _at(self, w: Writer, stream: Stream, leaf: int, index: str | int) -> str:
+        """The address of an element of a row that holds this leaf, and goes by unit steps."""
+        return w.offset(stream.start, index, self._itemsize(leaf))
 
     def _body(
         self, w: Writer, streams: list[Stream], index: str, mask: str | None, known: dict[int, str]
     ) -> None:
         """All loads come before all stores, so a result may be written over a leaf."""
         values = evaluate(w, self.nest, self.lines, streams, index, mask, known)
-        for k, line in enumerate(self.results, len(streams) - len(self.results)):
+        for k, line in enumerate(self.results, sum(x.name == "leaf" for x in self.lines)):
             place, stride = self.nest.place(w, streams, k, index, self.lines[line].dtype)
             w.store(values[line], place, self.lines[line].dtype, mask, stride)
 

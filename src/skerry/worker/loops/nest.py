@@ -42,6 +42,14 @@ class Entry(NamedTuple):
     first: Any = 0
     turns: Any = 0
     back: Any = 0  # bytes from one row to the one before
+    seam: Any = 0  # the index of the innermost loop at which it lies, if the operand is a `Seam`
+
+
+class Seam(NamedTuple):
+    """One more operand, which stands in for a leaf at the start or at the end of each row."""
+
+    leaf: int
+    is_start: bool
 
 
 class Stream(NamedTuple):
@@ -68,6 +76,13 @@ class Loops(NamedTuple):
     fetched: tuple[int, ...] = ()
     once: int = 0  # so many of the first loops never go round again
     level: tuple[int, ...] = ()  # those that stand still along the last loop but one
+    seams: tuple[Seam, ...] = ()  # the last operands
+    is_near: bool = False  # what it prefetches is read within a few rows
+
+    @property
+    def beyond(self) -> dict[Seam, int]:
+        """The operand that each seam is."""
+        return {seam: k for k, seam in enumerate(self.seams, len(self.walks) - len(self.seams))}
 
     @contextlib.contextmanager
     def regions(self, w: Writer) -> Iterator[Region]:
@@ -130,10 +145,11 @@ class Loops(NamedTuple):
     ) -> tuple[str, str | None]:
         """The address of an element of the innermost loop, and its stride if that is not known."""
         stride = None if self.walks[k] == "u" else streams[k].strides[-1]
-        address = w.offset(streams[k].start, index, stride or np.dtype(dtype).itemsize)
+        step = stride or np.dtype(dtype).itemsize
         if k in self.fetched:
-            w.prefetch(w.offset(address, streams[k].entry.ahead))
-        return address, stride if w.lanes > 1 else None
+            ahead = w.offset(streams[k].start, streams[k].entry.ahead)
+            w.prefetch(w.offset(ahead, index, step), self.is_near)
+        return w.offset(streams[k].start, index, step), stride if w.lanes > 1 else None
 
 
 def plain_table(lengths: Sequence[int], *strides: Sequence[int]) -> tuple[bytes, np.ndarray]:

@@ -17,12 +17,13 @@ import numpy as np
 from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.loops import cache
-from skerry.worker.loops.nest import Entry, Header, Loops, Tiles
+from skerry.worker.loops.nest import Entry, Header, Loops, Seam, Tiles
 from skerry.worker.stages import sweeps
 from skerry.worker.stages.calls import Frames, KernelCall, has_elements
 from skerry.worker.stages.lowering import Lowered
 from skerry.worker.stages.passes import Map, Pass, Product
 from skerry.worker.stages.patches import Patch
+from skerry.worker.stages.seams import Cell
 from skerry.worker.stages.sweeps import Sweep, Track
 
 _FRAMES = 512  # tiles whose frames are worked out together
@@ -32,6 +33,7 @@ _AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
 _CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
 _NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
 _MOST_ERRANDS = 3  # operands of other passes that a product prefetches
+_ROWS_AHEAD = 2  # a stencil prefetches so many rows further, since it reads those rows too
 
 
 class Interpreted(NamedTuple):
@@ -157,27 +159,34 @@ class CompiledNest(Nest):
         fetches, errands = self._prefetching(sweep)
         for number, track in enumerate(sweep.tracks):
             call, loops, more = track.call, track.loops, errands[number]
+            cells = call.cells(loops, track.swept)
+            seams = tuple(sorted({seam for cell in cells for seam in cell.beyond}))
+            patches = [*call.used, *([] for _ in more), *(call.used[x.leaf] for x in seams)]
             folded = tuple(
                 k
-                for k, used in enumerate(call.used)
+                for k, used in enumerate(patches)
                 if any(x.block.number in sweep.folds for x in used)
             )
-            walks = call.walks(loops[-1]) + "u" * len(more)
-            fetched = (*fetches[number], *range(len(call.operands), len(walks)))
+            walks = call.walks(loops[-1]).ljust(len(patches), "u")
+            fetched = (*fetches[number], *range(len(call.operands), len(walks) - len(seams)))
+            is_near = len(loops) > 1 and bool(call.stencil(loops, track.swept))
             once = next((k for k, x in enumerate(loops) if x.longest > 1), len(loops))
-            nest = Loops(walks, len(loops), track.swept, folded, fetched, once)
+            nest = Loops(
+                walks, len(loops), track.swept, folded, fetched, once, seams=seams, is_near=is_near
+            )
             self.requests.append(call.request(nest, loops))
             entries = [
-                [self._entry(sweep, number, boxes, patch) for patch in patches]
+                [self._entry(sweep, number, boxes, patch, is_near) for patch in patches]
                 for patches in call.operands
             ]
-            table = list(Header(len(call.regions), boxes[number], sweep.step, track.lag))
-            for box, holders in call.regions:
-                for loop in loops:
-                    table += loop.side(box)
-                for words, k in zip(entries, holders):
-                    table += words[k]
+            table = list(Header(len(cells), boxes[number], sweep.step, track.lag))
+            for cell in cells:
+                table += itertools.chain(*cell.sides, *map(list.__getitem__, entries, cell.holders))
                 table += itertools.chain(*more)
+                for seam in seams:
+                    table += _beyond(
+                        cell, seam, entries[seam.leaf], call.dtypes[seam.leaf].itemsize
+                    )
             self._tables.append(np.array(table, np.int64))
 
     def _box(self, track: Track) -> int:
@@ -186,10 +195,14 @@ class CompiledNest(Nest):
         bounds[1] = bounds[1] * has_elements(track.call.spans)
         return self.frames.add(*bounds)
 
-    def _entry(self, sweep: Sweep, number: int, boxes: Sequence[int], patch: Patch) -> list[int]:
+    def _entry(
+        self, sweep: Sweep, number: int, boxes: Sequence[int], patch: Patch, is_near: bool
+    ) -> list[int]:
         track = sweep.tracks[number]
         rows = sweep.step + track.lag  # to the next window of the pass that is furthest on
         ahead = _AHEAD if track.swept is None else rows * track.loop.stride(patch)
+        if is_near and (pitch := abs(track.loops[-2].stride(patch))):
+            ahead = (_ROWS_AHEAD + -(-_AHEAD // pitch)) * track.loops[-2].stride(patch)
         entry = Entry(*patch.block, patch.offset, ahead)
         fold = sweep.folds.get(patch.block.number)
         if not (fold and (access := fold.accesses.get((number, patch)))):
@@ -224,7 +237,7 @@ class CompiledNest(Nest):
                         column = self.frames.add(
                             shift - sum(map(operator.mul, helper.starts, strides))
                         )
-                        ahead = (sweep.step + helper.lag - track.lag) * strides[-1]
+                        ahead = (sweep.step + helper.lag - track.lag) * strides[-1] + _LINE
                         entries.append(
                             [*Entry(patch.block.number, column, patch.offset, ahead), *strides]
                         )
@@ -232,16 +245,14 @@ class CompiledNest(Nest):
 
     def _fetched_by(self, track: Track, fetched: list[Patch]) -> list[int]:
         """A formula's broadcast operands come from the last cache, and would only hold up those
-        from memory. So each is left to a later pass that reads it, and has no others to fetch."""
+        from memory. So they are left to the processor, which sees their rows coming."""
         call, operands = track.call, range(len(track.call.operands))
         broadcast = [
             k
             for k in (operands if type(call) is Map and not track.has_strips else ())
             if any(n > 1 and not step for n, step in zip(call.shape, call.main(k).strides))
         ]
-        own = [k for k in operands if k not in broadcast and self._fetches(call, k, fetched)]
-        others = (k for k in broadcast if track.lag and self._fetches(call, k, fetched))
-        return own or list(itertools.islice(others, 1))
+        return [k for k in operands if k not in broadcast and self._fetches(call, k, fetched)]
 
     def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
@@ -255,6 +266,18 @@ class CompiledNest(Nest):
                 return False
         fetched.append(patch)
         return True
+
+
+def _beyond(cell: Cell, seam: Seam, entries: list[list[int]], itemsize: int) -> list[int]:
+    """The entry and the strides of a leaf's patch across a seam. If a cell has no such seam, it is
+    put at the very end of the row."""
+    nothing = cell.holders[seam.leaf], cell.sides[-1][not seam.is_start]
+    holder, column = cell.beyond.get(seam, nothing)
+    words, fields = entries[holder], len(Entry._fields)
+    entry, (*outer, along) = Entry(*words[:fields]), words[fields:]
+    # A patch that is one element wide may have any stride, and is given that of the others.
+    offset = entry.offset + (column - seam.is_start) * (along - itemsize)
+    return [*entry._replace(offset=offset, seam=column), *outer, itemsize]
 
 
 def _strides_as_factor(track: Track, patch: Patch, product: Track) -> list[int] | None:

@@ -26,6 +26,7 @@ from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
 from skerry.worker.stages.patches import Patch, strided
+from skerry.worker.stages.seams import Cell, Sides, joined
 from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
@@ -33,7 +34,6 @@ _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another di
 LONG_STENCIL = 64  # one that has a few vectors between its ends
 _LONG_ROW = 128  # one of which the ends cost little
 
-Sides = tuple[tuple[int, int], ...]
 Region = tuple[Sides, Sequence[int]]  # its box, and which of each operand's patches holds it
 
 
@@ -129,6 +129,15 @@ class Pass(ABC):
                 )
         return walks
 
+    def cells(self, loops: list[Loop], swept: int | None) -> list[Cell]:
+        """The regions, as its compiled code takes them."""
+        cells = [Cell(tuple(x.side(box) for x in loops), held, {}) for box, held in self.regions]
+        return joined(cells, self.walks(loops[-1])) if self.stencil(loops, swept) else cells
+
+    def stencil(self, loops: list[Loop], swept: int | None) -> tuple[Neighbour, ...]:
+        """Its neighbours, if its compiled code takes whole rows of a stencil."""
+        return ()
+
     def through_numpy(self, tile: Sequence[int], row: Sequence[int], memory: Sequence[Any]) -> None:
         """`tile` has the start and the stop of each of its spans."""
         for box, holders in self.regions:
@@ -200,14 +209,13 @@ class Map(Pass):
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        found = self.neighbours(loops[-1])
-        found = tuple(x for x in found if nest.walks[x.leaf] == nest.walks[x.centre] == "u")
-        if not found or nest.swept == nest.depth - 1:
-            return FusedLoop(nest, self.lines, self.results)
-        # A buffer's rows are all aligned alike, so the other rows that are read of it gain too.
-        centre = found[0].centre
-        aligned = centre if self.main(centre).block.shift else len(self.operands) - 1
-        return FusedLoop(nest, self.lines, self.results, found, aligned)
+        return FusedLoop(nest, self.lines, self.results, self.stencil(loops, nest.swept))
+
+    def stencil(self, loops: list[Loop], swept: int | None) -> tuple[Neighbour, ...]:
+        if swept == len(loops) - 1 or not (found := self.neighbours(loops[-1])):
+            return ()
+        walks = self.walks(loops[-1])
+        return tuple(x for x in found if walks[x.leaf] == walks[x.centre] == "u")
 
     def neighbours(self, row: Loop) -> tuple[Neighbour, ...]:
         leaves = map(self.main, range(len(self.operands) - self.outputs))
