@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from skerry.worker.loops import cache
-from skerry.worker.loops.codegen import register_bytes
+from skerry.worker.loops.codegen import has_fma, register_bytes
 from skerry.worker.loops.compiler import compile_loop
 from skerry.worker.memory import address
 from skerry.worker.stages import forms, untiled
 
-_compiled = {}
+_compiled, _HAS_FMA = {}, has_fma()
 
 
 @pytest.fixture
@@ -24,8 +24,11 @@ def both_ways(monkeypatch):
     def find(is_wide, wanted):
         """Any x86-64 processor can run the code that is written for either width of vector."""
         if (key := (is_wide, type(wanted), wanted)) not in _compiled:
-            with mock.patch("llvmlite.binding.get_host_cpu_features", lambda: {"avx512f": is_wide}):
+            # The narrow code is also written as for a processor with no fused multiply-add.
+            features = {"avx512f": is_wide, "fma": is_wide and _HAS_FMA}
+            with mock.patch("llvmlite.binding.get_host_cpu_features", lambda: features):
                 register_bytes.cache_clear()
+                has_fma.cache_clear()
                 assembly = wanted.assembly()
             code = compile_loop(assembly)
             _compiled[key] = mmap.mmap(-1, len(code), prot=7)
@@ -46,4 +49,5 @@ def both_ways(monkeypatch):
     with np.errstate(all="ignore"):
         yield work_out
     register_bytes.cache_clear()
+    has_fma.cache_clear()
     assert asked

@@ -11,6 +11,7 @@ import pickle
 import socket
 import struct
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Protocol
@@ -28,6 +29,7 @@ LARGEST_REQUEST = MiB // 4
 END = struct.Struct("Q")  # the cache starts with how far it is filled
 RECORD = struct.Struct(f"16sQ{ALIGN - 24}x")  # then, for each loop: a digest, a length, the code
 SIGNATURE = ctypes.CFUNCTYPE(None, ctypes.c_char_p, *[ctypes.c_void_p] * 3)  # it lets go of the GIL
+_LONGEST_WAIT, _POLL = 0.5, 5e-4  # seconds
 
 
 class Request(Protocol):
@@ -85,6 +87,13 @@ def find(wanted: Request) -> Loop | None:
 def is_coming(wanted: Request) -> bool:
     """Whether the compiler has yet to answer a request for a loop."""
     return bool(_caches) and _cache_of(wanted).is_coming(wanted)
+
+
+def wait(wanted: Request, seconds: float) -> None:
+    """Wait for the compiler's answer for so long at most, and never so long as to seem stuck."""
+    give_up = time.monotonic() + min(seconds, _LONGEST_WAIT) - _POLL
+    while time.monotonic() < give_up and is_coming(wanted):
+        time.sleep(_POLL)
 
 
 def longest_queue(coming: Iterable[Request]) -> int:

@@ -35,6 +35,14 @@ def register_bytes() -> int:
     return 64 if get_host_cpu_features().get("avx512f") else 32
 
 
+@functools.cache
+def has_fma() -> bool:
+    """Whether this processor has fused multiply-add. Only the compiler's process may ask."""
+    from llvmlite.binding import get_host_cpu_features
+
+    return bool(get_host_cpu_features().get("fma"))
+
+
 def element(dtype: str, in_memory: bool = False) -> str:
     if dtype == "?":
         return "i8" if in_memory else "i1"

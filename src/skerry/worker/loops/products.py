@@ -1,7 +1,8 @@
 """Matrix products with few terms, in an order that no choice of blocks can change.
 
-Each element is its rounded products, added one by one from zero. BLAS makes no such promise: its
-last bits depend on where in a block an element falls, so a stage could not cut its result freely.
+Each element is its products, added one by one from zero by fused multiply-add. BLAS makes no such
+promise: its last bits depend on where in a block an element falls, so a stage could not cut its
+result freely.
 """
 
 import itertools
@@ -10,34 +11,45 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.worker.loops import cache
-from skerry.worker.loops.codegen import Writer, register_bytes
+from skerry.layout.tiles import tiles
+from skerry.worker.loops import cache, fma
+from skerry.worker.loops.codegen import Writer, has_fma, register_bytes
+from skerry.worker.loops.formulas import Vector
 from skerry.worker.loops.nest import Loops, Stream, plain_table
 from skerry.worker.loops.trees import tidy
 
 # The block of the result that stays in registers. Processors with wider ones have twice as many.
 _ROWS, _VECTORS = (5, 4, 6, 3, 2, 1), {32: 2, 64: 4}
+_TWIN_CALLS, _TWIN_ELEMENT = 4e-5, 1e-8  # seconds that NumPy takes for each term
+_PIECE = 2**13  # elements that it takes at once, so that its many temporaries stay small
 
 
 def multiply(a: np.ndarray, b: np.ndarray, out: np.ndarray) -> None:
     """`out[...] = a @ b`, for stacks of one shape and one real dtype."""
     b = b if b.strides[-1] == b.itemsize else np.ascontiguousarray(b)
     into = out if out.strides[-1] == out.itemsize else np.empty(out.shape, out.dtype)
-    call = _call_for(out.shape, a.shape[-1], out.dtype.char, a.strides, b.strides, into.strides)
-    if not (a.shape[-1] and cache.run(*call, a, b, into)):
-        add_products(a[..., None], b[..., None, :, :], into[..., None, :], -2)
+    terms = a.shape[-1]
+    call = _call_for(out.shape, terms, out.dtype.char, a.strides, b.strides, into.strides)
+    # NumPy is very slow at this, so the loop is awaited for as long as NumPy would take.
+    cache.wait(call[0], terms * (_TWIN_CALLS + _TWIN_ELEMENT * out.size))
+    if not (terms and cache.run(*call, a, b, into)):
+        for *batch, rows, columns in tiles(out.shape, _PIECE):
+            left, right = a[(*batch, rows)], b[(*batch, slice(None), columns)]
+            into[(*batch, rows, columns)] = _through_numpy(left, right)
     if into is not out:
         out[...] = into
 
 
-def add_products(a: np.ndarray, b: np.ndarray, out: np.ndarray, axis: int) -> None:
-    """NumPy's twin of the compiled pass. `out` has length 1 along the axis of the terms."""
-    total = np.zeros(out.shape, out.dtype)
-    into = np.moveaxis(total, axis, 0)
-    for x, y in zip(np.moveaxis(a, axis, 0), np.moveaxis(b, axis, 0), strict=True):
-        into += x * y
+def _through_numpy(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Return the bits of the compiled pass."""
+    is_moderate = fma.is_moderate(a) and fma.is_moderate(b)
+    step = fma.multiply_add_moderate if is_moderate else fma.multiply_add
+    total = np.zeros((*a.shape[:-1], b.shape[-1]), a.dtype)
+    with np.errstate(all="ignore"):
+        for k in range(a.shape[-1]):
+            total = step(a[..., k, None], b[..., k, None, :], total)
     tidy(total)
-    out[...] = total
+    return total
 
 
 def rows_at_once(rows: int) -> int:
@@ -64,7 +76,7 @@ class Product(NamedTuple):
             (a, b, out, *_), (rows, terms, columns) = streams, region.lengths[-3:]
             last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
             blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
-            for across in w.row(columns, _VECTORS[register_bytes()]):
+            for across in w.row(columns, _VECTORS[register_bytes()] if has_fma() else 1):
                 first, masks = w.integer("mul", across[0][0], size), [mask for _, mask in across]
                 # Each block fetches its share of the width that all of them go through.
                 share = w.integer("udiv", len(across) * register_bytes(), blocks)
@@ -109,12 +121,18 @@ class Product(NamedTuple):
             for left, row in zip(lefts, totals):
                 x = w.splat_at(w.offset(left, offset[1]), dtype)
                 for total, y in zip(row, ys):
-                    product = w.step("multiply", dtype, dtype, x, y)
-                    total[1] = w.step("add", dtype, dtype, total[1], product)
+                    total[1] = _multiply_add(w, dtype, x, y, total[1])
             offset[1] = w.integer("add", offset[1], step)
             for cursor, stream in zip(cursors, streams):
                 cursor[1] = w.offset(cursor[1], stream.strides[-2])
         return [[value for _, value in row] for row in totals]
+
+
+def _multiply_add(w: Writer, dtype: str, *operands: str) -> str:
+    if not has_fma():
+        return fma.multiply_add(*(Vector(w, x, dtype) for x in operands)).name
+    kind = w.vector(dtype)
+    return w.call(f"llvm.fma.{w.suffix(dtype)}", kind, *((kind, x) for x in operands))
 
 
 def _moved(w: Writer, stream: Stream, nbytes: str) -> Stream:

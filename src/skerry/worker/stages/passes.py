@@ -363,8 +363,21 @@ class Product(Pass):
         return _with_last(loops, row, terms, columns)
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        a, b = (np.broadcast_to(x, (*x.shape[:-1], shape[-1])) for x in arrays[:2])
-        products.add_products(a, b, arrays[2], -1)
+        *batch, rows, terms, columns = (loop.dims for loop in self.loops())
+
+        def stack(x: np.ndarray, *matrix: tuple[int, ...]) -> np.ndarray:
+            """A view with a dimension for each of these loops."""
+            groups = [*batch, *matrix]
+            order = list(itertools.chain(*groups))
+            order += [d for d in range(x.ndim) if d not in order]
+            x = x.transpose(order).reshape([math.prod(x.shape[d] for d in g) for g in groups])
+            whole = tuple(math.prod(shape[d] for d in group) for group in groups)
+            return x if x.shape == whole else np.broadcast_to(x, whole)
+
+        a, b, out = arrays
+        products.multiply(
+            stack(a, rows, terms), stack(b, terms, columns), stack(out, rows, columns)
+        )
 
 
 def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) -> Product | None:
