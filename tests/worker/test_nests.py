@@ -57,6 +57,18 @@ def products(x, weights):
     return [levels - 1, levels, *(sk.einsum(text, weights, x * 2) + 1 for text in labels)]
 
 
+def after_products(x, weights):
+    """Formulas of products: through reshapes and shifts, with leaves that broadcast."""
+
+    def mixed(k):
+        return (weights @ (x + k).reshape(len(x), -1)).reshape(x.shape)
+
+    each, rows = weights[0][:, None, None, None], sk.einsum("nm,mzyx->nzyx", weights[:7], x - 1)
+    results = [each * mixed(1) - x[:1], x - mixed(2) * 3, -mixed(3), rows * rows + x[:7, :1]]
+    results += [sk.roll(mixed(4), 1, 0) + 1, mixed(5)[::-1] + 1, mixed(6) + x[..., :1]]
+    return [*results, mixed(7).transpose(0, 1, 3, 2) + 1]
+
+
 def sliced(x, _):
     """Slices of formulas, of which some have other readers too."""
     square, first = x * x, x[:1] + 1
@@ -111,16 +123,41 @@ def tiled(meshes):
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
 @pytest.mark.parametrize(
     "program",
-    [stencils, far_stencils, formulas, ensemble, products, sliced, regrouped, totals, weighted],
+    [
+        stencils,
+        far_stencils,
+        sliced,
+        regrouped,
+        totals,
+        formulas,
+        weighted,
+        ensemble,
+        products,
+        after_products,
+    ],
 )
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
     with tiled.as_default():
         given = operands(dtype)
-        with compiled_loops(tiled, True), recut(tiled, 1 if program in (totals, formulas) else 6):
+        with (
+            compiled_loops(tiled, True),
+            recut(tiled, 1 if program in (totals, formulas, after_products) else 6),
+        ):
             results = program(*given)
         assert [k for k, x in enumerate(results) if x.to_numpy().tobytes() != want[k]] == []
+
+
+def test_a_formula_of_a_products_transposed_stack_is_not_taken_for_the_product(tiled):
+    """If a tile has one index of the inner stack, both stacks have one stride in its buffer."""
+    rng = np.random.default_rng(0)
+    a, b = rng.integers(9, size=(4, 4, 3, 3)) * 1.0, rng.integers(9, size=(4, 4, 3, 300)) * 1.0
+    with tiled.as_default():
+        x, y = sk.asarray(a), sk.asarray(b)
+        with compiled_loops(tiled, True), recut(tiled, 16):
+            result = (x @ y).swapaxes(0, 1) + 1
+        assert np.array_equal(result.to_numpy(), (a @ b).swapaxes(0, 1) + 1)
 
 
 _nest = forms.Form.nest
@@ -144,7 +181,7 @@ def _watch(worker, _, is_on):
 
 
 @pytest.mark.parametrize(
-    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 6)]
+    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 2, 0, 5)]
 )
 def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, passes):
     watch = Task(_watch, replies=True)

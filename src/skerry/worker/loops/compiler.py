@@ -100,6 +100,8 @@ def _llvm() -> tuple[Any, Any]:
 
     # Strength reduction took 40% of the time, and these loops have nothing for it to gain.
     llvm.set_option("", "-disable-lsr")
+    # A second scheduling took a quarter of the rest, and the processor reorders them anyway.
+    llvm.set_option("", "-disable-post-ra")
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
     return llvm, llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(

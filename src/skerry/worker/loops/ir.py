@@ -113,6 +113,15 @@ def alone(dtype: str) -> tuple[Line, ...]:
     return (Line("leaf", dtype, (0,)),)
 
 
+def ignores_nans_bits(lines: tuple[Line, ...], results: Sequence[int], place: int) -> bool:
+    """Whether the results are the same whichever NaNs a leaf has, so that it need not be tidied."""
+    (leaf,) = (k for k, x in enumerate(lines) if x.name == "leaf" and x.operands == (place,))
+    users = (x for x in lines if x.name != "leaf" and leaf in x.operands)
+    return leaf not in results and all(
+        x.dtype == "?" or x.name in _MAKE_NANS - {"cast"} for x in users
+    )
+
+
 def sources(lines: tuple[Line, ...], results: Iterable[int]) -> set[int]:
     """The lines that some results are computed from, and the results themselves."""
     needed = set(results)

@@ -15,6 +15,8 @@ from skerry.layout.tiles import tiles
 from skerry.worker.loops import cache, fma
 from skerry.worker.loops.codegen import Writer, has_fma, register_bytes
 from skerry.worker.loops.formulas import Vector
+from skerry.worker.loops.fused import evaluate, splats
+from skerry.worker.loops.ir import Line, alone
 from skerry.worker.loops.nest import Loops, Stream, plain_table
 from skerry.worker.loops.trees import tidy
 
@@ -57,24 +59,39 @@ def rows_at_once(rows: int) -> int:
     return min(_ROWS, key=lambda height: -(-rows // height) * max(height, 3.5))
 
 
+def only_total(dtype: str) -> tuple[Line, ...]:
+    """Return the formula that stores a product as it is."""
+    return (*alone(dtype), Line("tidy", dtype, (0,)))
+
+
 class Product(NamedTuple):
     """Its last loops are the rows, the terms and the columns. Its first operand is the same in
     every column, and its second in every row. The columns of that and of the result are dense.
 
-    Any further operands are only prefetched, a little with each term, so that the memory works
-    while the arithmetic does. They are shaped like the second.
+    It stores the last of its `lines`. Their leaf 0 is the total, and their others are the operands
+    between the factors and the result. Any after the result are shaped like the second, and are
+    only prefetched: a little with each term, so that the memory works while the arithmetic does.
     """
 
     nest: Loops
-    dtype: str
+    lines: tuple[Line, ...]
     height: int  # of a block
 
+    @property
+    def dtype(self) -> str:
+        return self.lines[-1].dtype
+
+    @property
+    def _result(self) -> int:
+        return 1 + sum(line.name == "leaf" for line in self.lines)
+
     def assembly(self) -> str:
-        dtype, nest, size = self.dtype, self.nest, np.dtype(self.dtype).itemsize
+        nest, size = self.nest, np.dtype(self.dtype).itemsize
         w = Writer(register_bytes() // size)
         with nest.regions(w) as region, nest.outer_loops(w, region, 3) as streams:
-            (a, b, out, *_), (rows, terms, columns) = streams, region.lengths[-3:]
-            last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
+            (a, b, *_), (rows, terms, columns) = streams, region.lengths[-3:]
+            fetched = [streams[k] for k in nest.fetched if k == 1 or k > self._result]
+            last = w.integer("sub", rows, 1)
             blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
             for across in w.row(columns, _VECTORS[register_bytes()] if has_fma() else 1):
                 first, masks = w.integer("mul", across[0][0], size), [mask for _, mask in across]
@@ -90,12 +107,24 @@ class Product(NamedTuple):
                     ahead = [_moved(w, x, w.integer("add", own, x.entry.ahead)) for x in fetched]
                     walked = [_moved(w, b, first), *ahead]
                     totals = self._block(w, lefts, a.strides[-2], walked, terms, masks)
-                    for row, values in zip(down, totals):
-                        into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
-                        for value, (at, mask) in zip(values, across):
-                            place, _ = nest.place(w, into, 2, at, dtype)
-                            w.store(w.step("tidy", dtype, dtype, value), place, dtype, mask)
+                    self._store(w, streams, dict(zip(down, totals)), across)
         return w.text()
+
+    def _store(
+        self,
+        w: Writer,
+        streams: list[Stream],
+        totals: dict[str, list[str]],
+        across: list[tuple[str, str | None]],
+    ) -> None:
+        """Finish and store a block, given the `totals` of each of its rows."""
+        nest, lines, dtype = self.nest, self.lines, self.dtype
+        for row, values in totals.items():
+            there = [_moved(w, x, w.integer("mul", row, x.strides[-3])) for x in streams]
+            known = splats(w, nest, lines, there, "c") | splats(w, nest, lines, there, "z")
+            for total, (index, mask) in zip(values, across):
+                value = evaluate(w, nest, lines, there, index, mask, known | {0: total})[-1]
+                w.store(value, nest.place(w, there, self._result, index, dtype)[0], dtype, mask)
 
     def _block(
         self,
@@ -146,4 +175,5 @@ def _call_for(
     a, b, out = strides
     steps = (*a, 0), (*b[:-2], 0, *b[-2:]), (*out[:-1], 0, out[-1])
     table, frame = plain_table((*shape[:-1], terms, shape[-1]), *steps)
-    return Product(Loops("zuu", len(shape) + 1), dtype, rows_at_once(shape[-2])), table, frame
+    request = Product(Loops("zuu", len(shape) + 1), only_total(dtype), rows_at_once(shape[-2]))
+    return request, table, frame

@@ -32,6 +32,8 @@ _SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
 _PARTS_A_THREAD = 16, 4  # the most that cost nothing, so that a fast thread can help a slow one
 WIDE_TILES = 16  # for each core, at the least
 
+_boxes = lru_cache(maxsize=2)(Boxes)  # `wide` infers those that a form then needs
+
 
 class Form:
     def __init__(
@@ -42,7 +44,7 @@ class Form:
         cores: int,
         buffered: frozenset[int],
     ) -> None:
-        boxes = Boxes(stage, rank, extents)
+        boxes = _boxes(stage, rank, extents)
         self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
         self.count = math.prod(self.grid)
         tile = self.tile = _elements_in_a_tile(stage, boxes)
@@ -188,9 +190,9 @@ def wide(stage: Stage, rank: int, extents: tuple[int, ...], cores: int) -> WideF
     if turns == 1 or math.prod(outer) < WIDE_TILES * cores:
         return None
     whole = (*extents[:-1], extents[-1] * turns)
-    if not overlapping(stage, Boxes(stage, rank, extents)):
+    if not overlapping(stage, _boxes(stage, rank, extents)):
         return None
-    if overlapping(stage, Boxes(stage, rank, whole)):
+    if overlapping(stage, _boxes(stage, rank, whole)):
         return None
     candidate = WideForm(stage, rank, whole, cores, frozenset())
     return candidate if candidate.tile <= _ELEMENTS_A_CALL and candidate.fits(stage) else None

@@ -201,8 +201,10 @@ class CompiledNest(Nest):
         track = sweep.tracks[number]
         rows = sweep.step + track.lag  # to the next window of the pass that is furthest on
         ahead = _AHEAD if track.swept is None else rows * track.loop.stride(patch)
-        if is_near and (pitch := abs(track.loops[-2].stride(patch))):
-            ahead = (_ROWS_AHEAD + -(-_AHEAD // pitch)) * track.loops[-2].stride(patch)
+        if is_near and (pitch := track.loops[-2].stride(patch)):
+            row = track.loops[-1].longest * abs(track.loops[-1].stride(patch))
+            row = min(abs(pitch), row or abs(pitch))  # bytes of it in a tile
+            ahead = (_ROWS_AHEAD + -(-_AHEAD // row)) * pitch if row < _NEAR else _AHEAD
         entry = Entry(*patch.block, patch.offset, ahead)
         fold = sweep.folds.get(patch.block.number)
         if not (fold and (access := fold.accesses.get((number, patch)))):
@@ -237,6 +239,7 @@ class CompiledNest(Nest):
                         column = self.frames.add(
                             shift - sum(map(operator.mul, helper.starts, strides))
                         )
+                        # A strip that is not aligned reaches into one more line.
                         ahead = (sweep.step + helper.lag - track.lag) * strides[-1] + _LINE
                         entries.append(
                             [*Entry(patch.block.number, column, patch.offset, ahead), *strides]

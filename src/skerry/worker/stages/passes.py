@@ -338,21 +338,25 @@ class Product(Pass):
 
     inner_loops = 3
 
-    def __init__(self, shape: Shape, spans: Spans, operands: list[Patch], dtype: np.dtype) -> None:
-        self.terms, self.weight = (len(shape) - 1,), 2
-        super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * 3)
-        (a, b, _), columns = operands, self.loops()[-1]
+    def __init__(
+        self, shape: Shape, spans: Spans, operands: list[Patch], lines: tuple[Line, ...]
+    ) -> None:
+        self.terms, self.lines, self.weight = (len(shape) - 1,), lines, 2
+        dtype = np.dtype(lines[-1].dtype)
+        super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * len(operands))
+        (a, b, *_), columns = operands, self.loops()[-1]
         # The factors commute, so either may be the one that changes from column to column.
         if columns.stride(a):
             self.operands[:2] = [b], [a]
             self._loops.clear()
-        strides = [columns.stride(patch) for (patch,) in self.operands]
-        self.compiles = strides == [0, dtype.itemsize, dtype.itemsize]
+        left, right, *leaves, out = (columns.stride(patch) for (patch,) in self.operands)
+        self.compiles = not left and right == out == dtype.itemsize and set(leaves) <= {0, out}
         self.compiles &= columns.longest >= _SHORT_ROW
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        nest = nest._replace(walks="zuu" + nest.walks[3:])
-        return products.Product(nest, self.dtypes[0].char, products.rows_at_once(loops[-3].longest))
+        result = len(self.operands) - 1
+        nest = nest._replace(walks=f"zu{nest.walks[2:result]}u{nest.walks[result + 1 :]}")
+        return products.Product(nest, self.lines, products.rows_at_once(loops[-3].longest))
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         *free, terms = loops
@@ -374,10 +378,12 @@ class Product(Pass):
             whole = tuple(math.prod(shape[d] for d in group) for group in groups)
             return x if x.shape == whole else np.broadcast_to(x, whole)
 
-        a, b, out = arrays
+        a, b, *_, out = arrays
         products.multiply(
             stack(a, rows, terms), stack(b, terms, columns), stack(out, rows, columns)
         )
+        if self.lines != products.only_total(out.dtype.char):
+            (out[...],) = interpret(self.lines, [out, *arrays[1:]], (len(self.lines) - 1,))
 
 
 def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) -> Product | None:
@@ -397,7 +403,7 @@ def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) 
     for names, operand in zip(labels, operands):
         sources = [names.index(x) if x is not None and x in names else None for x in domain]
         views += strided([operand.patch], sources, shape)
-    call = Product(shape, (*operands[2].spans, span), views, *dtypes)
+    call = Product(shape, (*operands[2].spans, span), views, products.only_total(dtypes.pop().char))
     return call if length and call.compiles else None
 
 
