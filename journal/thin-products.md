@@ -13,7 +13,7 @@ is bits. BLAS rounds an element differently by the shape of the block that it fa
   does not matter where a column falls. No BLAS promises that, so each worker tries it: a block of equal columns of random
   numbers must give equal bits. If no width passes, our own loop is used.
 
-We use the first for up to 64 terms, in any orientation, and the third for up to 1,024. A third kernel serves many terms
+We use the first for up to 64 terms, in any orientation ([now 128](fused-products.md)), and the third for up to 1,024. A third kernel serves many terms
 and few results, such as weighted means and the normal equations of a trend: it rounds the products and adds them as
 `sum` does, so it can be carried from tile to tile. The choice follows from the whole arrays' shapes alone.
 

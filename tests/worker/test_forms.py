@@ -7,7 +7,7 @@ import reanalysis
 import skerry as sk
 from skerry.plan.stages import Stage
 from skerry.worker.stages import boxes, forms
-from skerry.worker.stages.passes import Map
+from skerry.worker.stages.passes import Map, Product, Reduction
 
 MESH, RANK = (16, 32), 33
 
@@ -60,6 +60,19 @@ def test_each_step_of_a_stencil_prefetches_one_array(stencils):
     assert len({block for (block,) in blocks}) == 3
 
 
+def test_each_step_of_a_stencil_takes_whole_rows(stencils):
+    form = forms.wide(stencils, RANK, stencils.extents, 1)
+    for call in form.lowered.calls:
+        rows = {cell.sides[-1] for cell in call.cells(call.loops(), None)}
+        assert rows == {(0, call.shape[-1])}
+
+
+def test_a_product_finishes_the_formula_that_reads_it(mixing):
+    calls = forms.form(mixing, RANK, mixing.extents, 1, frozenset()).lowered.calls
+    assert list(map(type, calls[-2:])) == [Product, Reduction]
+    assert [line.name for line in calls[-3].lines if line.name != "leaf"] == ["subtract"]
+
+
 @pytest.mark.parametrize("cores", [1, 2, 8, 32])
 def test_a_maximum_stays_in_its_sweep_on_more_cores(mixing, cores):
     form = forms.form(mixing, RANK, mixing.extents, cores, frozenset())
@@ -70,6 +83,7 @@ def test_a_maximum_stays_in_its_sweep_on_more_cores(mixing, cores):
 @pytest.mark.parametrize("looks", [0, 20])
 def test_lowering_can_be_given_up_and_begun_again(stencils, looks):
     forms.form.cache_clear()
+    forms._boxes.cache_clear()
     given = stencils, RANK, stencils.extents, 1, frozenset()
     answers = iter([False] * looks + [True])
     with pytest.raises(InterruptedError), boxes.stopping_if(answers.__next__):

@@ -181,7 +181,7 @@ def _watch(worker, _, is_on):
 
 
 @pytest.mark.parametrize(
-    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 2, 0, 5)]
+    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 6)]
 )
 def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, passes):
     watch = Task(_watch, replies=True)

@@ -30,6 +30,11 @@ def test_a_second_seam_or_a_strided_leaf_keeps_its_region(walks, width):
     assert rest == [cell for cell in cells if cell.sides[-1][0] >= width]
 
 
+def test_a_wide_cell_keeps_its_region():
+    cells = band((0, 9), ((0, 60), [0, 0]), ((60, 110), [1, 0]))
+    assert joined(cells, "uu") == cells
+
+
 def masked(xp, x, wet):
     around = xp.roll(x, 1, -1) - xp.roll(x, -1, -1) * xp.roll(x, 1, -2)
     return xp.where(wet, x + around / 8, x)
@@ -39,7 +44,11 @@ def padded(xp, x, _):
     """Its seams have patches that stand still."""
     wide = xp.pad(x, ((0, 0), (0, 0), (1, 1)), constant_values=3)
     edge = xp.pad(x, ((0, 0), (0, 0), (1, 1)), "edge")
-    return wide[..., 2:] - wide[..., :-2] / 2 + edge[..., :-2] * edge[..., 2:] / 4
+    wall = xp.broadcast_to(x[:1, :1, :1], (*x.shape[:-1], 1))
+    east = xp.concat([x[..., 1:], wall], axis=-1) + xp.concat(
+        [x[..., 1:], x[..., ::-1][..., :1]], axis=-1
+    )
+    return wide[..., 2:] - wide[..., :-2] / 2 + edge[..., :-2] * edge[..., 2:] / 4 + east * x / 16
 
 
 def far(xp, x, _):
@@ -50,9 +59,10 @@ def far(xp, x, _):
 
 @pytest.mark.parametrize("dtype", ["f8", "f4"])
 @pytest.mark.parametrize("step", [masked, padded, far])
-@pytest.mark.parametrize("width", [7, 45, 150])
-def test_chained_stencils_have_numpys_bits(meshes, step, width, dtype):
-    rng, mesh = np.random.default_rng(width), meshes((2, 2))
+@pytest.mark.parametrize("width", [13, 150])
+@pytest.mark.parametrize("columns", [1, 2])
+def test_chained_stencils_have_numpys_bits(meshes, columns, step, width, dtype):
+    rng, mesh = np.random.default_rng(width), meshes((2, columns))
     data, wet = rng.standard_normal((3, 22, width)).astype(dtype), rng.random((22, width)) < 0.7
     want = step(np, step(np, step(np, data, wet), wet), wet)
     with mesh.as_default():

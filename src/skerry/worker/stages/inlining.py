@@ -38,22 +38,24 @@ def inlined(calls: list[Call], private: Collection[int], aliases: Mapping[int, i
 
 
 def _joined(calls: list[Call], aliases: Mapping[int, int]) -> list[Call]:
-    """These calls, with the first's work done in the last. Empty if it cannot be."""
+    """Return these calls, with the first's work done in the last. Or none, if it cannot be."""
     first, *between, last = calls
+    made: list[Pass] = []
     if type(first) is Map and type(last) is Reduction:
-        *rest, fused = _into_reduction(first, last) or [None]
-    elif type(first) is Product and type(last) is Map:
-        rest, fused = [], _into_product(first, last)
-    else:
+        made = _into_reduction(first, last)
+    elif type(first) is Product and type(last) is Map and (product := _into_product(first, last)):
+        made = [product]
+    if not made:
         return []
-    # It reads later than the first did, and no longer an element at a time.
-    if not fused or {aliases.get(k, k) for k in _read(fused)} & _written(calls[1:] + [*rest]):
+    *rest, fused = made
+    # The joined pass reads later than the first did, and no longer an element at a time.
+    if {aliases.get(k, k) for k in _read(fused)} & _written([*rest, *between, last]):
         return []
     return [*rest, *between, fused]
 
 
 def _into_reduction(formula: Map, reduction: Reduction) -> list[Pass]:
-    """What is left of the formula, if anything, and then the reduction."""
+    """Return what is left of the formula, if anything, and then the reduction."""
     (terms,), others = reduction.operands[0], dict(zip(formula.writes, formula.results))
     if terms not in others or (formula.shape, formula.spans) != (reduction.shape, reduction.spans):
         return []
@@ -73,6 +75,7 @@ def _into_reduction(formula: Map, reduction: Reduction) -> list[Pass]:
 
 
 def _into_product(product: Product, formula: Map) -> Product | None:
+    """Return one pass for a product and the short formula that reads it, if there is one."""
     dtype, (out,) = product.dtypes[0].char, product.writes
     lines, _, places = ir.pruned(formula.lines, formula.results)
     leaves = [x for k in places for x in formula.operands[k]]
@@ -98,8 +101,8 @@ def _into_product(product: Product, formula: Map) -> Product | None:
 
 
 def _factors(product: Product, formula: Map, total: Patch) -> list[Patch]:
-    """The product's factors in the formula's domain, if that is the product's own, or splits its
-    columns as a reshape does. The formula reads the product as `total`."""
+    """Return the product's factors in the formula's domain, if that is the product's own, or splits
+    its columns as a reshape does. The formula reads the product as `total`."""
     *own, terms = product.shape
     shape = formula.shape
     if tuple(own) == shape:
@@ -123,6 +126,7 @@ def _factors(product: Product, formula: Map, total: Patch) -> list[Patch]:
 
 
 def _untidied(formula: Map, readers: Mapping[int, list[Call]], private: Collection[int]) -> Map:
+    """Return the formula, with NaNs left as they are in the buffers whose readers are blind."""
     results = dict(zip(formula.writes, formula.results))
     for out, number in results.items():
         (name, dtype, operands), block = formula.lines[number], out.block.number
@@ -133,7 +137,7 @@ def _untidied(formula: Map, readers: Mapping[int, list[Call]], private: Collecti
 
 
 def _is_blind(reader: Call, block: int, dtype: str) -> bool:
-    """Whether it gives the same bits whichever NaNs a block holds."""
+    """Whether a reader gives the same bits whichever NaNs a block holds."""
     if not isinstance(reader, Map | Product | Reduction):
         return False
     results = reader.results if isinstance(reader, Map) else [len(reader.lines) - 1]

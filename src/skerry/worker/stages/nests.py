@@ -169,7 +169,9 @@ class CompiledNest(Nest):
             )
             walks = call.walks(loops[-1]).ljust(len(patches), "u")
             fetched = (*fetches[number], *range(len(call.operands), len(walks) - len(seams)))
+            # A stencil prefetches into the first cache, unless it does so for an earlier pass.
             is_near = len(loops) > 1 and bool(call.stencil(loops, track.swept))
+            is_near = is_near and bool(set(fetches[number]) - set(_broadcast(track)))
             once = next((k for k, x in enumerate(loops) if x.longest > 1), len(loops))
             nest = Loops(
                 walks, len(loops), track.swept, folded, fetched, once, seams=seams, is_near=is_near
@@ -248,14 +250,12 @@ class CompiledNest(Nest):
 
     def _fetched_by(self, track: Track, fetched: list[Patch]) -> list[int]:
         """A formula's broadcast operands come from the last cache, and would only hold up those
-        from memory. So they are left to the processor, which sees their rows coming."""
+        from memory. So each is left to a later pass that reads it, and has no others to fetch."""
         call, operands = track.call, range(len(track.call.operands))
-        broadcast = [
-            k
-            for k in (operands if type(call) is Map and not track.has_strips else ())
-            if any(n > 1 and not step for n, step in zip(call.shape, call.main(k).strides))
-        ]
-        return [k for k in operands if k not in broadcast and self._fetches(call, k, fetched)]
+        broadcast = _broadcast(track)
+        own = [k for k in operands if k not in broadcast and self._fetches(call, k, fetched)]
+        others = (k for k in broadcast if track.lag and self._fetches(call, k, fetched))
+        return own or list(itertools.islice(others, 1))
 
     def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
         """Whether an operand is the first in its sweep to bring some of a large array."""
@@ -269,6 +269,16 @@ class CompiledNest(Nest):
                 return False
         fetched.append(patch)
         return True
+
+
+def _broadcast(track: Track) -> list[int]:
+    """Return the operands of a formula over whole rows that it reads again and again."""
+    call = track.call
+    return [
+        k
+        for k in (range(len(call.operands)) if type(call) is Map and not track.has_strips else ())
+        if any(n > 1 and not step for n, step in zip(call.shape, call.main(k).strides))
+    ]
 
 
 def _beyond(cell: Cell, seam: Seam, entries: list[list[int]], itemsize: int) -> list[int]:

@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 from skerry.worker.loops.nest import Seam
 
+_WIDEST = 24  # columns of a cell that is taken in. Ends are masked, so a wider one is quicker alone
+
 Sides = tuple[tuple[int, int], ...]
 
 
@@ -31,14 +33,14 @@ def joined(cells: list[Cell], walks: str) -> list[Cell]:
 
 
 def _joined_band(band: list[Cell], walks: str) -> list[Cell]:
-    """The widest cell takes in those on each side, until a leaf would need a second seam there."""
+    """Join narrow cells to each side of the widest, until a leaf would need a second seam there."""
     widths = [cell.sides[-1][1] - cell.sides[-1][0] for cell in band]
     if max(widths) == 1:  # `walks` says nothing of its strides
         return band
     widest, beyond, ends = widths.index(max(widths)), dict[Seam, tuple[int, int]](), []
     for step in (-1, 1):
         end = widest
-        while 0 <= end + step < len(band):
+        while 0 <= end + step < len(band) and widths[end + step] <= _WIDEST:
             column = band[end].sides[-1][step > 0]
             pairs = enumerate(zip(band[end].holders, band[end + step].holders))
             seams = {Seam(k, step < 0): (new, column) for k, (old, new) in pairs if old != new}
