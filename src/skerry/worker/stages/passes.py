@@ -26,6 +26,7 @@ from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
 from skerry.worker.stages.patches import Patch, strided
+from skerry.worker.stages.seams import Cell, Sides, joined
 from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
@@ -33,7 +34,6 @@ _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another di
 LONG_STENCIL = 64  # one that has a few vectors between its ends
 _LONG_ROW = 128  # one of which the ends cost little
 
-Sides = tuple[tuple[int, int], ...]
 Region = tuple[Sides, Sequence[int]]  # its box, and which of each operand's patches holds it
 
 
@@ -129,6 +129,15 @@ class Pass(ABC):
                 )
         return walks
 
+    def cells(self, loops: list[Loop], swept: int | None) -> list[Cell]:
+        """The regions, as its compiled code takes them."""
+        cells = [Cell(tuple(x.side(box) for x in loops), held, {}) for box, held in self.regions]
+        return joined(cells, self.walks(loops[-1])) if self.stencil(loops, swept) else cells
+
+    def stencil(self, loops: list[Loop], swept: int | None) -> tuple[Neighbour, ...]:
+        """Its neighbours, if its compiled code takes whole rows of a stencil."""
+        return ()
+
     def through_numpy(self, tile: Sequence[int], row: Sequence[int], memory: Sequence[Any]) -> None:
         """`tile` has the start and the stop of each of its spans."""
         for box, holders in self.regions:
@@ -200,14 +209,13 @@ class Map(Pass):
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        found = self.neighbours(loops[-1])
-        found = tuple(x for x in found if nest.walks[x.leaf] == nest.walks[x.centre] == "u")
-        if not found or nest.swept == nest.depth - 1:
-            return FusedLoop(nest, self.lines, self.results)
-        # A buffer's rows are all aligned alike, so the other rows that are read of it gain too.
-        centre = found[0].centre
-        aligned = centre if self.main(centre).block.shift else len(self.operands) - 1
-        return FusedLoop(nest, self.lines, self.results, found, aligned)
+        return FusedLoop(nest, self.lines, self.results, self.stencil(loops, nest.swept))
+
+    def stencil(self, loops: list[Loop], swept: int | None) -> tuple[Neighbour, ...]:
+        if swept == len(loops) - 1 or not (found := self.neighbours(loops[-1])):
+            return ()
+        walks = self.walks(loops[-1])
+        return tuple(x for x in found if walks[x.leaf] == walks[x.centre] == "u")
 
     def neighbours(self, row: Loop) -> tuple[Neighbour, ...]:
         leaves = map(self.main, range(len(self.operands) - self.outputs))
@@ -330,21 +338,25 @@ class Product(Pass):
 
     inner_loops = 3
 
-    def __init__(self, shape: Shape, spans: Spans, operands: list[Patch], dtype: np.dtype) -> None:
-        self.terms, self.weight = (len(shape) - 1,), 2
-        super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * 3)
-        (a, b, _), columns = operands, self.loops()[-1]
+    def __init__(
+        self, shape: Shape, spans: Spans, operands: list[Patch], lines: tuple[Line, ...]
+    ) -> None:
+        self.terms, self.lines, self.weight = (len(shape) - 1,), lines, 2
+        dtype = np.dtype(lines[-1].dtype)
+        super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * len(operands))
+        (a, b, *_), columns = operands, self.loops()[-1]
         # The factors commute, so either may be the one that changes from column to column.
         if columns.stride(a):
             self.operands[:2] = [b], [a]
             self._loops.clear()
-        strides = [columns.stride(patch) for (patch,) in self.operands]
-        self.compiles = strides == [0, dtype.itemsize, dtype.itemsize]
+        left, right, *leaves, out = (columns.stride(patch) for (patch,) in self.operands)
+        self.compiles = not left and right == out == dtype.itemsize and set(leaves) <= {0, out}
         self.compiles &= columns.longest >= _SHORT_ROW
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
-        nest = nest._replace(walks="zuu" + nest.walks[3:])
-        return products.Product(nest, self.dtypes[0].char, products.rows_at_once(loops[-3].longest))
+        result = len(self.operands) - 1
+        nest = nest._replace(walks=f"zu{nest.walks[2:result]}u{nest.walks[result + 1 :]}")
+        return products.Product(nest, self.lines, products.rows_at_once(loops[-3].longest))
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         *free, terms = loops
@@ -355,8 +367,23 @@ class Product(Pass):
         return _with_last(loops, row, terms, columns)
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
-        a, b = (np.broadcast_to(x, (*x.shape[:-1], shape[-1])) for x in arrays[:2])
-        products.add_products(a, b, arrays[2], -1)
+        *batch, rows, terms, columns = (loop.dims for loop in self.loops())
+
+        def stack(x: np.ndarray, *matrix: tuple[int, ...]) -> np.ndarray:
+            """A view with a dimension for each of these loops."""
+            groups = [*batch, *matrix]
+            order = list(itertools.chain(*groups))
+            order += [d for d in range(x.ndim) if d not in order]
+            x = x.transpose(order).reshape([math.prod(x.shape[d] for d in g) for g in groups])
+            whole = tuple(math.prod(shape[d] for d in group) for group in groups)
+            return x if x.shape == whole else np.broadcast_to(x, whole)
+
+        a, b, *_, out = arrays
+        products.multiply(
+            stack(a, rows, terms), stack(b, terms, columns), stack(out, rows, columns)
+        )
+        if self.lines != products.only_total(out.dtype.char):
+            (out[...],) = interpret(self.lines, [out, *arrays[1:]], (len(self.lines) - 1,))
 
 
 def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) -> Product | None:
@@ -376,7 +403,7 @@ def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) 
     for names, operand in zip(labels, operands):
         sources = [names.index(x) if x is not None and x in names else None for x in domain]
         views += strided([operand.patch], sources, shape)
-    call = Product(shape, (*operands[2].spans, span), views, *dtypes)
+    call = Product(shape, (*operands[2].spans, span), views, products.only_total(dtypes.pop().char))
     return call if length and call.compiles else None
 
 
