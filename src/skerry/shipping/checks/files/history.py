@@ -23,24 +23,13 @@ class History:
     """All that one application has found and changed, in all its reads and on every worker.
 
     A version that a result needs must have been there since before the call, but for the function's
-    own changes. One sighting that shows this is enough for all the others.
+    own changes. One sighting that shows this is enough for all the others. A lost worker's changes
+    are not counted as its own, since they may hide the script's, and its log has gone with it.
     """
 
     def __init__(self, moment: Moment) -> None:
         self._moment, self.log, self._proven = moment, Log(), set[State]()
-        self._waits, self._sent = this_thread.waits, NEVER  # the first sending since a verdict
-        # When workers ran it that were lost with their logs, and when the script was then waiting.
-        self._lost, self._lost_in_waits = list[Span](), list[Span]()
-
-    def note_sending(self) -> None:
-        self._sent = min(self._sent, self._waits.mark())
-
-    def note_workers(self, began: int) -> None:
-        """Note when the newest of those that have run it began. It may have replaced another."""
-        if self._sent < began:
-            self._lost.append((self._sent, began))
-            self._lost_in_waits += self._waits.between(self._sent, began)
-        self._sent = NEVER
+        self._waits = this_thread.waits
 
     def changed(self, logs: Iterable[tuple[Log, int]], persisted: int | None) -> str | None:
         """Add the workers' logs, and return a path that is not as it was, if there is one.
@@ -109,9 +98,6 @@ class History:
                 is_as_listed = self._is_as_listed(state, since < mark)
                 if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
                     self._proven.add(state)
-                elif is_as_listed is None and self._is_of_lost_workers(state[0], since, mark):
-                    is_output = state[0] in self.log.changes or self._is_in_its_own(state[0])
-                    (self._proven if is_output else doubted).add(state)
                 elif persisted and is_as_listed is None:
                     is_unsure = since < mark or _is_of_its_folder(state)
                     if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
@@ -133,22 +119,6 @@ class History:
                 for before, after, opened, skew in each
             ):
                 self.log.changes.setdefault(path, []).extend((a, b, a) for a, b, _, _ in each)
-
-    def _is_of_lost_workers(self, path: str, since: int, mark: int) -> bool:
-        """Whether a change may be taken for one that a lost worker's blocks have made.
-
-        One that was made while the script waited follows none of its lines, so NumPy too might have
-        met it. Nor does it matter who has left a file that the function goes on to replace.
-        """
-        spans = self._lost if self._lost and self._is_in_its_own(path) else self._lost_in_waits
-        ahead = mark - self._moment.mark
-        return _are_within(spans, since - ahead, latest_meant_by(since) - ahead)
-
-    def _is_in_its_own(self, path: str) -> bool:
-        """Whether the function has made it anew, or a folder that it is in."""
-        while path and not self._has_made(path):
-            path = path.rpartition("/")[0]
-        return bool(path)
 
     def _before_own_changes(self, state: State, since: int, mark: int) -> int:
         """Return since when the state has held, if the function's own changes count for nothing."""
