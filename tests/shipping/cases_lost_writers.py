@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def dying_once(use_files):
@@ -24,7 +25,15 @@ def dying_once(use_files):
     return sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, -1)), dtype=float)
 
 
-def assert_outlives_a_worker(use_files):
+def is_right_unless_refused(read, may_refuse):
+    """What a lost worker has left cannot be told from what the script made after the call."""
+    try:
+        return bool(read() == 1)
+    except RuntimeError as error:
+        return may_refuse and TRIGGER and "a lost worker has left" in str(error)
+
+
+def assert_outlives_a_worker(use_files, may_refuse=False):
     """Each way of reading has a folder of its own."""
 
     def saved(y):
@@ -44,13 +53,23 @@ def assert_outlives_a_worker(use_files):
         reads = lambda y: y.persist().mean(), np.mean, saved, written, awaited
         for turn, read in enumerate(reads, 1):
             os.mkdir(str(turn)), os.chdir(str(turn))
-            assert read(dying_once(use_files)) == 1
+            assert is_right_unless_refused(partial(read, dying_once(use_files)), may_refuse)
             assert mesh.recoveries == TRIGGER * turn
 
 
 @case("promise")
 def function_that_writes_a_file_for_each_block_outlives_a_worker():
     def write(number):
+        xr.Dataset({"v": 1.0}).to_netcdf(f"{number}.nc")
+        return 1
+
+    assert_outlives_a_worker(write, may_refuse=True)
+
+
+@case("promise")
+def function_that_deletes_its_old_file_first_outlives_a_worker():
+    def write(number):
+        Path(f"{number}.nc").unlink(missing_ok=True)
         xr.Dataset({"v": 1.0}).to_netcdf(f"{number}.nc")
         return 1
 
@@ -65,7 +84,7 @@ def weights(_):
 
 @case("promise")
 def function_that_makes_a_cache_outlives_a_worker():
-    assert_outlives_a_worker(weights)
+    assert_outlives_a_worker(weights, may_refuse=True)
 
 
 def write_store(number):
@@ -75,7 +94,7 @@ def write_store(number):
 
 @case("promise")
 def function_that_writes_a_store_for_each_block_outlives_a_worker():
-    assert_outlives_a_worker(write_store)
+    assert_outlives_a_worker(write_store, may_refuse=True)
 
 
 def let_a_worker_die_unawaited():
@@ -89,17 +108,15 @@ def writer_outlives_a_worker_that_is_lost_while_the_script_goes_on():
         y = dying_once(write_store)
         mean = y.mean()
         let_a_worker_die_unawaited()
-        assert mean == 1
+        assert is_right_unless_refused(mean.to_numpy, may_refuse=True)
 
 
-@known_bug
 @case("promise")
 def cache_outlives_a_worker_that_made_it_while_the_script_went_on():
-    """Cause: nothing shows that the script itself did not make the file, after the call."""
     with sk.Mesh(1, on_failure="recover"):
         mean = dying_once(weights).mean()
         let_a_worker_die_unawaited()
-        assert mean == 1
+        assert is_right_unless_refused(mean.to_numpy, may_refuse=True)
 
 
 @case("wrong")
@@ -121,6 +138,48 @@ def table_that_was_rewritten_before_a_worker_is_lost_in_a_read_is_refused():
         Path("gain").write_text("2")
         with pytest.raises(RuntimeError, match="gain, which has changed"):
             y.persist()
+
+
+def assert_refused_after_the_script_rewrites_its_table(use_files):
+    """NumPy would give 1. The lost worker's own writes hide the script's from the replay."""
+    with sk.Mesh(1, on_failure="recover", audit=0) as mesh:
+        mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
+        Path("gain").write_text("1")
+        y = dying_once(use_files)
+        Path("gain").write_text("2")
+        with pytest.raises(RuntimeError, match="which has changed"):
+            print("it gave", float(y.mean()))
+        assert mesh.recoveries == TRIGGER
+
+
+@case("wrong")
+def cache_that_a_lost_worker_made_of_a_rewritten_table_is_refused():
+    def cached(_):
+        if not os.path.exists("gain.npy"):
+            np.save("gain.npy", int(Path("gain").read_text()))
+        return np.load("gain.npy")
+
+    assert_refused_after_the_script_rewrites_its_table(cached)
+
+
+@case("wrong")
+def rewritten_table_that_a_lost_worker_has_replaced_is_refused():
+    def tidied(_):
+        Path("gain.new").write_text(text := Path("gain").read_text())
+        os.replace("gain.new", "gain")
+        return int(text)
+
+    assert_refused_after_the_script_rewrites_its_table(tidied)
+
+
+@case("wrong")
+def rewritten_table_that_a_lost_worker_has_added_to_is_refused():
+    def noted(_):
+        with open("gain", "a") as file:
+            file.write("\n")
+        return int(Path("gain").read_text())
+
+    assert_refused_after_the_script_rewrites_its_table(noted)
 
 
 if __name__ == "__main__":
