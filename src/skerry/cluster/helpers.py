@@ -18,6 +18,7 @@ from skerry.system.watchdog import TICK, Watchdog, attempts, comes_true
 
 COLD_START = 900.0  # seconds for Python to start, on a busy machine or from a cold file system
 PATIENCE = 22.0  # seconds for which a helper may be stopped as it starts
+MAYBE_FOR_MEMORY = "(by a person, or for want of memory)"  # of a process that has had SIGKILL
 
 
 class Helper(subprocess.Popen[bytes]):
@@ -92,5 +93,5 @@ def fate(code: int) -> str:
     """How a process ended, from its exit code or minus the signal that killed it."""
     if code >= 0:
         return f"exited with code {code}"
-    hint = " (by a person, or for want of memory)" if code == -signal.SIGKILL else ""
+    hint = f" {MAYBE_FOR_MEMORY}" if code == -signal.SIGKILL else ""
     return f"was killed by signal {-code}, {signal.strsignal(-code)}{hint}"
