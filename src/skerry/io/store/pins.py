@@ -100,6 +100,10 @@ class Holder:
         with contextlib.suppress(OSError, NoQuorum), self._store.catalog(check) as catalog:
             catalog.fleet.ask(list(catalog.view().seats), "unpin", [name], True)
 
+    def versions(self) -> list[Version]:
+        """Those that are pinned here."""
+        return list({x.folder: x for x in list(self._held.values())}.values())
+
     def replaced(self) -> dict[str, int]:
         """The bytes of each version that is pinned here, and known to be no longer current."""
         versions = list(self._held.values())

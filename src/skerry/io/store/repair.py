@@ -287,7 +287,7 @@ def repair(
     with contextlib.suppress(NoQuorum, records.Overtaken):
         catalog.record_groups()
     for batch, known in stock.take(catalog, queue):
-        healths |= _make_missing_copies(catalog, batch, known)
+        healths |= make_missing_copies(catalog, batch, known)
     for batch, known in stock.take(catalog, queue if deep else ()):
         for version in batch:
             with _sparing_the_rest(version):
@@ -300,7 +300,7 @@ def repair(
     return healths
 
 
-def _make_missing_copies(
+def make_missing_copies(
     catalog: Catalog, versions: Sequence[Version], known: stock.Stock
 ) -> dict[str, Health]:
     """Those of many versions are made together, so that all the disks are at work."""
