@@ -158,32 +158,6 @@ def pin_if_current(program: Program, version: Version) -> Pin | None:
     return pin if pin.is_held and pin.version.folder == version.folder else None
 
 
-def shelve(new_name: Callable[[], str], value: Value) -> Source:
-    """Save a checkpoint, under a name of its own."""
-    name, store = new_name(), store_of(value.program)
-    main = value.program.owner._program  # which outlasts a replay's
-    discard = partial(store.remove, name, _check(main))
-    try:
-        version = _commit(value.program, name, {None: value})
-        pin = store.pin(name, _check(value.program))  # or `skerry store rm` could take it
-    except BaseException:  # it may have been committed all the same, if there is a store
-        assert main.checkpoints
-        if store.identity:
-            main.checkpoints.lineage.unused.append(discard)
-        raise
-
-    def unpin_and_discard() -> None:
-        if unused:  # A second call must not remove the next checkpoint that has this name.
-            release()
-            discard()
-            spare_names.append(unused.pop())
-
-    release = partial(store.pins.unpin, pin.name, _check(main))
-    unused, spare_names = [name], value.program.owner._cleanup.spare_names
-    place = version, None, value.layout
-    return _Stored(partial(_fetch, *place), discard=unpin_and_discard, pin=pin, place=place)
-
-
 class Reread(NamedTuple):
     """Where each rank, alone, can read its shard of a value from the store."""
 
