@@ -47,6 +47,12 @@ class Captured:
     kind: Kind = "user's"
     is_closed: bool = field(default=False, compare=False)  # only the driver knows; see `closed`
     reach: Reach = field(default=Reach(), compare=False, repr=False)  # likewise
+    is_vouched_for: bool = field(default=False, compare=False)  # likewise; by `pure=True`
+
+    @property
+    def is_pure(self) -> bool:
+        """Whether it may be run again at any time, and an earlier run's result be used instead."""
+        return self.is_closed or self.is_vouched_for
 
     @property
     def __name__(self) -> str:
@@ -63,7 +69,7 @@ class Captured:
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
         blob = earlier.blob if (earlier := _latest.get(blob)) else blob
-        captured = cls(name, blob, kind, closed, reach)
+        captured = cls(name, blob, kind, closed, reach, cls.declared().is_pure)
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources))
         return captured

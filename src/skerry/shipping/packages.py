@@ -47,9 +47,12 @@ class Declared(NamedTuple):
 
     modules: tuple[str, ...] = ()
     setups: tuple[bytes, ...] = ()  # the snapshots of those that `add_imports` has been given
+    is_pure: bool = False  # the mesh's `pure=`
 
     @classmethod
-    def of(cls, imports: Iterable[str]) -> Self:
+    def of(cls, imports: Iterable[str], is_pure: bool = False) -> Self:
+        if not isinstance(is_pure, bool):
+            raise TypeError(f"pure must be True or False; got {is_pure!r}")
         is_list = isinstance(imports, Iterable) and not isinstance(imports, str)
         names = tuple(imports) if is_list else ()
         if not (is_list and all(isinstance(name, str) for name in names)):
@@ -59,7 +62,7 @@ class Declared(NamedTuple):
                 raise ValueError("the script cannot be in imports. Move what it holds to a module")
             if not all(map(str.isidentifier, name.split("."))):
                 raise ValueError(f"imports takes names as `import` spells them; got {name!r}")
-        return cls(names)
+        return cls(names, is_pure=is_pure)
 
     def covers(self, module: object) -> bool:
         return package_of(module) in map(package_of, self.modules)

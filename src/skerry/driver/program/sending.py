@@ -120,7 +120,7 @@ def _after_the_read(planned: Schedule, batch: Batch) -> int:
 
 
 def may_read_anything(node: Node) -> bool:
-    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
+    """Whether it runs a function that is not known to be pure; see `Captured.is_pure`."""
     if not runs_users_code(node.step):
         return False
     # A ufunc is part of its kernel. Any other function is within the first argument.
@@ -128,7 +128,7 @@ def may_read_anything(node: Node) -> bool:
     found = ufunc or next(iter(node.arguments), None)
     while not (found is None or isinstance(found, Captured)):
         found = getattr(found, "function", None)
-    return found is None or not found.is_closed
+    return found is None or not found.is_pure
 
 
 def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
