@@ -6,7 +6,7 @@ partial, and the exact cuts. Both decide the bits of whatever is computed next.
 
 import itertools
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import lru_cache, partial
 from typing import cast
 
@@ -18,6 +18,8 @@ from skerry.driver.program.graph import Node, Value
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.errors import MeshError
+from skerry.io.store.protocol.terms import NoQuorum
+from skerry.io.store.versions import Label
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.layout import parts_by_rank
 from skerry.ops.creation import pick
@@ -25,11 +27,12 @@ from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import shards
 
-Shelve = Callable[[Value], Source]  # puts a value in the store
+Shelve = Callable[[Program, Mapping[Label, Value]], list[Source]]  # puts values in the store
 
 _SMALL = 4 * MiB  # a value up to this size is copied to the driver, while that has room
 _ROOM = MOST_BYTES // 4
-_AT_ONCE = 512  # values, in one question to the workers
+_AT_ONCE = 512  # values, in one question to the workers, or in one save
+_ALONE = 0.25  # of a checkpoint. A larger array is saved alone, so that it can be removed alone
 
 
 def checkpoint(
@@ -49,7 +52,7 @@ def checkpoint(
     )
     largest, replaced = leeway * _SMALL, {x for node in nodes for x in node.sources}
     room = _ROOM - sum(x.nbytes for x in {*lineage.sources} - replaced if x.nbytes <= largest)
-    errors: dict[Node, Exception] = {}
+    errors, unsaved = dict[Node, Exception](), list[Value]()
 
     def copy(lot: list[Value], to: Callable[[list[Value]], list[Source]]) -> None:
         try:
@@ -57,6 +60,10 @@ def checkpoint(
         except MeshError:
             raise
         except Exception as error:  # a full disk, or an error in the data that it must still carry
+            if isinstance(error.__context__, NoQuorum):  # Each other save would wait as long.
+                errors.update((x.node, error.with_traceback(None)) for x in lot + unsaved)
+                unsaved.clear()
+                return
             if len(lot) == 1:
                 errors[lot[0].node] = error.with_traceback(None)
                 return
@@ -83,8 +90,11 @@ def checkpoint(
         room -= nbytes
     for lot in lots:
         copy(lot, _copied)
-    for value in large:
-        copy([value], partial(_shelved, cast(Shelve, shelve)))
+    unsaved, least = large, _ALONE * sum(flat_spec(x.spec).nbytes for x in large)
+    while unsaved:
+        count = sum(flat_spec(x.spec).nbytes < least for x in unsaved[:_AT_ONCE]) or 1
+        lot, unsaved = unsaved[:count], unsaved[count:]
+        copy(lot, partial(_shelved, cast(Shelve, shelve)))
     return errors
 
 
@@ -94,10 +104,27 @@ def is_small(spec: Spec) -> bool:
 
 
 def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
-    sources = [shelve(flattened(x)) for x in values]
+    program, labels = values[0].program, map(str, range(len(values))) if values[1:] else [None]
+    sources = shelve(program, Flattened(program, {k: x.node for k, x in zip(labels, values)}))
     for value, source in zip(values, sources, strict=True):
         source.fetch = partial(restored, source.fetch, value.spec)
     return sources
+
+
+class Flattened(Mapping[Label, Value]):
+    """Values that are flattened as they are asked for. That may take a copy, so none is kept."""
+
+    def __init__(self, program: Program, nodes: dict[Label, Node]) -> None:
+        self._program, self._nodes = program, nodes
+
+    def __getitem__(self, label: Label) -> Value:
+        return flattened(Value(self._program, self._nodes[label]))
+
+    def __iter__(self) -> Iterator[Label]:
+        return iter(self._nodes)
+
+    def __len__(self) -> int:
+        return len(self._nodes)
 
 
 def flattened(value: Value) -> Value:

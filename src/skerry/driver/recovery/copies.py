@@ -13,7 +13,7 @@ import os
 import shutil
 import tempfile
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import IO
 
@@ -26,6 +26,7 @@ from skerry.driver.program.graph import Value
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import StoreError
+from skerry.io.store.versions import Label
 from skerry.system.linux import map_over
 from skerry.units import GiB, MiB, format_bytes
 from skerry.worker import stripes
@@ -72,11 +73,15 @@ def check_room(nbytes: int) -> None:
         raise OSError(errno.ENOSPC, f"the driver's disk can spare only {format_bytes(room)}")
 
 
-def shelve(value: Value) -> Source:
-    """Copy a value of one dimension to the driver's disk. Raises `OSError` if there is no room."""
-    check_room(value.spec.nbytes)
-    _persisted.add(file := _File(value.shape, value.dtype, transfers.pieces_of(value), value))
-    return Source(partial(file.fetch, transfers.uploader(value.spec)), is_intact=file.is_intact)
+def shelve(program: Program, values: Mapping[Label, Value]) -> list[Source]:
+    """Copy values of one dimension to the driver's disk. Raises `OSError` if there is no room."""
+    sources = []
+    for x in values.values():
+        check_room(x.spec.nbytes)
+        _persisted.add(file := _File(x.shape, x.dtype, transfers.pieces_of(x), x))
+        fetch = partial(file.fetch, transfers.uploader(x.spec))
+        sources.append(Source(fetch, is_intact=file.is_intact))
+    return sources
 
 
 def _room(files: Iterable["_File"], share: float) -> int:

@@ -12,9 +12,9 @@ import numpy as np
 
 from skerry.cluster.session import Session
 from skerry.driver.memory.residency import has_outlived_a_file
-from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
-from skerry.driver.recovery import copies, lineage
+from skerry.driver.recovery import copies, lineage, shelf
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.intervals import for_a_rerun
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
@@ -36,6 +36,8 @@ _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
 _LONG_LOOP, _LEEWAY = 4096, 4  # After so many nodes, a harvest takes values so many times larger.
 _SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
+_ARRAY_LATENCY = 0.005  # seconds that each array adds, likewise
+_REST = 10  # times as long as a checkpoint took to fail, before another is due
 _timer = Timer("checkpoints")
 _log = logging.getLogger("skerry")
 
@@ -52,6 +54,7 @@ class CheckpointPolicy:
         self._owes_a_discard = False  # A failure has cut one short, as it does during a replay.
         self._slowness = 1.0  # how many times its estimate the last periodic checkpoint took
         self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
+        self._not_before = 0.0  # by the monotonic clock, since a checkpoint has failed
         self._idle_at: tuple[Session, int] | None = None  # its batches, at the last idle look
         self._program, self._supervisor, self._shelve = program, supervisor, shelve
         self.lineage = Lineage(program.graph)
@@ -298,6 +301,7 @@ class CheckpointPolicy:
         def copy() -> bool:
             with runner.aside():
                 errors = checkpoint(runner, self.lineage, nodes, self._shelve, math.inf, use)
+            _report(errors)
             return not errors and len(made) == len(nodes)
 
         if is_kept := bool(nodes) and self._timed(session, nodes, copy):
@@ -308,8 +312,14 @@ class CheckpointPolicy:
             self._measure()
         return is_kept
 
+    def seconds_for(self, graph: Graph) -> float:
+        """What a checkpoint of all that it has stored would take, going by the last one."""
+        return self._slowness * _estimate(graph.nbytes + graph.disk_bytes, len(graph.stored))
+
     def _is_due(self, session: Session, runner: Program) -> bool:
-        cost = self._slowness * _estimate(runner.graph.nbytes + runner.graph.disk_bytes)
+        if time.monotonic() < self._not_before:
+            return False
+        cost = self.seconds_for(runner.graph)
         uptimes, worked, since = (
             self._supervisor.uptimes,
             session.worked,
@@ -336,7 +346,7 @@ class CheckpointPolicy:
         return session.worked - (self._tried[1] if self._tried and self._tried[0] is session else 0)
 
     def _cost_of(self, job: Job) -> float:
-        return self._slowness * _estimate(sum(x.nbytes for x in job.worth_keeping()))
+        return self._slowness * _estimate_for(job.worth_keeping())
 
     def when_idle(self) -> None:
         """A notebook's next operation may be long in coming. This is called from another thread."""
@@ -378,8 +388,10 @@ class CheckpointPolicy:
             _log.warning("skerry: the store has too little room for this job to checkpoint")
         elif (is_made := copy()) and session is self._supervisor.newest:  # with no fault in it
             seconds = time.monotonic() - began
-            self._slowness = seconds / _estimate(sum(x.nbytes for x in nodes))
+            self._slowness = seconds / _estimate_for(nodes)
             _log.info("skerry: the job's arrays were checkpointed in %.1f s", seconds)
+        if not is_made and session is self._supervisor.newest:  # A store may be slow to refuse.
+            self._not_before = (now := time.monotonic()) + _REST * (now - began)
         self._tried = self._supervisor.newest, self._supervisor.newest.worked
         return is_made
 
@@ -475,13 +487,13 @@ class CheckpointPolicy:
     ) -> dict[Node, Exception]:
         if not nodes:
             return {}
+        shelve, own = self._shelve if large else None, self.lineage
+        has_lots = shelve and own.has_checkpoints
+        together = dict.fromkeys([*nodes, *(shelf.stragglers(own.stored()) if has_lots else ())])
         with self._program.aside():
-            shelve = self._shelve if large else None
-            errors = checkpoint(self._program, self.lineage, nodes, shelve, budget, leeway=leeway)
-        for error in errors.values():
-            level = logging.WARNING if isinstance(error, OSError) else logging.INFO
-            _log.log(level, "skerry: an array could not be checkpointed: %s", str(error))
-        return errors
+            errors = checkpoint(self._program, own, together, shelve, budget, leeway=leeway)
+        _report(errors)
+        return {node: errors[node] for node in nodes if node in errors}
 
     def _measure(self) -> None:
         self.lineage.measure()
@@ -505,9 +517,19 @@ class CheckpointPolicy:
             _log.warning("skerry: an old checkpoint is still in the store: %s", str(error))
 
 
-def _estimate(nbytes: int) -> float:
-    """The seconds of a checkpoint that takes so much from each worker."""
-    return _SAVE_LATENCY + nbytes / _SAVE_RATE
+def _estimate(nbytes: int, count: int) -> float:
+    """The seconds of a checkpoint of so many arrays, that takes so much from each worker."""
+    return _SAVE_LATENCY + count * _ARRAY_LATENCY + nbytes / _SAVE_RATE
+
+
+def _estimate_for(nodes: Collection[Node]) -> float:
+    return _estimate(sum(x.nbytes for x in nodes), len(nodes))
+
+
+def _report(errors: Mapping[Node, Exception]) -> None:
+    for error in dict.fromkeys(errors.values()):
+        level = logging.WARNING if isinstance(error, OSError) else logging.INFO
+        _log.log(level, "skerry: an array could not be checkpointed: %s", str(error))
 
 
 def _no_copy(node: Node, error: Exception, is_optional: bool = True) -> PlanError:

@@ -19,6 +19,7 @@ from skerry.driver.program import interrupts
 from skerry.driver.program.graph import ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
+from skerry.driver.recovery.ceiling import Ceiling
 from skerry.driver.recovery.intervals import Uptimes
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
@@ -43,6 +44,9 @@ class Supervisor:
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._new_session, self.automatic = program, start, automatic
+        self._ceiling = Ceiling(program.ledger)
+        self._replayed = 0.0  # the current session's seconds of work, when it had caught up
+        self._failed_successors = 0  # as of the last restart
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self.last_calls: Sequence[int] = ()
@@ -270,7 +274,18 @@ class Supervisor:
 
         (session := self._new_session()).successions.on_fault = note_fault
         session.successions.needed_calls = self._needed_calls
+        if (ledger := self._program.ledger).limit and ledger.limit > self._ceiling.nbytes:
+            ledger.limit = int(self._ceiling.nbytes)
         return session
+
+    def _heed(self, lost: Session, worked: float = 0.0) -> bool:
+        """Returns whether the next workers will be given less memory than these had."""
+        counts, before = lost.successions.counts, self._failed_successors
+        self._failed_successors = counts["failed successors"]
+        rounds = 1 + (self._failed_successors > before)
+        if is_lowered := self._ceiling.note_failure(lost.cause, rounds, worked):
+            counts["lowered limits"] += 1
+        return is_lowered
 
     def _needed_calls(self) -> set[int]:
         """The session's thread asks, while the one that has the program's lock is waiting."""
@@ -324,6 +339,7 @@ class Supervisor:
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
             self.uptimes.note(lost.worked)
+            self._heed(lost, lost.worked - self._replayed)
         else:
             self.uptimes.note_release(lost.worked)
         self._carried = self._counted
@@ -339,6 +355,7 @@ class Supervisor:
                     replay.run(session)
                 leave_out(program, replay.left_out, replay.why_left_out)
                 self._sent.clear()
+                self._replayed = session.worked
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:
                     answer = question()
@@ -355,7 +372,7 @@ class Supervisor:
                     if isinstance(error, MeshError):
                         self.uptimes.note(session.worked)
                     session.give_up()
-                if replay and replay.has_got_further:
+                if (session and self._heed(session)) or (replay and replay.has_got_further):
                     attempts = 0
                 if isinstance(error, SourceGone):
                     gone[error.source] = error.reason

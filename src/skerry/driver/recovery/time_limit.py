@@ -22,6 +22,8 @@ from skerry.units import MiB
 _LEAST_MARGIN = 15.0  # seconds
 _SHARE = 0.02  # of the job, in case the machines slow down
 _SLOW_STORE = 10 * MiB  # bytes a second for each worker, when all write to one file system
+_SLOW_ARRAY = 0.05  # seconds that each array adds there, however small it is
+_SLOWER = 2  # times what earlier checkpoints suggest, if that is more
 _BATCHES = 3  # the two that may be in flight, and one that is about to leave
 _FIRST_CALLS, _FEWEST_CALLS = 32, 2  # that may wait to be sent
 _MOST_FOREIGN = 64  # the same, beside users' functions, whose cost may change at any call
@@ -79,7 +81,9 @@ class TimeLimit:
     def _margin(self) -> float:
         """It leaves at least half of what the replay left, so that each job does some new work."""
         usable = self._launcher.ends - self._ready
-        writing = self._program.graph.nbytes / _SLOW_STORE
+        graph = self._program.graph
+        slowly = graph.nbytes / _SLOW_STORE + len(graph.stored) * _SLOW_ARRAY
+        writing = max(slowly, _SLOWER * self._checkpoints.seconds_for(graph))
         margin = _LEAST_MARGIN + _SHARE * usable + writing + _BATCHES * self._longest_batch
         return min(margin, usable / 2)
 

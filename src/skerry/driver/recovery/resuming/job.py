@@ -6,7 +6,7 @@ import logging
 import math
 import pickle
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
@@ -263,7 +263,7 @@ class Job:
         with program.aside():
             record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
             try:
-                values = _Flattened(program, large | {_RECORD: record.node})
+                values = checkpoints.Flattened(program, large | {_RECORD: record.node})
                 version = saving._commit(program, claim.name, values, claim.stamps)
             finally:
                 del record  # A traceback must not keep it on the workers.
@@ -341,22 +341,6 @@ class Job:
 
 
 _NO_ARGUMENTS = keys.digest(())
-
-
-class _Flattened(Mapping[Label, Value]):
-    """Each is flattened as it is asked for. That may take a copy, so they are not all kept."""
-
-    def __init__(self, program: Program, nodes: dict[Label, Node]) -> None:
-        self._program, self._nodes = program, nodes
-
-    def __getitem__(self, label: Label) -> Value:
-        return checkpoints.flattened(Value(self._program, self._nodes[label]))
-
-    def __iter__(self) -> Iterator[Label]:
-        return iter(self._nodes)
-
-    def __len__(self) -> int:
-        return len(self._nodes)
 
 
 def _in_store(pin: Pin, node: Node) -> Source:

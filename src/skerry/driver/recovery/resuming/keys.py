@@ -88,7 +88,7 @@ class _Pickler(pickle.Pickler):
         home = x.__name__ if kind is ModuleType else callable(x) and getattr(x, "__module__", None)
         if package_of(home or kind.__module__) not in LISTED:
             raise pickle.PicklingError("a name says nothing of the user's code behind it")
-        if kind is Captured and not x.is_closed:
+        if kind is Captured and not x.is_pure:
             raise pickle.PicklingError("nobody can know all that a user's function depends on")
         if kind is Captured and x.kind != "ufunc in C" and patches.are_any_in(_CALLED):
             raise pickle.PicklingError("only the audit can tell whether a patch matters")
@@ -115,6 +115,8 @@ def _of_snapshot(blob: io.BytesIO) -> tuple[object, ...]:
     """Which packages are imported by now is a matter of timing, and `software` has their versions.
     So one that has none of its options changed is left out."""
     imports, (surroundings, options) = pickle.load(blob), pickle.load(blob)
+    if imports.declared.is_pure:  # A batch system gives each run other variables.
+        surroundings = surroundings._replace(argv=(), variables={}, fallbacks={}, unlisted={})
     folders = [x._replace(from_elsewhere=()) for x in surroundings.open_folders]
     return (
         *(imports._replace(versions={}), surroundings._replace(open_folders=folders)),

@@ -1,0 +1,57 @@
+"""Workers that keep being killed are given less memory, so that the job ends."""
+
+import math
+import os
+import signal
+
+import pytest
+
+import skerry as sk
+from skerry.cluster.helpers import fate
+from skerry.cluster.session import Session
+from skerry.driver.ledger import Ledger
+from skerry.driver.recovery.ceiling import Ceiling
+from skerry.units import GiB, MiB
+
+KILLED, CRASHED = fate(-signal.SIGKILL), fate(-signal.SIGSEGV)
+LENGTH = 2 * 5 * 2**20  # 40 MiB on each worker
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_job_ends_on_workers_that_are_killed_while_their_limit_is_high(machines, monkeypatch):
+    def submit(session, *batch):
+        if mesh.memory_limit > 100 * MiB and session not in struck:
+            struck.append(session)
+            os.kill(session.agents[0].workers[0].pid, signal.SIGKILL)
+        real(session, *batch)
+
+    struck, real = [], Session.submit
+    monkeypatch.setattr("skerry.cluster.session.HAS_SUCCESSORS", False)
+    with sk.Mesh(2, machines=machines, on_failure="recover") as mesh:
+        states = [sk.arange(LENGTH) + k for k in range(8)]
+        mesh.wait()
+        monkeypatch.setattr(Session, "submit", submit)
+        assert [int(x.max()) for x in states] == [LENGTH - 1 + k for k in range(8)]
+        assert len(struck) == 4 and mesh.recovery_counts["lowered limits"] == 2
+        assert mesh.stats().held_bytes <= mesh.memory_limit <= 100 * MiB
+
+
+@pytest.mark.parametrize(
+    ("failures", "peak", "disk", "wanted"),
+    [
+        ([(KILLED, 1, 999), (KILLED, 1, 0), (KILLED, 1, 0)], GiB, GiB, GiB // 2),
+        ([(KILLED, 2, 999), (KILLED, 1, 0)], GiB, GiB, GiB // 2),
+        ([(KILLED, 1, 0)] * 2, GiB, GiB, math.inf),
+        ([(KILLED, 1, 999)] * 9, GiB, GiB, math.inf),
+        ([(KILLED, 1, 0), (KILLED, 1, 0), (CRASHED, 1, 0)] * 3, GiB, GiB, math.inf),
+        ([(KILLED, 1, 0)] * 9, 100 * MiB, GiB, math.inf),
+        ([(KILLED, 1, 0)] * 9, GiB, None, math.inf),
+    ],
+    ids=["thrice", "a successor too", "twice", "far apart", "crashes", "small job", "no spill"],
+)
+def test_only_kills_in_a_row_of_large_workers_lower_the_limit(failures, peak, disk, wanted):
+    (ledger := Ledger(8 * GiB, disk)).peak = peak
+    ceiling = Ceiling(ledger)
+    for failure in failures:
+        ceiling.note_failure(*failure)
+    assert ceiling.nbytes == wanted
