@@ -33,12 +33,21 @@ A lost worker takes its log with it, and the kernel reports no write through a m
 | Send each change to the driver before it is made | It is exact, but costs a round trip for each file, and does nothing for maps. Not built |
 | Accept any change while the blocks were running | Workers start while the script goes on, so the script's own 2 and 3 would pass |
 | Accept any change while the script waits | A later call's function could then rewrite an earlier one's input unnoticed, with no fault at all |
-| Accept it while the script waits, and only with a second sign | Chosen. Such a change follows none of the script's lines, so NumPy too might have met it |
+| Accept it while the script waits, and only with a second sign | Chosen for maps. Such a change follows none of the script's lines, so NumPy too might have met it. It was chosen for losses too, and gave wrong answers |
 
-For a loss, the sign is that a worker began after the function was sent, and the change lies between the two. The result must still need only one version, unless the function itself writes the file.
-If the function goes on to replace the file, the script need not have been waiting. For a map, the sign is that the file changed during every block that had it open.
+For a map, the sign is that the file changed during every block that had it open.
 
-I had guessed that blocks run only while the script waits, as good as always. But the imports of a first `to_netcdf` are pause enough for workers to start, so [a cache can still be refused](bugs/lost-workers-files-refuse-the-replay.md#what-is-left).
+For a loss, the sign was that a worker began after the function was sent, and that the change lay between the two. That proved who had made the *last* change, and said nothing of an earlier one.
+A script rewrote a table from 1 to 2 after the call. A worker then made a cache of it, replaced it, or added a line to it, and was lost. All three replays gave 2, where NumPy gives 1.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Excuse only files that the function goes on to replace | It keeps a NetCDF file for each block working. But a function that reads a table and writes it back looks the same, and stays wrong |
+| Excuse only files that were born while the lost worker ran | A rename gives a table a new birth, and a cache has one |
+| Have the watcher deny a write once its block has read something newer than the call | It is exact only for plain files, and needs the clocks on every worker. Not built |
+| Excuse nothing | Chosen. It is exact, and deletes 45 lines |
+
+The price is that [a replay which opens what a lost worker has left is refused](bugs/lost-workers-files-refuse-the-replay.md). Only a report of each change before it is made would be both exact and lenient.
 
 ## Tables that a module keeps
 
@@ -84,9 +93,7 @@ A held call fails with `EINTR` under a signal that does not restart it, and an i
 - What a package has kept of a file from an earlier call, or a listed one from a later call of another function.
 - A cached table that was replaced by a move, in a folder that was not listed at the call, if the two calls differ.
 - A change during every block that has the file open with `"r+"`, while the script waits.
-- The script's change after the call, if a lost worker then changed the same file or folder, or made a cache from it that spares the replay the reading.
 
-A cache that a lost worker made while the script was not waiting has the replay refused.
 NFS, Lustre, Yama, ARM and kernels before 6.13 were not run. The tests imitate a wrong clock, whole seconds, and a kernel without `seccomp`.
 
 ## Tests

@@ -1,6 +1,6 @@
 # What a lost worker's blocks wrote has their replay refused
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -13,15 +13,11 @@ The function's own changes reach the driver only with a verdict, so they are los
 
 ## The fix
 
-A change [is taken for the lost worker's](../files-of-functions.md#changes-that-no-log-shows) if the script was waiting, or if the function replaces that file anyway.
+It is now a stated limit, with a refusal that says what to do. We first took a change for the lost worker's if the script was waiting, or if the function replaced that file anyway.
+That [gave wrong answers](../files-of-functions.md#changes-that-no-log-shows), since the lost worker's write can hide one of the script's.
 
-## What is left
-
-Workers start by themselves once the script pauses. A cache that one makes then, before it is lost, cannot be told from a file that the script has made after the call. So it is still refused, and `persist()` at once avoids that.
-To accept any file that was absent at the call would let a fault turn that refusal into a wrong answer. The cure is for workers to report their changes as they make them, for which they have no message yet.
+A function that deletes its old output before it writes that is replayed as before, and so is one whose cache the script has made. To accept the others, workers would have to report their changes as they make them, for which they have no message.
 
 ## Tests
 
-Expected to fail, in `tests/shipping/cases_lost_writers.py`: `cache_outlives_a_worker_that_made_it_while_the_script_went_on`.
-
-These pass: `function_that_writes_a_file_for_each_block_outlives_a_worker` and `function_that_makes_a_cache_outlives_a_worker`.
+`tests/shipping/cases_lost_writers.py`. Its writers and caches accept the right answer or this refusal, and `function_that_deletes_its_old_file_first_outlives_a_worker` only the answer.

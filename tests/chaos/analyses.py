@@ -86,3 +86,44 @@ def statistic(mesh: sk.Mesh, found: Found, path: str, seed: int) -> None:
     x = sk.open_zarr(path, placements=placements)
     number = rng.randrange(len(_STATISTICS))
     found["got"], found["want"] = jobs.digest({"": _STATISTICS[number](sk, x)}), _expected(number)
+
+
+def _looked_at(xp: Any, workers: int) -> str:
+    x, seen = jobs.pattern(xp, 1, (workers * 300, 400)), []
+    for _ in range(20):
+        x = _smoothed(xp, x)
+        if xp is sk:
+            seen.append(
+                int(sk.apply_gufunc(lambda a: a % 7, "()->()", x, output_dtypes=x.dtype).sum())
+            )
+        else:
+            seen.append(int((x % 7).sum()))
+    return f"{seen} {spilling.totals(xp, x)}"
+
+
+_looked_at_by_numpy = functools.cache(functools.partial(_looked_at, np))
+
+
+def beside_a_function(mesh: sk.Mesh, found: Found) -> None:
+    """Each turn reads a figure that comes from a pure function, and drops its result."""
+    before = mesh.recovery_counts["successors"]
+    found["got"], found["want"] = _looked_at(sk, mesh.size), _looked_at_by_numpy(mesh.size)
+    if mesh._declared.is_pure and mesh.recovery_counts["successors"] > before:
+        found["path"] = "successors beside pure functions"
+
+
+def _maps(xp: Any) -> list[Any]:
+    return [jobs.pattern(xp, k, (730, 730)) for k in range(6)]
+
+
+_maps_by_numpy = functools.cache(lambda: spilling.totals(np, *_maps(np)))
+
+
+def many_arrays(mesh: sk.Mesh, found: Found) -> None:
+    """Arrays that are too large for the driver come back from one checkpoint."""
+    maps = _maps(sk)
+    if mesh.release() and any(
+        x.discard and len(x.pin.version.arrays) > 1 for x in maps[0]._get().node.sources
+    ):
+        found["path"] = "shared checkpoints"
+    found["got"], found["want"] = spilling.totals(sk, *maps), _maps_by_numpy()

@@ -35,9 +35,10 @@ _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
 JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "step", "main_job"
 JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
-JOBS += "cancel", "diffuse", "hide_halos", "statistic", "gather"
+JOBS += "cancel", "diffuse", "hide_halos", "statistic", "gather", "beside_a_function"
 SPILL_JOBS = "churn", "within_limit"  # and these, if it has a lane for them
 _PATHS = {"suspect_falsely": "false alarms", "wake_beside_successor": "successors"}
+_PATHS |= {"starve": "lowered limits", "kill_beside_a_function": "successors beside pure functions"}
 
 
 class Violation(NamedTuple):
@@ -491,6 +492,9 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     logged = [x for name, x in lanes.items() if "mpi" not in name]  # MPI has no successors.
     paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
     paths |= {"reserves" for name in lanes if "local" in name and "successors" in paths}
+    paths |= {"shared checkpoints" for name in lanes if "pure" in name}
+    emptied = (x for name, y in lanes.items() if "cluster" in name for x in y.faults if x["hit"])
+    paths |= {"repairs" for x in emptied if x["harm"] == "empty_disk"}
     paths |= {"resumed" for name in lanes if "resume" in name}
     for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():
         yield Violation("unreached", f"no mesh took this path: {path}")

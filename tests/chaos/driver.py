@@ -39,6 +39,7 @@ _NEWS = {"noticed": "skerry: recovering the mesh", "replaced": "skerry: replacin
 _LONGEST_REST = 0.5
 _LONGEST_JOB = 60  # minutes, in the tests' Slurm
 _ROOMY = 2**30  # a memory limit under which nothing is spilled
+_BALLAST = 160 * 2**20  # bytes on each worker. A mesh that has never held much keeps its limit
 _PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
 
 
@@ -143,6 +144,8 @@ class Driver:
             return type(error)("")  # its traceback would keep the job's arrays alive
         if self.cancels > cancels:  # work from before the measurement may have run during it
             found.pop("memory", None)
+        if path := found.pop("path", None):
+            self.write("path", name=path)
         self.write("end", raised=None, **found)
         if write:
             self.look_at(write)
@@ -196,6 +199,10 @@ class Driver:
         options = self.options
         self.residents = jobs.Residents(mesh, seed, options.name, options.files)
         self.model = Model(self.options.name)
+        if options.ballast:
+            split = (sk.Shard(0),) * mesh.ndim
+            sk.arange(mesh.size * _BALLAST // 8, placements=split).persist()
+            mesh.wait()
 
     def attempt(self, job: Callable[..., Any], **arguments: Any) -> None:
         """Do a job, and after a failure whatever it takes to have a mesh again."""
@@ -274,6 +281,8 @@ class Driver:
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (2 * is_roomy, jobs.gather, {"seed": again}),
             (1, analyses.diffuse, {}),
+            (15 if self.settings.get("pure") else 0.5, analyses.beside_a_function, {}),
+            ((2 if self.settings.get("pure") else 0.3) * is_roomy, analyses.many_arrays, {}),
             (2 * is_roomy, analyses.hide_halos, {}),
             (bool(self.archive) * (3 - 2.5 * is_roomy), analyses.statistic, opened),
             (0.6, jobs.cancel, {"seed": seed}),
@@ -332,6 +341,9 @@ if __name__ == "__main__":
     # This reaches spill under faults; the gain was not measured. It is off since it needs more time
     # and disk, and the lanes that want it ask for it. See journal/chaos.md.
     parser.add_argument("--large", action="store_true", help="jobs that pass memory_limit too")
+    # This lets kills lower the memory limit; the gain was not measured. It is off since it takes
+    # memory, and the lane that wants it asks for it. See journal/killed-for-memory.md.
+    parser.add_argument("--ballast", action="store_true", help="hold much, once, in each mesh")
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--only-save", action="store_true", help="a few names, and then end")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")

@@ -110,6 +110,35 @@ def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
     yield at.one_mesh([*victims, *new])  # the first may have come as the mesh was closing
 
 
+def kill_beside_a_function(at: Target) -> Iterator[Effect]:
+    until(lambda: at.world.last("recover").get("job") == "beside_a_function", 10, pause=0.005)
+    time.sleep(at.rng.uniform(0.05, 0.2))
+    yield from kill_worker(at._replace(driver="recover"))
+
+
+def starve(at: Target) -> Iterator[Effect]:
+    """A mesh that recovers has all its workers killed, again and again, until it lowers its limit."""
+
+    def has_lowered() -> bool:
+        said = (x.get("message", "") for x in at.world.reader.events() if x["time"] > began)
+        return any("memory_limit is lowered" in text for text in said)
+
+    def kill_new_workers() -> bool:
+        for process in {*driver.children(recursive=True)} - {*victims}:
+            with contextlib.suppress(OSError, psutil.NoSuchProcess):  # Only workers offer to go.
+                is_worker = Path(f"/proc/{process.pid}/oom_score_adj").read_text() == "1000\n"
+                if is_worker and time.time() > process.create_time() + 0.3:
+                    signal_all([process], signal.SIGKILL)
+                    victims.append(process)
+        return has_lowered()
+
+    began, driver = time.time(), psutil.Process(at.world.drivers["recover"].pid)
+    victims = list[psutil.Process]()
+    until(kill_new_workers, 20, pause=0.02)
+    effect = at._replace(driver="recover").one_mesh(victims)
+    yield effect._replace(troubled=["recover"], afresh=True)
+
+
 def _keeper_of(process: psutil.Process) -> psutil.Process | None:
     """Its parent, if it is an agent that has forked nothing, as a reserve is."""
     with contextlib.suppress(psutil.NoSuchProcess):

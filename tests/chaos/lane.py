@@ -33,6 +33,7 @@ KINDS = {
     "cluster-spares": (WithSpares, "tcp"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
+    "pure": (World, "tcp"),  # functions are vouched for, and workers are killed as for memory
     "resume": (Resuming, "tcp"),  # a new driver meets the old one's programs
     "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
@@ -80,6 +81,8 @@ class Lane:
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
             words = ["--writes=100"] * (plan.kind == "files")
+            mesh |= {"pure": True} if plan.kind == "pure" else {}
+            words += ["--ballast"] * (plan.kind == "pure" and name == "recover")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
         going, end = self.await_loads(0), time.monotonic() + 60 * plan.minutes
         for number, harm in enumerate(self.deal()):
@@ -144,6 +147,7 @@ class Lane:
         usual += [harms.cut_link_for_a_while] * (KINDS[self.plan.kind][1] == "tcp")
         usual += [harms.lose_head] * 2 * (type(world) is Cluster)
         usual += [harms.kill_driver] * 8 * (self.plan.kind == "resume")
+        usual += [harms.starve, harms.kill_beside_a_function] * 3 * (self.plan.kind == "pure")
         if isinstance(world, Slurm) and world.has_users:
             usual += harms.ON_SLURM
         if isinstance(world, Spilling):

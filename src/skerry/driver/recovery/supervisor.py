@@ -278,12 +278,12 @@ class Supervisor:
             ledger.limit = int(self._ceiling.nbytes)
         return session
 
-    def _heed(self, lost: Session, worked: float = 0.0) -> bool:
+    def _heed(self, cause: str | None, worked: float = 0.0) -> bool:
         """Returns whether the next workers will be given less memory than these had."""
-        counts, before = lost.successions.counts, self._failed_successors
+        counts, before = self.current.successions.counts, self._failed_successors
         self._failed_successors = counts["failed successors"]
         rounds = 1 + (self._failed_successors > before)
-        if is_lowered := self._ceiling.note_failure(lost.cause, rounds, worked):
+        if is_lowered := self._ceiling.note_failure(cause, rounds, worked):
             counts["lowered limits"] += 1
         return is_lowered
 
@@ -339,7 +339,7 @@ class Supervisor:
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
             self.uptimes.note(lost.worked)
-            self._heed(lost, lost.worked - self._replayed)
+            self._heed(lost.cause, lost.worked - self._replayed)
         else:
             self.uptimes.note_release(lost.worked)
         self._carried = self._counted
@@ -372,7 +372,8 @@ class Supervisor:
                     if isinstance(error, MeshError):
                         self.uptimes.note(session.worked)
                     session.give_up()
-                if (session and self._heed(session)) or (replay and replay.has_got_further):
+                is_lowered = isinstance(error, MeshError) and self._heed(str(error))
+                if is_lowered or (replay and replay.has_got_further):
                     attempts = 0
                 if isinstance(error, SourceGone):
                     gone[error.source] = error.reason
