@@ -32,9 +32,10 @@ def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
         return True
 
     busy = Stub(acquire=lambda blocking: False)
-    program, released = Stub(lock=busy, before_next=[], graph=Stub(nbytes=0, stored=())), []
+    program, released = Stub(lock=busy, before_next=[], graph=Stub(nbytes=0)), []
     supervisor, launcher = Stub(failure=None), Stub(can_renew=True)
-    limit = TimeLimit(program, supervisor, Stub(release=release, seconds_for=lambda _: 0), launcher)
+    checkpoints = Stub(release=release, seconds_for=lambda _: 0, count_in=lambda _: 0)
+    limit = TimeLimit(program, supervisor, checkpoints, launcher)
     begin_job(-1)
     program.before_next.pop()()
     begin_job(3600)

@@ -103,6 +103,12 @@ def is_small(spec: Spec) -> bool:
     return flat_spec(spec).nbytes <= _SMALL
 
 
+def count_for_store(nodes: Collection[Node]) -> int:
+    """About how many of them a checkpoint would save, once the driver has taken the smallest."""
+    sizes = np.sort([x.spec.nbytes for x in nodes if x.is_array])
+    return int(np.count_nonzero((sizes > _SMALL) | (sizes.cumsum() > _ROOM)))
+
+
 def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
     program, labels = values[0].program, map(str, range(len(values))) if values[1:] else [None]
     sources = shelve(program, Flattened(program, {k: x.node for k, x in zip(labels, values)}))

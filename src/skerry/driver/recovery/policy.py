@@ -15,7 +15,7 @@ from skerry.driver.memory.residency import has_outlived_a_file
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery import copies, lineage, shelf
-from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
+from skerry.driver.recovery.checkpoints import Shelve, checkpoint, count_for_store, is_small
 from skerry.driver.recovery.intervals import for_a_rerun
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
 from skerry.driver.recovery.only_copies import OnlyCopies
@@ -55,6 +55,7 @@ class CheckpointPolicy:
         self._slowness = 1.0  # how many times its estimate the last periodic checkpoint took
         self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
         self._not_before = 0.0  # by the monotonic clock, since a checkpoint has failed
+        self._counted = 0, 0  # how many values were stored, and `count_in` then
         self._idle_at: tuple[Session, int] | None = None  # its batches, at the last idle look
         self._program, self._supervisor, self._shelve = program, supervisor, shelve
         self.lineage = Lineage(program.graph)
@@ -314,7 +315,14 @@ class CheckpointPolicy:
 
     def seconds_for(self, graph: Graph) -> float:
         """What a checkpoint of all that it has stored would take, going by the last one."""
-        return self._slowness * _estimate(graph.nbytes + graph.disk_bytes, len(graph.stored))
+        return self._slowness * _estimate(graph.nbytes + graph.disk_bytes, self.count_in(graph))
+
+    def count_in(self, graph: Graph) -> int:
+        """About how many arrays that would save. Any thread may ask, and at every batch."""
+        length, count = self._counted
+        if abs(len(graph.stored) - length) > length / 8:
+            self._counted = length, count = len(graph.stored), count_for_store([*graph.stored])
+        return count
 
     def _is_due(self, session: Session, runner: Program) -> bool:
         if time.monotonic() < self._not_before:
@@ -523,7 +531,7 @@ def _estimate(nbytes: int, count: int) -> float:
 
 
 def _estimate_for(nodes: Collection[Node]) -> float:
-    return _estimate(sum(x.nbytes for x in nodes), len(nodes))
+    return _estimate(sum(x.nbytes for x in nodes), count_for_store(nodes))
 
 
 def _report(errors: Mapping[Node, Exception]) -> None:

@@ -7,6 +7,7 @@ from functools import partial
 from skerry.driver.data import saving
 from skerry.driver.program.graph import Node, Value
 from skerry.driver.program.program import Program
+from skerry.driver.recovery.checkpoints import flat_spec
 from skerry.driver.recovery.lineage import Source
 from skerry.io.store.versions import Label
 
@@ -67,5 +68,5 @@ def stragglers(stored: Iterable[Node]) -> list[Node]:
             if len(version.arrays) > 1:
                 left.setdefault(version.folder, []).append(node)
                 sizes[version.folder] = sizes.get(version.folder) or version.nbytes
-    sparse = (x for k, x in left.items() if 2 * sum(y.spec.nbytes for y in x) < sizes[k])
-    return [node for nodes in sparse for node in nodes]
+    live = {k: sum(flat_spec(x.spec).nbytes for x in nodes) for k, nodes in left.items()}
+    return [node for k, nodes in left.items() if 2 * live[k] < sizes[k] for node in nodes]

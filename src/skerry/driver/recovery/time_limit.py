@@ -82,7 +82,7 @@ class TimeLimit:
         """It leaves at least half of what the replay left, so that each job does some new work."""
         usable = self._launcher.ends - self._ready
         graph = self._program.graph
-        slowly = graph.nbytes / _SLOW_STORE + len(graph.stored) * _SLOW_ARRAY
+        slowly = graph.nbytes / _SLOW_STORE + self._checkpoints.count_in(graph) * _SLOW_ARRAY
         writing = max(slowly, _SLOWER * self._checkpoints.seconds_for(graph))
         margin = _LEAST_MARGIN + _SHARE * usable + writing + _BATCHES * self._longest_batch
         return min(margin, usable / 2)
