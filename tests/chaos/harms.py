@@ -117,7 +117,7 @@ def kill_beside_a_function(at: Target) -> Iterator[Effect]:
 
 
 def starve(at: Target) -> Iterator[Effect]:
-    """A mesh that recovers has all its workers killed, again and again, until it lowers its limit."""
+    """A mesh that recovers has its workers killed, again and again, until it lowers its limit."""
 
     def has_lowered() -> bool:
         said = (x.get("message", "") for x in at.world.reader.events() if x["time"] > began)
