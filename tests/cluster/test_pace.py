@@ -6,9 +6,9 @@ import subprocess
 
 import pytest
 
+from skerry.cluster.failover.stragglers import Stragglers
 from skerry.cluster.messages import AgentInfo, Reading
 from skerry.cluster.monitor import WorkerMonitor
-from skerry.cluster.pace import Laggards
 from skerry.system.linux import ProcessTree, stat_of
 from skerry.system.watchdog import comes_true
 
@@ -24,9 +24,9 @@ def test_a_trial_begins_sooner_if_it_alone_would_mend_the_pace(shares, expected)
     def look(second):
         blank = Reading(*[0] * 16)._replace(read=10)
         readings = [blank._replace(rank=k, busy=10 + second * x) for k, x in enumerate(shares)]
-        return laggards.look(agents, readings)
+        return stragglers.find(agents, readings)
 
-    shares, laggards = [*shares, *[0.3] * 6], Laggards()
+    shares, stragglers = [*shares, *[0.3] * 6], Stragglers()
     agents = [AgentInfo(k, 0, "", {k: None}, "", {}) for k in range(len(shares))]
     assert next(((x.machine, k) for k in range(200) if (x := look(k))), None) == expected
 

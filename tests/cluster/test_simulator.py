@@ -10,12 +10,13 @@ from pathlib import Path
 import pytest
 
 from skerry.cluster.agent import Agent
-from skerry.cluster.cuts import Cuts
+from skerry.cluster.coordinator import Coordinator
+from skerry.cluster.failover.partitions import Partitions
+from skerry.cluster.failover.replacements import Replacements
+from skerry.cluster.failover.state_machine import Failover
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.relay import Relay
 from skerry.cluster.remote.spares import Spares
-from skerry.cluster.session import Session
-from skerry.cluster.successions import Successions
 from tests.cluster.simulator import paths
 from tests.cluster.simulator.running import run_seed
 
@@ -61,7 +62,7 @@ def plant(monkeypatch, method, right, wrong):
 # Each has its method, the words that are changed, and a part of the complaint that must follow.
 BUGS = {
     "the old agent keeps its ranks": (
-        *(Successions._agents_with, " if agent.key != case.old.key", ""),
+        *(Replacements._agents_with, " if agent.key != own.old.key", ""),
         "or has two",
     ),
     "a successor is never counted": (
@@ -83,27 +84,27 @@ BUGS = {
         "counts as finished without the owners",
     ),
     "a batch ends without the orphans": (
-        *(Successions._note_call, "*agent.key)", "*agent.key, is_counted=False)"),
+        *(Coordinator._adopt, "finished, not is_shadow,", "finished, False,"),
         "counts as finished without the owners",
     ),
     "nobody is fenced": (
-        *(Successions._advance, "case.handover and not case.awaited", "case.handover"),
+        *(Replacements._go_on, " and not state.awaited", ""),
         "has no tally",
     ),
     "a shadow is sent unfinished batches": (
-        *(Successions._feed, "last = history.finished if", "last = history.sent if"),
+        *(Replacements._feed, "else epoch.finished", "else epoch.sent"),
         "has had no handover",
     ),
     "a shadow runs the user's function": (
-        *(Successions._feed, "not case.is_cleared and", "False and"),
+        *(Replacements._feed, "team.gate is Gate.SHUT and", "False and"),
         "runs a function too soon",
     ),
     "a replaced worker's fence is awaited": (
-        *(Successions._retire, "case.awaited.difference_update(_workers_of(agent))", "pass"),
+        *(Replacements._retire, "state.awaited.difference_update(_workers_of([agent]))", "pass"),
         "'no restart' was broken",
     ),
     "a false alarm keeps its spare": (
-        *(Successions._call_off, "self._launcher.hosts.dismiss(agent.key)", "pass"),
+        *(Coordinator._perform, "self._hosts.dismiss(key)", "pass"),
         "never dismissed",
     ),
     "an orphan runs a batch twice": (
@@ -115,7 +116,7 @@ BUGS = {
         "'no restart' was broken",
     ),
     "a cut link is waited for without end": (
-        *(Cuts.watch, "self.held < _HOLD * self._deadline", "True"),
+        *(Partitions.watch, "self.held < _HOLD * self._deadline", "True"),
         "a wait has no deadline",
     ),
     "a short pause is blamed": (
@@ -127,7 +128,7 @@ BUGS = {
         "neither raised nor ended",
     ),
     "a failure is raised late": (
-        *(Session._judge, "not cause.secondhand or", "self._progress.silence > 31 or False and"),
+        *(Failover._turn, "if self.reports:", "if self.reports and self._stall.seconds > 31:"),
         "neither raised nor ended",
     ),
     "each worker borrows all of its machine's cores": (

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 import skerry as sk
-from skerry.cluster import session
+from skerry.cluster.failover import state_machine
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.protocol import Offer
@@ -51,7 +51,7 @@ def test_where_the_ranks_of_a_lost_machine_go(spares, limit, in_place, broken, e
 
 def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, monkeypatch):
     monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
-    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
+    monkeypatch.setattr(state_machine, "_REPLACEMENT_WAIT", 60)
     head, nodes = f"127.0.0.1:{(port := free_ports(500))}", {}
     with contextlib.ExitStack() as stack:
         for k, name in enumerate("abcde"):
@@ -79,7 +79,7 @@ def a_spare_and_then_a_survivor_take_ranks():
     slurm = Slurm()
     options = "spares=1, on_failure='recover', memory_limit='200 MiB', job={'mem': '1900M'}"
     own = notebook(slurm, options)
-    own("from skerry.cluster import session; session._SUCCESSORS_WAIT = 60")
+    own("from skerry.cluster.failover import state_machine as x; x._REPLACEMENT_WAIT = 60")
     for lost, seats in ("n2", "n1 n1 n3 n3"), ("n3", "n1 n1 n1 n1"):
         signal_all(slurm.processes(lost), signal.SIGKILL)
         assert own(CHECK).endswith("True") and own("machines()").endswith(seats)

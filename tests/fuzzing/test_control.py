@@ -80,7 +80,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
         pass
 
     methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
-    idle = dict.fromkeys(methods, nothing) | {"cut_ends": ()}
+    idle = dict.fromkeys(methods, nothing) | {"cut_ends": (), "hosts": None}
 
     @trials(100, 20_000)
     def check(rng):
@@ -96,7 +96,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
                 for _ in range(2):  # it never says that the second batch is done
                     session.submit(b"")
                 session.wait()
-        assert session._finished in (-1, 0, 1)
+        assert session.finished in (-1, 0, 1)
         assert all(reading.position + reading.filed is not None for reading in session.readings)
 
 

@@ -40,8 +40,9 @@ from skerry.cluster.messages import (
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
-from skerry.cluster.relay import Child, Relay, depth_of
+from skerry.cluster.relay import Child, Relay
 from skerry.cluster.runtime import REAL, Runtime
+from skerry.cluster.tree import depth_of
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process

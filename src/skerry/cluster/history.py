@@ -1,82 +1,52 @@
-"""The batches that a successor would have to repeat, as the driver keeps them."""
+"""The batches that a replacement would have to repeat, as the driver keeps them in a file."""
 
 import contextlib
 from array import array
-from collections import deque
-from collections.abc import Sequence
 from typing import Any
 
 from skerry.cluster.messages import Done, Work
 from skerry.net import wire
-from skerry.system import watchdog
 from skerry.system.log_file import LogFile
 from skerry.units import MiB
 from skerry.worker.spill import default_folder
 
 _MOST_BATCHES, _MOST_BYTES = 2**20, 512 * MiB  # Larger uploads are checkpointed in any case.
-# One rank in so many may have lost its log. A successor needs only its own peers', and on hundreds
-# of machines some disk is always slow.
-_RANKS_FOR_A_LOST_LOG = 64
 
 
 class History:
-    """One epoch's. It begins with the workers' start, or else after the batch `before`, in whose
-    place a successor runs a `prologue` that fetches the values which the workers then held."""
+    """The batches of one `failover.epoch.Epoch`, after its `prologue` if it has one."""
 
-    def __init__(self, epoch: int, ranks: int, prologue: Work | None = None) -> None:
-        self.epoch, self.before = epoch, prologue.number if prologue else 0
-        self.sent = self.finished = self.before
-        self._logs_to_spare = ranks // _RANKS_FOR_A_LOST_LOG
-        self.awaits_verdict = self.runs_users_code = False  # see `Note`
-        self.calls: dict[int, Sequence[int]] = {}  # to users' code, by unfinished batch
-        self.users_calls: set[int] = set()  # in finished ones, that a successor would make again
+    def __init__(self, prologue: Work | None = None) -> None:
+        self.before = prologue.number if prologue else 0
         # What keeps each saved version that its batches read, by folder; see `saving.hold`.
         self.pins: dict[str, Any] = {}
         self._works, self._answers = array("q"), array("q")  # where each is in the file
-        self._seconds = array("d", [0.0])  # that the workers had taken, by the end of each
-        self._begun = deque[float]()  # the earliest that each unfinished batch may have
         self._file: LogFile | None = None
         with contextlib.suppress(OSError):
             self._file = LogFile(default_folder())
-        self.is_whole = bool(self._file)  # and so are the workers' logs, for all that is known
+        self.is_whole = bool(self._file)
         if prologue:
-            self._append(prologue._replace(epoch=epoch, notes={}))
+            self._append(prologue._replace(notes={}))
 
-    def keep(self, work: Work) -> None:
-        self._works.append(self._append(work))
-        self._begun.append(watchdog.now())
-        self.sent = work.number
-        self.is_whole &= len(self._works) < _MOST_BATCHES and self._works[-1] < _MOST_BYTES
-
-    def note(self, done: Done) -> None:
-        now, notes = watchdog.now(), done.notes.values()
-        self._answers.append(self._append(done._replace(replies={})) if notes else -1)
-        self._seconds.append(self._seconds[-1] + now - self._begun.popleft())
-        if self._begun:
-            self._begun[0] = now
-        self.finished = done.number
-        self.awaits_verdict = any(note.awaits_verdict for note in notes)
-        calls = self.calls.pop(done.number, ())
-        if any(note.runs_users_code for note in notes):
-            self.runs_users_code = True
-            self.users_calls.update(calls)
-        self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
+    def record(self, message: Work | Done) -> None:
+        """Keep a batch that is being sent, or the notes on one that has been finished."""
+        if isinstance(message, Done):
+            notes = message._replace(replies={})
+            self._answers.append(self._append(notes) if message.notes else -1)
+        else:
+            self._works.append(self._append(message))
+            self.is_whole &= len(self._works) < _MOST_BATCHES and self._works[-1] < _MOST_BYTES
 
     def work(self, number: int) -> Work:
-        """A finished one comes with its notes. Raises `OSError` if it cannot be had."""
+        """Read a batch back, with its notes if it is finished. Raises `OSError` if it is lost."""
         if number == self.before:
             return wire.parse(self._frame_at(0), Work)
         work = wire.parse(self._frame_at(self._works[k := number - self.before - 1]), Work)
-        if number > self.finished:
+        if k >= len(self._answers):
             return work
         offset = self._answers[k]
         notes = wire.parse(self._frame_at(offset), Done).notes if offset >= 0 else {}
         return work._replace(notes=notes)
-
-    def seconds_after(self, number: int) -> float:
-        """That the workers have spent since that batch ended."""
-        running = watchdog.now() - self._begun[0] if self._begun else 0.0
-        return self._seconds[-1] - self._seconds[max(0, number - self.before)] + running
 
     def close(self) -> None:
         if self._file:

@@ -77,9 +77,9 @@ class Start(NamedTuple):
     transport: str = "tcp"
     encrypt: bool = True  # array bytes between machines
     spill: str | None = None  # a folder, or empty for the default
-    awaits_links: bool = False  # see `cuts`
+    awaits_links: bool = False  # see `failover.partitions`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
-    keeps_logs: bool = False  # see `successions`
+    keeps_logs: bool = False  # see `failover.replacements`
     # These are for a successor.
     disk: str | None = None  # see `Worker.disk`
     number: int = 0  # the batch that its start-up counts as, so that the next is its first
@@ -91,7 +91,7 @@ class Work(NamedTuple):
     number: int
     batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
-    epoch: int = 0  # see `History`. In epoch 0, nothing is logged
+    epoch: int = 0  # see `Epoch`. In epoch 0, nothing is logged
     notes: dict[int, Note] | None = None  # by rank, if every rank has finished it already
     cores: int = 0  # that each worker may borrow for it, since the others are waiting
 

@@ -18,7 +18,7 @@ from typing import NoReturn
 import numpy as np
 
 from skerry import booting
-from skerry.cluster.cuts import TIME_TO_DOUBT
+from skerry.cluster.failover.partitions import TIME_TO_DOUBT
 from skerry.cluster.messages import (
     FROM_ABOVE,
     AgentSettings,

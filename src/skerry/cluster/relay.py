@@ -2,11 +2,10 @@
 
 import contextlib
 import select
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from skerry.cluster.messages import (
-    DRIVER,
     FROM_BELOW,
     AgentInfo,
     AgentKey,
@@ -22,11 +21,10 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.runtime import REAL, Runtime
+from skerry.cluster.tree import QUIET, agents_below, describe, ranks_from
 from skerry.net.channel import Channel
 from skerry.net.wire import Bytes, Garbled, frame
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
-
-QUIET = 2.5 * TICK  # seconds of silence, after which an agent is suspected
 
 
 @dataclass(eq=False)
@@ -53,26 +51,6 @@ class Child:
     def lost(self, how: str) -> Failed:
         self.is_lost = True
         return Failed(f"{self.name} {how}", suspect=self.machine, about=self.key)
-
-
-def agents_below(parent: int, start: Start) -> Sequence[AgentInfo]:
-    """Agents are numbered as in a heap whose root is the driver."""
-    return start.agents[(parent - DRIVER) * start.fan_out :][: start.fan_out]
-
-
-def depth_of(machine: int, fan_out: int) -> int:
-    """How many agents there are between this one and the driver."""
-    depth = 0
-    while fan_out and (machine := machine // fan_out + DRIVER) > DRIVER:
-        depth += 1
-    return depth
-
-
-def describe(agent: AgentInfo) -> str:
-    ranks = sorted(agent.workers)
-    which = f"rank {ranks[0]}" if len(ranks) == 1 else f"rank {ranks[0]} to rank {ranks[-1]}"
-    host = "127.0.0.1" if isinstance(agent.address, str) else agent.address[0]
-    return f"machine {agent.name or agent.machine} ({host}, {which})"
 
 
 class Relay:
@@ -224,6 +202,13 @@ class Relay:
                 )
         return None
 
+    def silent_for(self, seconds: float) -> Failed | None:
+        """Name an agent below that has been silent for longer than this, though not overdue."""
+        for child in (k for k, x in self.agents.items() if x.silence > seconds):
+            reason = f"{child.name} is silent: it is paused, cut off or lost"
+            return Failed(reason, suspect=child.machine, about=child.key)
+        return None
+
     def until_overdue(self) -> float:
         """Seconds, up to a tick, from the last look until an agent below could be `overdue`."""
         return min((x.remaining() for k, x in self.agents.items() if not k.is_lost), default=TICK)
@@ -237,9 +222,3 @@ class Relay:
         for child in self.children.values():
             child.channel.close()
         self.poller.close()
-
-
-def ranks_from(agent: AgentInfo, start: Start, gone: Container[AgentKey] = ()) -> frozenset[int]:
-    """Its own and all below it. Those below an agent that has `gone` are now the driver's."""
-    below = (x for x in agents_below(agent.machine, start) if x.key not in gone)
-    return frozenset(agent.workers).union(*(ranks_from(x, start, gone) for x in below))

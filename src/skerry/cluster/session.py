@@ -12,34 +12,22 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
-from skerry.cluster.cuts import Cuts
-from skerry.cluster.deadlocks import Deadlocks
+from skerry.cluster.coordinator import Coordinator
+from skerry.cluster.failover import events as on
+from skerry.cluster.failover.commands import Abort, Fail, Investigate
+from skerry.cluster.failover.state_machine import Failover
+from skerry.cluster.failover.states import CancelDeferred, Running
 from skerry.cluster.launcher import FalseStart, Homes, Launcher
-from skerry.cluster.messages import (
-    DRIVER,
-    Cancel,
-    Done,
-    Entered,
-    Failed,
-    Fenced,
-    Overdue,
-    Paused,
-    Reading,
-    Start,
-    Stop,
-    Work,
-)
-from skerry.cluster.relay import Child, Relay, depth_of
+from skerry.cluster.messages import DRIVER, AgentInfo, Done, Failed, Reading, Start, Stop, Work
+from skerry.cluster.relay import Child, Relay
 from skerry.cluster.runtime import REAL, Runtime
-from skerry.cluster.successions import Successions
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.net.wire import Garbled
 from skerry.system import watchdog
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
-from skerry.system.watchdog import TICK, Ticker, Watchdog
-from skerry.worker.context import State
+from skerry.system.watchdog import TICK, Ticker
 
 Payload = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
@@ -47,8 +35,6 @@ RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
-_FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
-_SUCCESSORS_WAIT = 3.0  # the same, if knowing that cause could spare everyone a restart
 # Without successors nothing is logged, and every fault restarts all the workers. That is only for
 # tests of restarts, and for comparisons: see journal/successors.md.
 HAS_SUCCESSORS = True
@@ -79,15 +65,9 @@ class Session:
         secret = secrets.token_bytes(32)
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline, DRIVER, secret, runtime=runtime), onlooker
-        # A little longer than the deadline, so that a more exact cause gets there first.
-        self._patience = deadline + 6 * TICK
-        self._progress = Watchdog(self._patience)
-        self._deadlocks = Deadlocks(self._patience) if start.transport == "mpi" else None
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
         self._lock, self._bell = threading.RLock(), runtime.lock()
-        self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
-        self._reports: list[Failed] = []
-        self._firsthand: Watchdog | None = None  # runs from the first report
+        self._replies: dict[int, bytes] = {}
         self._wake, self._listening, self._is_closed = os.eventfd(0), threading.RLock(), False
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
@@ -98,25 +78,20 @@ class Session:
         self.securings = 0  # how often that has been noted
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self.last_calls: Sequence[int] = ()  # to users' code, in the newest batch
-        self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
-        self._is_cancel_due = False  # The workers have yet to be told.
+        self._is_awaited = False  # The script is waiting for the workers.
         self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
         self.is_auditing: Callable[[], bool] = bool  # New workers would have that done again too.
-        self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = runtime.thread(target=self._listen, name="skerry-session", daemon=True)
         launcher.end_last_session()
         launcher.end_last_session = self._end_if_unused
         try:
-            self.agents = tuple(launcher.start(secret, deadline))
-            self.cuts = Cuts(self.agents, deadline, launcher.cut_ends)
-            self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(self.agents) > 1
+            agents = tuple(launcher.start(secret, deadline))
+            self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(agents) > 1
             fan_out = start.fan_out or FAN_OUT
-            # Seconds for the silence of an agent that is above others to become known here.
-            self._climb = 2 * TICK * depth_of(len(self.agents) - 1, fan_out)
-            start = start._replace(agents=self.agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
-            self.successions = Successions(
-                start, self._relay, launcher, lambda: self.worked - self.secured
-            )
+            start = start._replace(agents=agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
+            self.failover = Failover(watchdog.now(), start, deadline, launcher.cut_ends)
+            self.successions = Coordinator(self.failover, self._relay, launcher, self._end)
+            self.successions.handle(on.Started())
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -138,32 +113,36 @@ class Session:
             raise
 
     @property
+    def agents(self) -> tuple[AgentInfo, ...]:
+        return self.failover.replacements.agents
+
+    @property
     def busy(self) -> bool:
-        return self._finished < self._sent
+        return self.failover.busy
 
     @property
     def sent(self) -> int:
         """The number of the last batch."""
-        return self._sent
+        return self.failover.sent
 
     @property
     def finished(self) -> int:
         """The last batch that every rank has finished."""
-        return self._finished
+        return self.failover.finished
 
     @property
     def recoveries(self) -> int:
         """The faults that it has outlived."""
-        return self.cuts.healed + self.successions.recoveries
+        return self.failover.partitions.healed + self.failover.replacements.recoveries
 
     @property
     def needs_an_epoch(self) -> bool:
         with self._lock:
-            return self.successions.needs_an_epoch
+            return self.failover.needs_an_epoch(watchdog.now())
 
     @property
     def last_cause(self) -> str | None:
-        return self.successions.cause or self.cuts.cause
+        return self.failover.replacements.last_cause or self.failover.partitions.cause
 
     @property
     def readings(self) -> Sequence[Reading]:
@@ -206,36 +185,34 @@ class Session:
     def wait_for_room(self) -> None:
         # A checkpoint before a job's time limit must wait for all that is in flight.
         window = _WINDOW if math.isinf(self._launcher.ends) else 2
-        self._wait_until(self._sent - window + 1)
+        self._wait_until(self.sent - window + 1)
 
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
         packed = _packed(payloads)
         with self._lock:
             self.check()
-            if self._cancelled_at is None:
-                self._sent += 1
-                self._relay.broadcast(self.successions.keep(Work(self._sent, batch, packed)))
-                if self.last_calls and (history := self.successions.history):
-                    history.calls[self._sent] = self.last_calls
+            self.successions.handle(on.Submitted(batch, packed, self.last_calls))
 
     def begin_epoch(self, batch: bytes, payloads: Sequence[Payload]) -> bool:
         """From now on a successor would run this, in place of all that has been sent. Returns
         whether that is so."""
         packed = _packed(payloads)
         with self._lock:
-            is_at_rest = not (self.busy or self.is_cancelled or self.failure)
-            return is_at_rest and self.successions.begin_epoch(Work(self._sent, batch, packed))
+            if may_begin := self.failover.may_begin_epoch and not self.failure:
+                self.successions.handle(on.EpochBegun(Work(self.sent, batch, packed)))
+            return may_begin
 
     def drop_logs(self) -> bool:
-        """The workers do so with the next batch. Returns whether they have any that can go."""
+        """Discard the message logs, unless a failover needs them. Return whether they were
+        discarded. Workers delete theirs with the next batch."""
         with self._lock:
-            if may_go := bool(self.successions.history and not self.successions.pending):
-                self.successions.forget()
+            if may_go := self.failover.may_drop_logs:
+                self.successions.handle(on.LogsDropped())
             return may_go
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
-        self._wait_until(self._sent)
+        self._wait_until(self.sent)
         with self._lock:
             self._check_cancelled()
             replies, self._replies = self._replies, {}
@@ -244,46 +221,34 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
-            if self.failure is None and self._cancelled_at is None:
-                self._is_cancel_due = True
-                self._pass_cancel_on()
+            if self.failure is None:
+                self.successions.handle(on.CancelAsked())
                 self._ring()
-
-    def _pass_cancel_on(self) -> None:
-        """A successor could not tell where to stop. If nothing has failed, it is waited for."""
-        cause = self.successions.pending
-        if cause and self.successions.has_loss:
-            return self.fail(cause.reason)
-        if self._cancelled_at is None:
-            self._cancelled_at = watchdog.now()
-        if not cause:
-            self.successions.forget()  # Ranks stop at different places, which no batch records.
-            self._entered = []
-            self._relay.broadcast(Cancel(self._sent))
-            self._sent += 1
-            self._relay.broadcast(Work(self._sent, b"", []))
-            self._is_cancel_due = False
 
     def inventories(self, grace: float) -> dict[int, Any] | None:
         """What the ranks have left. None if they have not stopped within `grace` of `cancel`."""
-        assert self._cancelled_at is not None
-        while self._is_cancel_due or self.busy:
+        while True:
+            with self._lock:
+                mode = self.failover.mode
+                assert not isinstance(mode, Running)
+                if not (isinstance(mode, CancelDeferred) or self.busy):
+                    return self._decoded(self._replies)
             self.check()
-            if watchdog.now() > self._cancelled_at + grace:
+            if watchdog.now() > mode.since + grace:
                 return None
             self._bell.acquire(timeout=_GLANCE)
-        with self._lock:
-            return self._decoded(self._replies)
 
     def resume(self) -> None:
-        self._cancelled_at, self._replies = None, {}
+        with self._lock:
+            self.successions.handle(on.Resumed())
+            self._replies = {}
 
     @property
     def is_cancelled(self) -> bool:
-        return self._cancelled_at is not None
+        return not isinstance(self.failover.mode, Running)
 
     def _check_cancelled(self) -> None:
-        if self._cancelled_at is not None:
+        if self.is_cancelled:
             raise Cancelled
 
     def _decoded(self, replies: dict[int, bytes]) -> dict[int, Any]:
@@ -309,7 +274,7 @@ class Session:
         with self._lock:
             if self.failure is None:
                 self._launcher.note_failure(suspect)
-                self._launcher.cut_ends += self.cuts.ends
+                self._launcher.cut_ends += self.failover.partitions.ends
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._ring()
@@ -340,28 +305,28 @@ class Session:
 
     def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
-        first = self._finished
+        first = self.finished
         if self._reaches(number):
             return
         try:
-            self.successions.is_awaited = True
+            self._is_awaited = True
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
                     self.on_wait()
                     readings = self.readings
                     hindmost = min((reading.position for reading in readings), default=first)
-                    share = (max(hindmost, self._finished) - first) / (number - first)
+                    share = (max(hindmost, self.finished) - first) / (number - first)
                     filed = sum(reading.filed for reading in readings if reading.batch == number)
                     onlooker.show(share, filed, self.oldest_site())
         finally:
-            self.successions.is_awaited = False
+            self._is_awaited = False
 
     def _reaches(self, number: int) -> bool:
         until = watchdog.now() + _GLANCE
         while True:
             with self._lock:
                 self.look()
-                if self._finished >= number:
+                if self.finished >= number:
                     return True
             if (left := until - watchdog.now()) <= 0:
                 return False
@@ -381,8 +346,10 @@ class Session:
             self._launcher.stop()
 
     def _follow(self) -> None:
-        relay, ticker, is_hurried, longest = self._relay, Ticker(), False, TICK
+        """Turn all that arrives, and the passing of time, into events."""
+        relay, failover, ticker, longest = self._relay, self.failover, Ticker(), TICK
         relay.poller.register(self._wake, select.EPOLLIN)
+        is_hurried = False
         try:
             while self.failure is None:
                 ready = relay.poller.poll(0.02 if is_hurried else min(longest, ticker.remaining()))
@@ -392,102 +359,64 @@ class Session:
                             self._hear(relay.children[fd])
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
-                    elif self.successions.is_waiting:
-                        self._reports += iter(relay.overdue, None)
-                    if self.keeps_logs and self.failure is None:
-                        self._mend()
-                    if self._reports:
-                        self._judge()
-                    is_hurried = bool(self._reports) or self.successions.is_starting
-                    longest = relay.until_overdue() if self.successions.is_waiting else TICK
+                    elif failover.awaits_deadline:
+                        for failure in iter(relay.overdue, None):
+                            self.successions.handle(failure)
+                    if self.failure is None:
+                        self._turn()
+                    is_hurried = failover.is_hurried
+                    longest = relay.until_overdue() if failover.awaits_deadline else TICK
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
 
-    def _mend(self) -> None:
-        successions = self.successions
-        self._reports = successions.unexplained(self._reports)
-        if all(report.secondhand for report in self._reports):
-            self._reports = successions.unexplained(self._reports + successions.advance())
-        if not self._reports:
-            self._firsthand = None
-        if successions.agents is not self.agents:
-            self.agents = successions.agents
-            self.cuts.seat(self.agents)
-            self._progress.feed()
-        if self._is_cancel_due:
-            self._pass_cancel_on()
-
     def _hear(self, child: Child) -> None:
+        handle, finished = self.successions.handle, child.finished
         try:
             for message in self._relay.hear(child):
+                handle(message)
                 if isinstance(message, Done):
-                    self._finished, self._replies, _ = message
-                    self.successions.note(message)
-                    self._progress.feed()
+                    self._replies = message.replies
                     self._ring()
-                elif isinstance(message, Overdue):
-                    self._relay.broadcast(message)
-                elif isinstance(message, Entered):
-                    self._entered.append(message.sequence)
-                    if len(self._entered) == len(self.agents):
-                        self._relay.broadcast(Cancel(self._sent - 1, max(self._entered)))
-                elif isinstance(message, Fenced):
-                    self.successions.hear(message)
-                else:
-                    self._reports.append(message)
         except OSError as error:
             self._relay.forget(child)
-            self._reports.append(child.lost(f"was lost: {error}"))
+            handle(child.lost(f"was lost: {error}"))
+        if child.generation and child.key and child.finished != finished:
+            handle(on.Replayed(child.key, child.finished))
 
     def _tick(self, elapsed: float) -> None:
         self.worked += elapsed * (self.busy or self.is_auditing())
         if reason := self._launcher.trouble():
-            self._reports.append(Failed(reason))
+            self.successions.handle(Failed(reason))
         while isinstance(news := self._relay.tick(), Failed):
-            self._reports.append(news)
-        if self.busy and (news.quiet or any(x.stopped for x in news.readings)):
-            self._relay.broadcast(Paused(int(1000 * elapsed)))
-        readings = self.successions.tick(news) if self.keeps_logs else news.readings
-        if cut := self.cuts.watch(readings, elapsed):
-            self._reports.append(cut)
-        is_held = self.cuts.held > 0 or (self.successions.pending and self.successions.is_starting)
-        if self.successions.has_suspect:  # It may have fallen silent late in the stall.
-            self._progress.slack = self._patience
-        elif not self._progress.silence:
-            self._progress.slack = 0.0
-        if self._progress.expired(news.progress or bool(is_held) or not self.busy):
-            waiting = [x for x in news.readings if x.state == State.WAITING][:4]
-            waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
-            reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
-            self._reports.append(Failed(reason, waiting[0].site if waiting else 0))
-        elif self._deadlocks and (deadlock := self._deadlocks.look(news.readings, elapsed)):
-            self._reports.append(deadlock)
+            self.successions.handle(news)
+        self.successions.handle(on.Tick(elapsed, news, self.worked - self.secured))
 
-    def _judge(self) -> None:
-        if self._launcher.was_evicted():
+    def _turn(self) -> None:
+        self.successions.take_outcomes()
+        is_asked = self._is_awaited and self.failover.awaits_script
+        needed_calls = self.successions.needed_calls() if is_asked else None
+        self.successions.handle(on.Turn(self.worked - self.secured, needed_calls))
+
+    def _end(self, command: Investigate | Fail | Abort) -> on.Findings | None:
+        """Perform a command that may end the session."""
+        if isinstance(command, Abort):
+            self.fail(command.reason)
+        elif isinstance(command, Fail):
+            self.fail(*self._explain(command.cause), command.suspect)
+        elif self._launcher.was_evicted():
             self.failure = self.failure or RELEASED
             self._ring()
-            return
-        # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
-        cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
-        # A cut makes ranks late for a `local_map`. A real mistake will come again after recovery.
-        if cause.lasting:
-            cause = self.cuts.excuse(cause, self.readings) or cause
-        may_gain = self.successions.history and cause.ends
-        self._firsthand = self._firsthand or Watchdog(
-            _SUCCESSORS_WAIT + self._climb if may_gain else _FIRSTHAND_WAIT
-        )
-        is_awaited = self.successions.may_explain(self._reports)
-        if not cause.secondhand or self._firsthand.expired(alive=is_awaited):
-            site = cause.site or self.last_site
-            long = self._deadline / 2 + TICK
-            quiet = [agent for agent, watch in self._relay.agents.items() if watch.silence > long]
-            if cause.secondhand and quiet:
-                cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
-            if ended := self._launcher.diagnose():
-                sign = f"\n  first noticed as: {cause.reason}" * (cause.reason != ended.reason)
-                cause = cause._replace(reason=ended.reason + sign, lasting=ended.lasting)
-            where = f"\n  while running {self._describe_site(site)}" if site else ""
-            if not cause.site and not self.busy and self.failure is None:
-                where, self._failed_idle = "\n  while the mesh was idle", True
-            self.fail(cause.reason + where, cause.lasting, self.cuts.blame(cause, self.readings))
+        else:
+            return on.Findings(self.readings, self._relay.silent_for(self._deadline / 2 + TICK))
+        return None
+
+    def _explain(self, cause: Failed) -> tuple[str, bool]:
+        """Return a failure's message for the user, and whether it would happen again."""
+        if ended := self._launcher.diagnose():
+            sign = f"\n  first noticed as: {cause.reason}" * (cause.reason != ended.reason)
+            cause = cause._replace(reason=ended.reason + sign, lasting=ended.lasting)
+        site = cause.site or self.last_site
+        where = f"\n  while running {self._describe_site(site)}" if site else ""
+        if not cause.site and not self.busy and self.failure is None:
+            where, self._failed_idle = "\n  while the mesh was idle", True
+        return cause.reason + where, cause.lasting

@@ -1,6 +1,6 @@
 """A seeded simulator of failover. See docs/simulator.md.
 
-`Session`, `Successions`, `Relay`, `Agent`, `History`, `Cuts`, the judges of pace and `Spares` are
+`Session`, the state machine, its `Coordinator`, `Relay`, `Agent`, `History` and `Spares` are
 the library's own, and their messages are really encoded. Time, threads, sockets, pilots and workers
 are simulated, and no array exists.
 """

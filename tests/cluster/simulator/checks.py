@@ -4,6 +4,7 @@ Ownership is taken from the orders on the wire, and progress from the workers th
 `states` and `_counted` look inside the library.
 """
 
+from skerry.cluster.failover.states import Fencing, OnTrial
 from skerry.cluster.messages import Promote
 from skerry.net import wire
 
@@ -15,15 +16,16 @@ _CLEARING_UP = 120.0  # seconds for which a machine that is cut off may outlive 
 
 def states(session):
     """Name the state of each replacement that is under way, by its successors' generation."""
-    return {case.generation: _state(case) for case in session.successions._cases.values()}
+    return {own.generation: _state(own) for own in session.failover.replacements}
 
 
-def _state(case):
-    if case.repeats is not None:
-        return "fencing" if case.handover else "held" if case.is_held else "catching up"
-    if not case.successors:
-        return "launching after a loss" if case.cause else "launching"
-    return "given up" if case.cause else "on trial" if case.trial else "shadowing"
+def _state(own):
+    if own.is_promoted:
+        is_fencing = isinstance(own.progress, Fencing)
+        return "fencing" if is_fencing else "held" if own.is_held else "catching up"
+    if not own.team:
+        return "launching after a loss" if own.cause else "launching"
+    return "given up" if own.cause else "on trial" if type(own.verdict) is OnTrial else "shadowing"
 
 
 def _counted(session):
@@ -99,7 +101,7 @@ class Checks:
             self._require(not late, f"batch {number} counts as finished without the owners {late}")
 
     def _see_owners(self, session):
-        agents, counted = session.successions.agents, _counted(session)
+        agents, counted = session.agents, _counted(session)
         if self._seen == (seen := (id(agents), id(self.owners), counted)):
             return
         self._seen = seen

@@ -203,7 +203,7 @@ def cut_link(heals, successors):
             network.drop(f"ipproto tcp sport {source} dport {target}")
 
         def heal_once_noticed():
-            while not mesh._supervisor.current.cuts.held:
+            while not mesh._supervisor.current.failover.partitions.held:
                 time.sleep(0.05)
             network.heal()
 

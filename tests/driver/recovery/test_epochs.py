@@ -9,7 +9,7 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.cluster import successions
+from skerry.cluster.failover import triage
 from skerry.driver.recovery import baselines, checkpoints
 from skerry.io.formats.zarr.publish import replacing
 from tests.driver.recovery.test_blows import bits, lose, recovering, start, stir
@@ -67,7 +67,7 @@ def test_a_save_begins_an_epoch_if_the_last_is_of_no_use(
         x = stir(x)
         with monkeypatch.context() as patch:
             if why == "long":
-                patch.setattr(successions, "_RESTART", -1e9)
+                patch.setattr(triage, "RESTART", -1e9)
             else:
                 mesh.cancel()
             sk.save(x, "second")
@@ -86,7 +86,7 @@ def test_the_log_says_why_no_successor_was_tried(monkeypatch, caplog, why):
         if "cancelled" in why:
             mesh.cancel()
         else:
-            monkeypatch.setattr(successions, "_RESTART", -1e9)
+            monkeypatch.setattr(triage, "RESTART", -1e9)
         os.kill(mesh.workers[1].pid, signal.SIGKILL)
         until(lambda: mesh._supervisor.failure)
         assert bits(stir(x)) == calm(3, 2) and paths(mesh) == (0, 1)
@@ -113,7 +113,7 @@ def test_a_writer_knows_of_a_successor_while_another_is_still_starting(tmp_path,
                 lose(mesh, 2)
                 until(lambda: session.successions.pending)
                 lose(mesh, 1)
-                until(lambda: paths(mesh)[0] or any(x.repeats for x in cases(mesh)))
+                until(lambda: paths(mesh)[0] or any(x.is_promoted for x in cases(mesh)))
                 assert draft.has_strays()
             finally:
                 may_start.set()

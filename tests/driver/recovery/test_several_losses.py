@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from skerry.cluster import relay, session
+from skerry.cluster.failover import state_machine
 from tests.driver.recovery.test_blows import bits, recovering, restarted, start, stir
 from tests.driver.recovery.test_successors import (
     calm,
@@ -18,7 +19,7 @@ from tests.driver.recovery.test_successors import (
 from tests.support.faults import paused, signal_all
 
 __all__ = ["nothing_by_the_clock"]
-_USUAL_WAIT = session._SUCCESSORS_WAIT
+_USUAL_WAIT = state_machine._REPLACEMENT_WAIT
 
 
 def test_silent_machines_are_not_given_up_one_in_each_tick(monkeypatch):
@@ -57,7 +58,7 @@ def test_a_machine_and_its_child_are_replaced_and_the_grandchild_stays(monkeypat
 def test_a_machine_that_dies_below_a_silent_one_is_replaced_though_its_links_break(monkeypatch):
     """Its neighbours say so long before the driver can know why."""
     monkeypatch.setattr(session, "FAN_OUT", 2)
-    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", _USUAL_WAIT)
+    monkeypatch.setattr(state_machine, "_REPLACEMENT_WAIT", _USUAL_WAIT)
     with recovering(6, 6) as mesh:
         x, before, victims = stir(start(), 2), mesh.workers, machine_of(mesh, 3)
         with paused(machine_of(mesh, 0)[:1]):
@@ -74,7 +75,7 @@ def test_a_stall_is_not_judged_while_a_second_machine_is_silent(monkeypatch):
         x, own = stir(start(), 2), mesh._supervisor.current
         with ThreadPoolExecutor(1) as pool, paused(machine_of(mesh, 2)[1:]):
             stirred = pool.submit(lambda: bits(stir(x)))
-            until(lambda: own._progress.silence > 8)
+            until(lambda: own.failover._stall.seconds > 8)
             with paused(machine_of(mesh, 0)):
                 assert stirred.result() == calm(3)
         assert paths(mesh) == (2, 0)

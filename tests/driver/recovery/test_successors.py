@@ -13,7 +13,8 @@ import pytest
 import reanalysis
 
 import skerry as sk
-from skerry.cluster import history, local, pace, session
+from skerry.cluster import history, local, session
+from skerry.cluster.failover import epoch, state_machine, states, stragglers
 from skerry.driver.recovery import baselines, checkpoints
 from skerry.io.store import saving
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
@@ -33,8 +34,8 @@ def calm(turns, ranks=4):
 def nothing_by_the_clock(monkeypatch):
     monkeypatch.setattr(baselines, "_MOST_BYTES", -1)
     monkeypatch.setattr("skerry.driver.recovery.policy._HARVEST_EVERY", 1e9)
-    monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1e9)
-    monkeypatch.setattr(session, "_SUCCESSORS_WAIT", 60)
+    monkeypatch.setattr(stragglers, "_WORTH_A_TRIAL", 1e9)
+    monkeypatch.setattr(state_machine, "_REPLACEMENT_WAIT", 60)
 
 
 def until(condition):
@@ -50,7 +51,7 @@ def machine_of(mesh, machine):
 
 
 def cases(mesh):
-    return list(mesh._supervisor.current.successions._cases.values())
+    return list(mesh._supervisor.current.failover.replacements)
 
 
 def paths(mesh):
@@ -439,7 +440,7 @@ def test_one_lost_log_among_many_matters_only_to_its_peers(monkeypatch, machine,
         message_log._MOST_MESSAGES *= comm.rank != 1
         return shard
 
-    monkeypatch.setattr(history, "_RANKS_FOR_A_LOST_LOG", 4)
+    monkeypatch.setattr(epoch, "_RANKS_FOR_A_LOST_LOG", 4)
     data = np.random.default_rng(0).random((240, 500))
     with recovering() as mesh:
         x = sk.local_map(shorten_a_log, sk.asarray(data, placements=ROWS), placements=ROWS)
@@ -519,11 +520,11 @@ def test_a_load_that_is_under_way_does_not_pass_for_computing(tmp_path):
 
 
 def test_a_silent_machine_ends_a_slow_ones_trial(monkeypatch):
-    monkeypatch.setattr(pace.Trial, "has_failed", False)
+    monkeypatch.setattr(stragglers.Trial, "has_failed", lambda *_: False)
     with recovering(deadline=25) as mesh:
         x, slow = stir(start(), 2), [mesh._supervisor.current.agents[1]]
-        monkeypatch.setattr(pace.Laggards, "look", lambda *_: slow and slow[0])
-        until(lambda: any(case.trial for case in cases(mesh)))
+        monkeypatch.setattr(stragglers.Stragglers, "find", lambda *_: slow and slow[0])
+        until(lambda: any(isinstance(case.verdict, states.OnTrial) for case in cases(mesh)))
         with paused(machine_of(mesh, 2)):
             slow.clear()
             until(lambda: [(case.old.machine, case.cause) for case in cases(mesh)] == [(2, None)])
@@ -543,8 +544,8 @@ def test_a_slow_machine_is_replaced(tmp_path, monkeypatch):
 
         Executor.run = run
 
-    monkeypatch.setattr(pace, "_WORTH_A_TRIAL", 1.0)
-    monkeypatch.setattr(pace, "_WARIER", 1)
+    monkeypatch.setattr(stragglers, "_WORTH_A_TRIAL", 1.0)
+    monkeypatch.setattr(stragglers, "_WARIER", 1)
     with recovering(setup=dawdle_if_marked) as mesh:
         slow, turns = mesh.workers[2].pid, 0
         (tmp_path / str(slow)).touch()

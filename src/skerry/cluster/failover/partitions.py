@@ -1,33 +1,36 @@
-"""A mesh that recovers by itself waits for a silent link, before it starts its workers again.
+"""Network partitions. A mesh that recovers by itself waits for a cut link before it restarts.
 
 The ranks stop at their next exchange, with their shards as they are. If the link comes back, TCP
 carries on from the byte where it stopped, so nothing is loaded or computed a second time.
 """
 
-import logging
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+from skerry.cluster.failover.commands import Command, Log
 from skerry.cluster.messages import AgentInfo, Failed, Reading
-from skerry.cluster.relay import describe
+from skerry.cluster.tree import describe
 from skerry.worker.spmd.collective_check import TIMED_OUT
 
 _HOLD = 3  # deadlines for which a link that has been found silent is waited for
 # Seconds from the start of a wait on a cut link until the driver has heard of a doubt about it. A
 # timeout of a `local_map` that was reported any sooner would be taken for the user's mistake.
 TIME_TO_DOUBT = 6.0
-_log = logging.getLogger("skerry")
 
 
-class Cuts:
+class Partitions:
     def __init__(
-        self, agents: Sequence[AgentInfo], deadline: float, earlier: Sequence[str]
+        self,
+        agents: Sequence[AgentInfo],
+        deadline: float,
+        earlier: Sequence[str],
+        emit: Callable[[Command], None],
     ) -> None:
         """`earlier` names the machines at both ends of each cut that ended an earlier start."""
         self._earlier = Counter({x.machine: earlier.count(x.name) for x in agents})
         self.ends: tuple[str, ...] = ()  # the same, for this start
         self.seat(agents)
-        self._deadline = deadline
+        self._deadline, self._emit = deadline, emit
         self.healed = 0  # how many links have come back
         self.cause: str | None = None  # the last cut
         self.present: Failed | None = None  # the cut that is being waited for
@@ -45,7 +48,8 @@ class Cuts:
         self._note_doubt(readings, elapsed)
         if not (cut_off := [reading for reading in readings if reading.cut in self._agent_of]):
             if self.held:
-                _log.warning("skerry: the link is back, and the job goes on where it had stopped")
+                text = "the link is back, and the job goes on where it had stopped"
+                self._emit(Log(text, is_warning=True))
                 self.healed, self.held = self.healed + 1, 0.0
             return None
         near, suspect = self._suspect(cut_off)
@@ -53,11 +57,11 @@ class Cuts:
         reason = f"the link from rank {near.rank} to rank {near.cut} on {describe(far)} is cut"
         if not self.held:
             self.cause = f"{reason}: no answer for {self._deadline:g} s"
-            _log.warning(
-                "skerry: recovering the mesh, after: %s\n  the ranks keep their arrays, and wait "
-                "up to %g s for it to come back",
-                *(self.cause, _HOLD * self._deadline),
+            text = (
+                f"recovering the mesh, after: {self.cause}\n  the ranks keep their arrays, and "
+                f"wait up to {_HOLD * self._deadline:g} s for it to come back"
             )
+            self._emit(Log(text, is_warning=True))
         self.held += elapsed
         self.present = Failed(f"{reason}, and has not come back", near.site, suspect=suspect)
         if self.held < _HOLD * self._deadline:

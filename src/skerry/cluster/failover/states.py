@@ -1,0 +1,177 @@
+"""The states of the mesh, and of a machine that is being replaced. Each holds only its own data.
+
+A machine's state has two axes: the *verdict* on its old agent, and its replacement's *progress*.
+A healthy machine has no state at all.
+"""
+
+import enum
+from dataclasses import dataclass, field
+
+from skerry.cluster.failover.stragglers import Trial
+from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Handover, Promote
+
+# The mesh.
+
+
+@dataclass(frozen=True)
+class Running:
+    pass
+
+
+@dataclass(frozen=True)
+class CancelDeferred:
+    """The workers are told once a straggler's replacement has caught up, since that could not tell
+    where to stop."""
+
+    since: float
+
+
+@dataclass(frozen=True)
+class Cancelling:
+    """Nothing more is sent until the script resumes. The script keeps the deadline."""
+
+    since: float
+    entered: list[int] = field(default_factory=list)  # the agents' answers to the first `Cancel`
+
+
+Mode = Running | CancelDeferred | Cancelling
+
+# The verdict on the old agent.
+
+
+@dataclass(frozen=True)
+class Suspect:
+    """It is silent, and has yet to reach its deadline."""
+
+
+@dataclass(frozen=True)
+class OnTrial:
+    """It is a straggler, and is replaced only if its replacement proves faster."""
+
+    trial: Trial
+
+
+@dataclass
+class GivenUp:
+    cause: Failed
+    is_only_slow: bool = False  # It is being replaced because it is slow. It has not failed.
+    since: float | None = None  # when its orphans were called
+    is_told: bool = False  # The user has been warned.
+
+
+Verdict = Suspect | OnTrial | GivenUp
+
+# The replacement's progress.
+
+
+class Gate(enum.Enum):
+    """Whether new workers may run users' code again."""
+
+    SHUT = enum.auto()
+    HELD = enum.auto()  # It is shut, and their next batch has such code.
+    OPEN = enum.auto()
+
+
+@dataclass
+class Team:
+    """The agents that share an old one's ranks, and how far they have got."""
+
+    agents: tuple[AgentInfo, ...]
+    since: float
+    fed: int  # the last batch that they have been sent
+    answered: dict[AgentKey, int]  # the last that each has finished
+    gate: Gate = Gate.SHUT
+
+    @property
+    def keys(self) -> tuple[AgentKey, ...]:
+        return tuple(self.answered)
+
+    @property
+    def finished(self) -> int:
+        return min(self.answered.values())
+
+
+@dataclass(frozen=True)
+class Launching:
+    pass
+
+
+@dataclass(frozen=True)
+class Ready:
+    agents: tuple[AgentInfo, ...]
+
+
+@dataclass(frozen=True)
+class Unavailable:
+    why: str
+
+
+@dataclass
+class Shadowing:
+    """The team repeats the batches that every rank has finished. Nothing that it does is used."""
+
+    team: Team
+
+
+@dataclass
+class Promoted:
+    team: Team
+    repeats: int  # the last batch that the old agent was sent
+    since: float
+
+
+@dataclass
+class Fencing(Promoted):
+    """Every worker is to stop taking messages from the old ones, and say what it has had."""
+
+    awaited: set[tuple[int, int]]  # ranks, with their generations
+    handover: Handover
+
+
+@dataclass
+class CatchingUp(Promoted):
+    """The team has its handover, and runs the unfinished batches too."""
+
+    has_joined: bool = False  # It has been sent every batch, and gets new ones with the others.
+
+
+Progress = Launching | Ready | Unavailable | Shadowing | Fencing | CatchingUp
+
+
+@dataclass(eq=False)
+class Replacement:
+    """One agent's failover, until its team has caught up or has been dismissed."""
+
+    old: AgentInfo
+    generation: int
+    since: float
+    verdict: Verdict
+    progress: Progress = field(default_factory=Launching)
+
+    @property
+    def cause(self) -> Failed | None:
+        return self.verdict.cause if isinstance(self.verdict, GivenUp) else None
+
+    @property
+    def team(self) -> Team | None:
+        return self.progress.team if isinstance(self.progress, Shadowing | Promoted) else None
+
+    @property
+    def agents(self) -> tuple[AgentInfo, ...]:
+        return team.agents if (team := self.team) else ()
+
+    @property
+    def launched(self) -> tuple[AgentInfo, ...]:
+        return self.progress.agents if isinstance(self.progress, Ready) else self.agents
+
+    @property
+    def is_promoted(self) -> bool:
+        return isinstance(self.progress, Promoted)
+
+    @property
+    def is_held(self) -> bool:
+        return bool((team := self.team) and team.gate is Gate.HELD)
+
+    @property
+    def order(self) -> Promote:
+        return Promote(self.old.key, {k: x for y in self.agents for k, x in y.workers.items()})

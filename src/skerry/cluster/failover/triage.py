@@ -1,0 +1,130 @@
+"""Which machines get a replacement: those that are reported lost, are silent, or straggle."""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+from skerry.cluster.failover import commands as do
+from skerry.cluster.failover.epoch import Epoch
+from skerry.cluster.failover.replacements import Replacements
+from skerry.cluster.failover.states import GivenUp, OnTrial, Suspect
+from skerry.cluster.failover.stragglers import Stragglers, Trial
+from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Heartbeat, Reading, Start
+from skerry.cluster.tree import BEAT, QUIET, describe, ranks_from
+
+RESTART = 10.0  # seconds that a restart is taken to cost, beside the work that it repeats
+_STOPPED_TICKS = 3  # after which a stopped worker is suspected
+_STALE = 4 * BEAT  # seconds for which readings may still tell of a link to a replaced worker
+
+
+class Triage:
+    """`obstacle`, in each method, is why no machine can be replaced alone just now, or None."""
+
+    def __init__(
+        self, start: Start, replacements: Replacements, emit: Callable[[do.Command], None]
+    ) -> None:
+        self._start, self._replacements, self._emit = start, replacements, emit
+        self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
+        self._stopped = Counter[int]()  # for how many ticks each rank has been
+        self._stragglers = Stragglers()
+
+    def unexplained(
+        self, now: float, reports: Sequence[Failed], obstacle: str | None
+    ) -> list[Failed]:
+        """Take on the failures that a replacement can make good, and return the others."""
+        firsthand_first = sorted(reports, key=lambda report: report.secondhand)
+        left = [report for report in firsthand_first if not self._takes_on(now, report, obstacle)]
+        if failure := self._replacements.failure:
+            return [failure]
+        if left and self._replacements.pending:
+            # That may be why a `local_map` timed out. A real mistake will come again.
+            return [report._replace(lasting=False) for report in left]
+        return left
+
+    def may_explain(self, reports: Sequence[Failed]) -> bool:
+        """Whether a link has broken to a machine whose loss could not have been heard of yet."""
+        ranks, keys = self._ranks_in_doubt(), {report.about for report in reports}
+        agents = self._replacements.agents
+        return any(x.key in keys and not ranks.isdisjoint(x.workers) for x in agents)
+
+    def tick(self, now: float, news: Heartbeat, epoch: Epoch | None, obstacle: str | None) -> None:
+        """End the false alarms, and act on new suspicions."""
+        replacements, suspects = self._replacements, self._suspects(now, news)
+        replacements.spurned &= suspects
+        is_needed = not suspects <= replacements.by_old.keys()
+        for own in replacements:
+            # A silent machine has more need of a spare than a slow one.
+            trial = own.verdict.trial if isinstance(own.verdict, OnTrial) else None
+            is_on_trial = trial and not (trial.has_failed(now) or is_needed)
+            if not (own.cause or own.old.key in suspects or is_on_trial):
+                replacements.call_off(own)
+                replacements.spurned.clear()
+        untried = suspects - replacements.spurned - replacements.by_old.keys()
+        for agent in (x for x in replacements.agents if x.key in untried):
+            if not (obstacle or replacements.with_member(agent.key)):
+                self._emit(do.Log(f"{describe(agent)} is silent, so a successor is starting"))
+                replacements.begin(now, agent, Suspect())
+        if not replacements.by_old:
+            self._emit(do.StandBy(max((x.memory for x in news.readings), default=0)))
+        if replacements.by_old or not epoch or epoch.users_batches:
+            self._stragglers.forget()
+        elif (old := self._stragglers.find(replacements.agents, news.readings)) and not obstacle:
+            self._emit(do.Log(f"{describe(old)} is slow, so a successor is trying its work"))
+            replacements.begin(now, old, OnTrial(Trial(now, epoch)))
+
+    def without_explained_cuts(self, now: float, readings: Sequence[Reading]) -> Sequence[Reading]:
+        """Return the readings, without the silent links to machines that are being replaced."""
+        ranks, replaced_at = self._ranks_in_doubt(), self._replacements.replaced_at
+
+        def is_explained(rank: int) -> bool:
+            return rank in ranks or replaced_at.get(rank, -math.inf) > now - _STALE
+
+        return [x._replace(cut=-1) if x.cut >= 0 and is_explained(x.cut) else x for x in readings]
+
+    def _takes_on(self, now: float, report: Failed, obstacle: str | None) -> bool:
+        replacements = self._replacements
+        if report.about in replacements.retired:
+            return True
+        if own := replacements.with_member(report.about):
+            replacements.abandon(own, report.reason, report.suspect)
+            return True
+        known = replacements.by_old.get(report.about) if report.about else None
+        if known and known.cause:
+            return True
+        agent = next((x for x in replacements.agents if x.key == report.about), None)
+        if report.secondhand or report.lasting or not agent:
+            return False
+        if obstacle:
+            self._refuse(agent, obstacle)
+            return False
+        for own in replacements:
+            if isinstance(own.verdict, OnTrial) and own is not known:
+                replacements.call_off(own)  # Its spare may be needed.
+        if known:
+            known.verdict = GivenUp(report)
+        else:
+            replacements.begin(now, agent, GivenUp(report), in_place=report.suspect is None)
+        return True
+
+    def _refuse(self, agent: AgentInfo, obstacle: str) -> None:
+        if agent.key not in self._refused:
+            self._refused.add(agent.key)
+            self._emit(do.Log(f"{describe(agent)} can have no successor: {obstacle}"))
+
+    def _suspects(self, now: float, news: Heartbeat) -> set[AgentKey]:
+        """Return the agents that are quiet, have a stopped worker, or are slow to answer a call."""
+        stopped, agents = self._stopped, self._replacements.agents
+        self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
+        ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
+        suspects = {*news.quiet, *(x.key for x in agents if not ranks.isdisjoint(x.workers))}
+        suspects |= {k for k, since in self._replacements.called.items() if now > since + QUIET}
+        return suspects & {agent.key for agent in agents}
+
+    def _ranks_in_doubt(self) -> set[int]:
+        """Return the ranks of silent or lost machines, and the unheard ones below them."""
+        replacements = self._replacements
+        doubted = [x for x in replacements if not isinstance(x.verdict, OnTrial)]
+        silent = [x.old for x in doubted if not x.is_promoted]
+        silent += [x for x in replacements.agents if x.key in replacements.called]
+        below = (ranks_from(x, self._start) for x in silent if not x.generation)
+        return {rank for x in doubted for rank in x.old.workers}.union(*below)
