@@ -32,7 +32,7 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
-    generation: int = 0  # higher for each successor; see `cluster.successions`
+    generation: int = 0  # higher for each successor; see `cluster.failover`
     repeats: int = -1  # the last batch that an earlier worker of its rank was sent
 
     def supersedes(self, other: "Endpoint") -> bool:

@@ -51,7 +51,7 @@ class Slot(IntEnum):
     ENTERED = 19  # the last that this one has
     ALONE = 20  # the batch of the running instruction, if no other rank takes part in that
     READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
-    CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
+    CUT = 23  # one more than a rank that cannot be reached; see `cluster.failover.partitions`
     DOUBTED = 24  # the same, if it is too soon to be sure
     SHARED = 25  # its share of the bytes that it holds with others; see `replicas`
     READING, WRITING = 26, 27  # since when, if it is now. That is not yet in READ or WROTE
@@ -77,7 +77,7 @@ class Worker:
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board
         self.cores = 1  # that it may keep busy
-        self.time_to_doubt = 0.0  # see `cluster.cuts`
+        self.time_to_doubt = 0.0  # see `cluster.failover.partitions`
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = self.bytes_read = 0
         self.rests = 0  # how often it has run out of batches

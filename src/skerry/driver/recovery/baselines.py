@@ -66,8 +66,8 @@ class Baselines:
         """Where faults are frequent, one that follows a checkpoint is worth whatever it costs.
         So it is after users' functions, which no successor may repeat once they are saved, and
         if the last epoch is of no more use."""
-        history = (session := self._session).successions.history
-        is_wanted = self._supervisor.uptimes.are_known or (history and history.runs_users_code)
+        epoch = (session := self._session).failover.epoch
+        is_wanted = self._supervisor.uptimes.are_known or (epoch and epoch.users_batches)
         if session.securings > self._securings and (is_wanted or session.needs_an_epoch):
             return True
         return not self._outlived.issuperset(self._replaced())
