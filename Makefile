@@ -143,7 +143,7 @@ recovery: setup
 # Failover in the simulator, on many more seeds and on large meshes. See docs/simulator.md.
 .PHONY: failover
 failover: setup
-	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 10000
+	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=-2000 --seeds 12000
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 24 --machines 1000
 
 # The rule checker's long form.

@@ -11,6 +11,7 @@ import pytest
 
 from skerry.cluster.agent import Agent
 from skerry.cluster.coordinator import Coordinator
+from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.partitions import Partitions
 from skerry.cluster.failover.replacements import Replacements
 from skerry.cluster.failover.state_machine import Failover
@@ -20,7 +21,7 @@ from skerry.cluster.remote.spares import Spares
 from tests.cluster.simulator import paths
 from tests.cluster.simulator.running import run_seed
 
-SEEDS = range(500)
+SEEDS = range(-60, 500)
 
 
 def test_every_seed_keeps_the_rules_and_every_path_is_reached():
@@ -104,15 +105,15 @@ BUGS = {
         "'no restart' was broken",
     ),
     "a false alarm keeps its spare": (
-        *(Coordinator._perform, "self._hosts.dismiss(key)", "pass"),
+        *(Coordinator._perform, "self._hosts.withdraw(generation)", "pass"),
         "never dismissed",
     ),
     "an orphan runs a batch twice": (
-        *(Agent._from_above, "message.number <= self._passed_on", "False"),
+        *(Agent._obey, "message.number <= self._passed_on", "False"),
         "had finished batch",
     ),
     "an orphan keeps its answers to itself": (
-        *(Agent._admit, "while self._answers:", "while False:"),
+        *(Agent._from_caller, "while self._answers:", "while False:"),
         "'no restart' was broken",
     ),
     "a cut link is waited for without end": (
@@ -138,6 +139,18 @@ BUGS = {
     "a reserve is asked for at every tick": (
         *(Spares.stand_by, "self._expected is None", "True"),
         "two reserves",
+    ),
+    "a lost successor is still waited for": (
+        *(Replacements.lose_member, "own.team.lose(key)", "pass"),
+        "'no restart' was broken",
+    ),
+    "a sick machine is kept": (
+        *(Deaths.is_sick, "counts[agent.name] >= _SICK", "False"),
+        "'no restart' was broken",
+    ),
+    "a call alone adopts an agent": (
+        *(Agent._admit, "self._caller = channel", "self._leave_parent(); self._caller = channel"),
+        "'no worker is replaced' was broken",
     ),
     "a machine is overfilled": (
         *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),

@@ -1,12 +1,14 @@
 """Successors on the spares of a real Ray and a real Slurm, and beside other workers."""
 
 import contextlib
+import os
 import shutil
 import signal
 
 import pytest
 
 import skerry as sk
+from skerry.cluster import session
 from skerry.cluster.failover import state_machine
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import secret
@@ -49,17 +51,40 @@ def test_where_the_ranks_of_a_lost_machine_go(spares, limit, in_place, broken, e
         assert [rank for x in agents for rank in x.workers] == [0, 1, 2, 3]
 
 
-def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, monkeypatch):
+@contextlib.contextmanager
+def cluster_of(names, tmp_path, monkeypatch, *options):
+    """Give a head's address, and the nodes by name. The head has one core, and the others two."""
     monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
     monkeypatch.setattr(state_machine, "_REPLACEMENT_WAIT", 60)
-    head, nodes = f"127.0.0.1:{(port := free_ports(500))}", {}
+    head, nodes = f"127.0.0.1:{(port := free_ports(100 * len(names)))}", {}
     with contextlib.ExitStack() as stack:
-        for k, name in enumerate("abcde"):
+        for k, name in enumerate(names):
             words = "node", f"--head={head}", f"--name={name}", f"--data={tmp_path / name}"
             own = f"--ports={port + 100 * k}-{port + 100 * k + 99}", f"--cores={2 if k else 1}"
-            nodes[name] = stack.enter_context(command(*words, *own, "--memory=1GiB"))
-            wait_for(head, has(*nodes)) if name in "ae" else None
+            nodes[name] = stack.enter_context(command(*words, *own, "--memory=1GiB", *options))
+            wait_for(head, has(*nodes)) if name in (names[0], names[-1]) else None
         init_store(f"--cluster={head}")
+        yield head, nodes
+
+
+@pytest.mark.parametrize("has_logs", [True, False], ids=["successors", "restarts"])
+def test_a_machine_whose_workers_are_killed_twice_is_left(tmp_path, monkeypatch, has_logs):
+    monkeypatch.setattr(session, "HAS_SUCCESSORS", has_logs)
+    with cluster_of("abcd", tmp_path, monkeypatch) as (head, _):
+        options = {"machines": 2, "spares": 1, "on_failure": "recover", "shard_above": 0}
+        with sk.Mesh((2, 2), cluster=head, **options) as mesh:
+            want, sick = bits((x := program()) + 1), mesh.workers[2].machine
+            for _ in range(2):
+                victim = next(w for w in mesh.workers if w.machine == sick)
+                os.kill(victim.pid, signal.SIGKILL)
+                assert bits(x + 1) == want
+            assert sick not in [w.machine for w in mesh.workers]
+            assert mesh.recovery_counts["sick machines"] == 1
+            assert mesh.recovery_counts["successors" if has_logs else "restarts"] == 2
+
+
+def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, monkeypatch):
+    with cluster_of("abcde", tmp_path, monkeypatch) as (head, nodes):
         options = {"machines": 2, "spares": 2, "on_failure": "recover", "shard_above": 0}
         with sk.Mesh((2, 2), cluster=head, **options) as mesh:
             sk.save(program()[:, :, None] + sk.zeros(40), "x")

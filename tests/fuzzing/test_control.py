@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.cluster.failover.deaths import Deaths
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import (
     FROM_ABOVE,
     FROM_BELOW,
@@ -80,7 +82,11 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
         pass
 
     methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
-    idle = dict.fromkeys(methods, nothing) | {"cut_ends": (), "hosts": None}
+    idle = dict.fromkeys(methods, nothing) | {
+        "cut_ends": (),
+        "hosts": Hosts([]),
+        "deaths": Deaths(),
+    }
 
     @trials(100, 20_000)
     def check(rng):

@@ -16,6 +16,7 @@ import sys
 import time
 import traceback
 from collections import deque
+from collections.abc import Sequence
 from functools import partial
 from importlib import import_module
 
@@ -92,6 +93,7 @@ class Agent:
         self._transport, self._keeps_logs = "", False
         # These are for the driver's taking the place of the agent above.
         self._orphaned: Watchdog | None = None
+        self._caller: Channel | None = None  # from the driver, which suspects that agent
         self._former: Channel | None = None  # It stays open, or that agent would report us lost.
         self._passed_on, self._answers = -1, deque[Done](maxlen=IN_FLIGHT)
         self._failures: list[Failed] = []  # Like those answers, they may not have got through.
@@ -191,7 +193,7 @@ class Agent:
                     self._admit()
                 elif fd in self._asides:
                     self._from_aside(self._asides[fd])
-                elif stop := self._from_above():
+                elif stop := self._from_above(fd):
                     return stop
             if failure := self._memory.look():
                 for monitor in self._monitors.values():
@@ -205,18 +207,36 @@ class Agent:
     def _admit(self) -> None:
         for channel in self._acceptor.admit():
             if self._may_be_adopted and channel.peer == link_name(DRIVER):
-                self._leave_parent()
-                self._former, self._orphaned = self._parent, None
-                self._parent_watchdog.feed()
+                self._drop_caller()
+                self._caller = channel
             elif self._parent:
                 channel.close()
                 continue
-            self._parent = channel
+            else:
+                self._parent = channel
             self._relay.poller.register(channel.sock, select.EPOLLIN)
-            while self._answers:
-                self._tell(self._answers.popleft())
-            while self._failures:
-                self._tell(self._failures.pop(0))
+
+    def _drop_caller(self) -> None:
+        if caller := self._caller:
+            self._relay.poller.unregister(caller.sock)
+            self._caller = None
+            caller.close()
+
+    def _from_caller(self, caller: Channel) -> Stop | None:
+        """Take the driver for our parent at its first word. It hangs up after a false alarm."""
+        try:
+            if not (messages := caller.receive(FROM_ABOVE)):
+                return None
+        except OSError:
+            self._drop_caller()
+            return None
+        self._leave_parent()
+        self._former, self._parent, self._caller, self._orphaned = self._parent, caller, None, None
+        while self._answers:
+            self._tell(self._answers.popleft())
+        while self._failures:
+            self._tell(self._failures.pop(0))
+        return self._obey(messages)
 
     @property
     def _may_be_adopted(self) -> bool:
@@ -233,13 +253,19 @@ class Agent:
         self._leave_parent()
         return None
 
-    def _from_above(self) -> Stop | None:
-        assert self._parent
+    def _from_above(self, fd: int) -> Stop | None:
+        if self._caller and fd == self._caller.sock.fileno():
+            return self._from_caller(self._caller)
+        if not self._parent or fd != self._parent.sock.fileno():
+            return None  # That link has been left since it was polled.
         self._relay.send(self._parent)
         try:
             messages = self._parent.receive(FROM_ABOVE)
         except OSError as error:
             return self._lose_parent(f"its link to the driver broke: {error}")
+        return self._obey(messages)
+
+    def _obey(self, messages: Sequence[object]) -> Stop | None:
         self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
@@ -403,7 +429,8 @@ class Agent:
                 code = end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
                 # MPI ends a process that has lost a peer.
                 secondhand = code == 0 or (code > 0 and self._transport == "mpi")
-                return Failed(f"{monitor.name} {helpers.fate(code)}", site, secondhand)
+                reason = f"{monitor.name} {helpers.fate(code)}"
+                return Failed(reason, site, secondhand, was_killed=code == -signal.SIGKILL)
         return Failed(f"{monitor.name} was lost", site)
 
     def _reap_orphans(self) -> None:

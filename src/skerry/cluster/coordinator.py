@@ -32,7 +32,9 @@ class _Posted(NamedTuple):
 class Coordinator:
     """It decides nothing, and is used under its session's lock.
 
-    `end` performs the commands that may end the session.
+    Args:
+        end: Performs the commands that may end the session.
+        wake: Has the listener call `take_outcomes`. Any thread may call it.
     """
 
     def __init__(
@@ -41,10 +43,11 @@ class Coordinator:
         relay: Relay,
         launcher: Launcher,
         end: Callable[[do.Investigate | do.Fail | do.Abort], on.Findings | None],
+        wake: Callable[[], None],
     ) -> None:
         self._failover, self._relay, self._launcher, self._end = failover, relay, launcher, end
         self._hosts = launcher.hosts  # The launcher has others after its next start.
-        self._posted, self._is_closed = queue.SimpleQueue[_Posted](), False
+        self._posted, self._wake, self._is_closed = queue.SimpleQueue[_Posted](), wake, False
         self._dialled: dict[AgentKey, Channel] = {}  # links that have yet to be adopted
         self._adopted: dict[AgentKey, Child] = {}
         self.history: History | None = None
@@ -80,6 +83,8 @@ class Coordinator:
     def close(self) -> None:
         self.handle(on.Closed())
         self._is_closed = True
+        while self._dialled:
+            self._dialled.popitem()[1].close()
         self._clear_up()
         if self.history:
             self.history.close()
@@ -92,9 +97,10 @@ class Coordinator:
         match command:
             case do.Launch():
                 self._relay.runtime.in_background(self._launch, command)
-            case do.Dismiss(key):
-                self._hang_up(key)
-                self._hosts.dismiss(key)
+            case do.Dismiss(generation):
+                self._hosts.withdraw(generation)
+            case do.Blame(key):
+                self._hosts.blame(key)
             case do.StandBy(nbytes):
                 self._hosts.stand_by(nbytes)
             case do.NoteFault():
@@ -177,16 +183,17 @@ class Coordinator:
     # The rest run on other threads, which only post their outcomes.
 
     def _launch(self, launch: do.Launch) -> None:
-        agents, channels = [], {}
+        generation, callee, channels = launch.generation, None, {}
         try:
-            agents = self._hosts.start(launch.old, launch.generation, launch.in_place)
+            agents = self._hosts.start(launch.old, generation, launch.in_place, launch.doubted)
             for agent in agents:
-                channels[agent.key] = self._relay.dial(agent)
+                callee = agent.key
+                channels[callee] = self._relay.dial(agent)
+            posted = _Posted(on.Launched(generation, tuple(agents)), channels)
         except Exception as error:
-            self._discard(_Posted(on.Launched(launch.generation, tuple(agents)), channels))
-            self._post(_Posted(on.LaunchFailed(launch.generation, str(error)), {}))
-        else:
-            self._post(_Posted(on.Launched(launch.generation, tuple(agents)), channels))
+            self._discard(_Posted(on.Launched(generation, ()), channels))
+            posted = _Posted(on.LaunchFailed(generation, str(error), callee), {})
+        self._post(posted)
 
     def _dial(self, agent: AgentInfo) -> None:
         try:
@@ -197,6 +204,7 @@ class Coordinator:
 
     def _post(self, posted: _Posted) -> None:
         self._posted.put(posted)
+        self._wake()
         if self._is_closed:  # The listener has ended, so this thread must clear up by itself.
             self._clear_up()
 
@@ -208,5 +216,5 @@ class Coordinator:
     def _discard(self, posted: _Posted) -> None:
         for channel in posted.channels.values():
             channel.close()
-        for agent in posted.outcome.agents if isinstance(posted.outcome, on.Launched) else ():
-            self._hosts.dismiss(agent.key)
+        if isinstance(posted.outcome, on.Launched):
+            self._hosts.withdraw(posted.outcome.generation)

@@ -16,6 +16,7 @@ class Hosts:
 
     def __init__(self, settings: Sequence[AgentSettings]) -> None:
         self._settings = {own.key: own for own in settings}  # of every agent that there has been
+        self._withdrawn: set[int] = set()  # generations
         self._numbers = itertools.count(len(settings))
         self._lock, self._is_closed = threading.RLock(), False
 
@@ -26,15 +27,20 @@ class Hosts:
     def stand_by(self, nbytes: int) -> None:
         """Get ready for successors whose workers will each hold so much. This returns at once."""
 
-    def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
+    def start(
+        self, old: AgentKey, generation: int, in_place: bool, doubted: Sequence[AgentKey] = ()
+    ) -> list[AgentInfo]:
         """New agents, which share an old one's ranks. Raises `MeshError` if none can be had.
 
         `in_place` says that its workers have died on a sound machine, which can have them again.
+        The computers of the agents that are `doubted` are used only if no other has room.
         """
         with self._lock:
             if self._is_closed:
                 raise MeshError("the mesh has ended")
-            settings = self._place(self._settings[old], generation, in_place)
+            if generation in self._withdrawn:
+                raise MeshError("it is no longer wanted")
+            settings = self._place(self._settings[old], generation, in_place, doubted)
             self._settings |= {own.key: own for own in settings}
         try:
             outcomes = self.runtime.in_parallel(self._launch, settings)
@@ -55,6 +61,20 @@ class Hosts:
     def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
         self.dismiss(old)
 
+    def has_spare(self) -> bool:
+        """Whether some machine stands idle, and is fit for use."""
+        return False
+
+    def blame(self, agent: AgentKey) -> None:
+        """Start no more agents on this one's computer, if there are others."""
+
+    def withdraw(self, generation: int) -> None:
+        """End a generation's agents, and free their room, even if they are still being started."""
+        with self._lock:
+            self._withdrawn.add(generation)
+            for key in [x for x in self._settings if x[1] == generation]:
+                self.dismiss(key)
+
     def dismiss(self, agent: AgentKey) -> None:
         """End it, if it is still there. This returns at once."""
         raise NotImplementedError
@@ -68,7 +88,9 @@ class Hosts:
         """The computer that an agent is on, and how many of its cores the mesh has."""
         raise NotImplementedError
 
-    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+    def _place(
+        self, old: AgentSettings, generation: int, in_place: bool, doubted: Sequence[AgentKey]
+    ) -> list[AgentSettings]:
         raise NotImplementedError
 
     def _launch(self, settings: AgentSettings) -> AgentInfo:

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 
+from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import AgentInfo, Failed
 from skerry.errors import MeshError
@@ -41,6 +42,10 @@ class Launcher:
     def counts(self) -> Counter[str]:
         """How often each path of recovery has been taken; see `Mesh.recovery_counts`."""
         return Counter()
+
+    @cached_property
+    def deaths(self) -> Deaths:
+        return Deaths()
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""

@@ -89,7 +89,9 @@ class _StandIns(Hosts):
     def _computer(self, agent: AgentKey) -> tuple[str, int]:
         return "", cores_for(1) or min(self._size, usable_cores())
 
-    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+    def _place(
+        self, old: AgentSettings, generation: int, in_place: bool, doubted: Sequence[AgentKey]
+    ) -> list[AgentSettings]:
         if in_place:
             self.dismiss(old.key)
         count, parts = len(old.ranks), min(SHARERS, len(old.ranks))

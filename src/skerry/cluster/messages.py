@@ -199,6 +199,7 @@ class Failed(NamedTuple):
     suspect: int | None = None  # a machine that the next generation should do without
     ends: tuple[int, ...] = ()  # if links failed: the machine that says so, then the far ends
     about: AgentKey | None = None  # the agent whose replacement would mend it
+    was_killed: bool = False  # a worker has had SIGKILL, as from a kernel that is short of memory
 
 
 class Overdue(NamedTuple):

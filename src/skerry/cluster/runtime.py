@@ -1,5 +1,7 @@
 """The sockets and threads of the control tree. The simulator in tests/ passes in its own."""
 
+import contextlib
+import os
 import select
 import threading
 from collections.abc import Callable
@@ -23,11 +25,36 @@ def _epoll() -> "select.epoll":
     return select.epoll()  # Only Linux has it, and a dry run must import this anywhere.
 
 
+class Doorbell:
+    """A file that any thread can make readable, to wake the one that polls it."""
+
+    def __init__(self) -> None:
+        self._fd, self._lock = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC), threading.RLock()
+
+    def fileno(self) -> int:
+        return self._fd
+
+    def ring(self) -> None:
+        with self._lock:  # Once it is closed, its number may be another file's.
+            if self._fd >= 0:
+                os.eventfd_write(self._fd, 1)
+
+    def clear(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._fd)
+
+    def close(self) -> None:
+        with self._lock:
+            fd, self._fd = self._fd, -1
+            os.close(fd)
+
+
 class Runtime(NamedTuple):
     """Every way in which the driver or an agent waits. The time comes from `watchdog.now`."""
 
     dial: Callable[[AgentInfo, int, bytes, float], Channel] = _dial
     poller: Callable[[], "select.epoll"] = _epoll
+    doorbell: Callable[[], Doorbell] = Doorbell
     lock: Callable[[], Any] = threading.Lock
     thread: Callable[..., threading.Thread] = threading.Thread
     in_background: Callable[..., object] = threads.in_background

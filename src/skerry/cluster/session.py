@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import os
 import pickle
 import secrets
 import select
@@ -68,7 +67,8 @@ class Session:
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
         self._lock, self._bell = threading.RLock(), runtime.lock()
         self._replies: dict[int, bytes] = {}
-        self._wake, self._listening, self._is_closed = os.eventfd(0), threading.RLock(), False
+        self._doorbell = runtime.doorbell()  # It wakes the listener.
+        self._listening, self._is_closed = threading.RLock(), False
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
         self.lasting = False  # the failure would happen again
@@ -89,8 +89,12 @@ class Session:
             self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(agents) > 1
             fan_out = start.fan_out or FAN_OUT
             start = start._replace(agents=agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
-            self.failover = Failover(watchdog.now(), start, deadline, launcher.cut_ends)
-            self.successions = Coordinator(self.failover, self._relay, launcher, self._end)
+            self.failover = Failover(
+                watchdog.now(), start, deadline, launcher.cut_ends, launcher.deaths
+            )
+            self.successions = Coordinator(
+                self.failover, self._relay, launcher, self._end, self._doorbell.ring
+            )
             self.successions.handle(on.Started())
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
@@ -278,7 +282,7 @@ class Session:
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._ring()
-                os.eventfd_write(self._wake, 1)
+                self._doorbell.ring()
 
     def close(self, reason: str = "the mesh is closed") -> None:
         """A second call finishes one that Ctrl-C cut short, before any new workers are started."""
@@ -288,7 +292,7 @@ class Session:
                 self.failure = reason
                 with held_back():  # or an alarm's error would pass for a broken link
                     self._relay.broadcast(Stop())
-                os.eventfd_write(self._wake, 1)
+                self._doorbell.ring()
             self._ring()
         if is_in_handler:  # The listener needs the lock that the interrupted call is holding.
             in_background(self.close)
@@ -301,7 +305,7 @@ class Session:
             if not self._is_closed:  # A signal's handler may have closed it meanwhile.
                 self._is_closed = True
                 self._relay.close()
-                os.close(self._wake)
+                self._doorbell.close()
 
     def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
@@ -310,6 +314,7 @@ class Session:
             return
         try:
             self._is_awaited = True
+            self._doorbell.ring()  # A successor may be held until now.
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
                     self.on_wait()
@@ -348,15 +353,16 @@ class Session:
     def _follow(self) -> None:
         """Turn all that arrives, and the passing of time, into events."""
         relay, failover, ticker, longest = self._relay, self.failover, Ticker(), TICK
-        relay.poller.register(self._wake, select.EPOLLIN)
-        is_hurried = False
+        relay.poller.register(self._doorbell, select.EPOLLIN)
         try:
             while self.failure is None:
-                ready = relay.poller.poll(0.02 if is_hurried else min(longest, ticker.remaining()))
+                ready = relay.poller.poll(min(longest, ticker.remaining()))
                 with self._lock:
                     for fd, _ in ready:
                         if fd in relay.children:
                             self._hear(relay.children[fd])
+                        else:
+                            self._doorbell.clear()
                     if elapsed := ticker.tick():
                         self._tick(elapsed)
                     elif failover.awaits_deadline:
@@ -364,8 +370,8 @@ class Session:
                             self.successions.handle(failure)
                     if self.failure is None:
                         self._turn()
-                    is_hurried = failover.is_hurried
                     longest = relay.until_overdue() if failover.awaits_deadline else TICK
+                    longest = min(longest, failover.longest_wait)
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
 
@@ -393,9 +399,9 @@ class Session:
 
     def _turn(self) -> None:
         self.successions.take_outcomes()
-        is_asked = self._is_awaited and self.failover.awaits_script
-        needed_calls = self.successions.needed_calls() if is_asked else None
-        self.successions.handle(on.Turn(self.worked - self.secured, needed_calls))
+        self.successions.handle(on.Turn(at_risk := self.worked - self.secured))
+        if self._is_awaited and self.failover.awaits_script and self.failure is None:
+            self.successions.handle(on.Turn(at_risk, self.successions.needed_calls()))
 
     def _end(self, command: Investigate | Fail | Abort) -> on.Findings | None:
         """Perform a command that may end the session."""
@@ -407,7 +413,8 @@ class Session:
             self.failure = self.failure or RELEASED
             self._ring()
         else:
-            return on.Findings(self.readings, self._relay.silent_for(self._deadline / 2 + TICK))
+            silent = self._relay.silent_for(self._deadline / 2 + TICK)
+            return on.Findings(self.readings, silent, self._launcher.hosts.has_spare())
         return None
 
     def _explain(self, cause: Failed) -> tuple[str, bool]:

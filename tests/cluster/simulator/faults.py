@@ -20,6 +20,11 @@ def kill_worker(world, agent, _):
     world.kill(worker)
 
 
+def sicken(world, agent, _):
+    """From now on, each agent there has a worker killed before it can finish a batch."""
+    agent.process.host.is_sick = True
+
+
 def pause_machine(world, agent, seconds):
     _pause(world, agent.process.host.processes, seconds)
 

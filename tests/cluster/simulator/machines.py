@@ -54,7 +54,9 @@ class Agent(agent.Agent):
         return [worker.look() for worker in self.process.children]
 
     def _obituary(self, worker):
-        return Failed(f"{worker.name} has ended", secondhand=not worker.was_shot)
+        return Failed(
+            f"{worker.name} has ended", 0, not worker.was_shot, was_killed=worker.was_shot
+        )
 
     def _end_workers(self, stop):
         self._world.kill(self.process)

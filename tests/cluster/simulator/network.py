@@ -19,7 +19,7 @@ class Host:
 
     def __init__(self, name):
         self.name, self.is_down, self.slowness, self.fails_to_launch = name, False, 1.0, False
-        self.processes = []
+        self.processes, self.is_sick = [], False
 
 
 class Network:
@@ -78,6 +78,16 @@ class Pollable:
 class Acceptor(Pollable):
     def admit(self):
         return [self.inbox.popleft() for _ in range(len(self.inbox))]
+
+
+class Doorbell(Pollable):
+    def ring(self):
+        self.put(True)
+
+    def clear(self):
+        self.inbox.clear()
+
+    def close(self): ...
 
 
 class Channel(Pollable):
@@ -154,7 +164,7 @@ class Channel(Pollable):
 
 
 class Poller:
-    """A `select.epoll`. It shows no real file, so a session's listener ends only at its tick."""
+    """A `select.epoll`."""
 
     def __init__(self, network):
         self._network, self._ready, self._waiter = network, {}, None

@@ -1,10 +1,10 @@
 """The paths that the seeds must reach between them, so that no check passes for want of a case."""
 
-from tests.cluster.simulator.faults import DEATHS, OTHERS, SILENCES
+from tests.cluster.simulator.faults import DEATHS, OTHERS, SILENCES, sicken
 
 # These are noted by the simulator's own parts, as they happen.
 _SEEN = (
-    *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS)),
+    *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS, sicken)),
     *(f"a replacement is {x}" for x in ("launching", "launching after a loss", "shadowing")),
     *(f"a replacement is {x}" for x in ("on trial", "fencing", "catching up", "held")),
     *(f"a successor starts {x}" for x in ("in place", "on a spare", "beside others")),
@@ -24,7 +24,9 @@ _COUNTED = (
     "reserves",
     "false alarms",
     "failed successors",
+    "further successors",
     "slow machines",
+    "sick machines",
     "baselines",
     "logs lost",
 )

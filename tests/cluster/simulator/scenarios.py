@@ -66,11 +66,32 @@ def losses(rng, shape):
     count = rng.randint(1, min(4, shape.machines)) if shape.machines < 64 else shape.machines // 32
     first, spread = rng.uniform(4, 8), rng.choice([0, 0, 1, 20])
     harms = [*DEATHS, *DEATHS, *SILENCES]
-    harms.remove(faults.cut_from_parent)  # Ranks may use that link too, and no machine is lost.
     victims = rng.sample(range(shape.machines), count)
-    struck = [Fault(rng.choice(harms), k, first + rng.uniform(0, spread)) for k in victims]
+    struck = [
+        Fault(rng.choice(_losing(harms, shape, k)), k, first + rng.uniform(0, spread))
+        for k in victims
+    ]
     options = {"spares": shape.machines * shape.ranks_each, "promise": NO_RESTART}
     return shape._replace(faults=tuple(struck), job=_job(rng), **options)
+
+
+def _losing(harms, shape, machine):
+    """A cut between neighbouring ranks is a network partition, which may restart everyone."""
+    parent = machine // shape.fan_out - 1
+    is_neighbour = parent >= 0 and (machine - parent) % shape.machines in (1, shape.machines - 1)
+    return [x for x in harms if not (is_neighbour and x is faults.cut_from_parent)]
+
+
+def relapses(rng, shape):
+    """A lost machine's successor is lost too, or the machine is sick. There are spares for all."""
+    victim, at = rng.randrange(shape.machines), rng.uniform(4, 8)
+    struck = [Fault(faults.sicken, victim, at)]
+    if rng.random() < 0.7:
+        harms = faults.destroy, faults.kill_agent, faults.pause_machine, faults.isolate
+        cue, delay = rng.choice(["dial", "Start", "Promote", "Handover"]), rng.choice([0, 0.003, 2])
+        second = Fault(rng.choice(harms), NEWEST, rng.uniform(0, delay), cue=cue)
+        struck = [Fault(rng.choice(harms), victim, at), second]
+    return shape._replace(faults=tuple(struck), job=_job(rng), spares=8, promise=NO_RESTART)
 
 
 def answered(rng, shape):
@@ -145,6 +166,10 @@ def _seconds(rng):
 FAMILIES = (harmless, raising, slowness, *[losses] * 3, answered, functions, *[mixed] * 4)
 
 
+# Negative seeds have these, so that the others stand for what they always did.
+LATER_FAMILIES = (relapses,)
+
+
 def scenario_of(seed, machines=None):
-    rng = random.Random(seed)
-    return FAMILIES[seed % len(FAMILIES)](rng, _shape(rng, machines))
+    rng, families = random.Random(seed), LATER_FAMILIES if seed < 0 else FAMILIES
+    return families[seed % len(families)](rng, _shape(rng, machines))

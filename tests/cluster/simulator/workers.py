@@ -201,6 +201,9 @@ class Worker(Process):
     def _finish(self, work):
         if work is not self._work:
             return
+        if self.host.is_sick and self is self.agent.children[0]:
+            self.was_shot = True
+            return self._world.kill(self)
         if self._computing_since is not None:
             self._busy += self._scheduler.now - self._computing_since
         self._work = self._computing_since = self._awaited = self._silent_since = None

@@ -9,7 +9,7 @@ from skerry.cluster.runtime import Runtime
 from tests.cluster.simulator import scheduler
 from tests.cluster.simulator.checks import Checks
 from tests.cluster.simulator.machines import Cluster
-from tests.cluster.simulator.network import Host, Network, Poller
+from tests.cluster.simulator.network import Doorbell, Host, Network, Poller
 from tests.cluster.simulator.trace import Trace
 from tests.cluster.simulator.workers import Worker
 
@@ -34,6 +34,7 @@ class World:
         return Runtime(
             dial=partial(self._dial, process),
             poller=partial(Poller, self.network),
+            doorbell=partial(Doorbell, self.network),
             lock=partial(scheduler.Lock, self.scheduler),
             thread=thread,
             in_background=lambda function, *arguments: thread(function, arguments).start(),

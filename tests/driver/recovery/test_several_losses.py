@@ -1,13 +1,16 @@
 """Machines that are lost together are replaced together, wherever they are in the control tree."""
 
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
+import skerry as sk
 from skerry.cluster import relay, session
 from skerry.cluster.failover import state_machine
-from tests.driver.recovery.test_blows import bits, recovering, restarted, start, stir
+from tests.driver.recovery.test_blows import ROWS, bits, recovering, restarted, start, stir
 from tests.driver.recovery.test_successors import (
     calm,
     cases,
@@ -79,3 +82,35 @@ def test_a_stall_is_not_judged_while_a_second_machine_is_silent(monkeypatch):
             with paused(machine_of(mesh, 0)):
                 assert stirred.result() == calm(3)
         assert paths(mesh) == (2, 0)
+
+
+def test_a_false_alarm_leaves_the_machines_below_where_they_were(monkeypatch):
+    """The driver has called them meanwhile, and does so again when their parent is really lost."""
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering(deadline=25) as mesh:
+        x, before, own = stir(start(), 2), mesh.workers, mesh._supervisor.current
+        with paused(machine_of(mesh, 0)):
+            until(lambda: {(2, 0), (3, 0)} <= own.successions._dialled.keys())
+        until(lambda: not (cases(mesh) or own.successions._dialled))
+        assert bits(x := stir(x)) == calm(3) and mesh.workers == before
+        signal_all(machine_of(mesh, 0), signal.SIGKILL)
+        assert bits(stir(x)) == calm(4) and paths(mesh) == (1, 0)
+
+
+@pytest.mark.parametrize("fan_out", [32, 1])
+def test_a_successor_whose_machine_is_lost_has_a_successor_too(tmp_path, monkeypatch, fan_out):
+    def lose_machine_twice(row):
+        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
+            (tmp_path / str(os.getpid())).touch()
+            os.kill(os.getppid(), signal.SIGKILL)
+            os.kill(os.getpid(), signal.SIGKILL)
+        return row + 1
+
+    monkeypatch.setattr(session, "FAN_OUT", fan_out)
+    data = np.arange(240.0)[:, None] * np.ones(500)
+    with recovering(audit=0) as mesh:
+        x, before = sk.asarray(data, placements=ROWS), mesh.workers
+        x = sk.roll(sk.apply_along_axis(lose_machine_twice, 1, sk.roll(x, 1, axis=0)), 1, axis=0)
+        np.testing.assert_array_equal(x.to_numpy(), np.roll(data + 1, 2, axis=0))
+        assert paths(mesh) == (1, 0) and restarted(before, mesh) == [1]
+        assert mesh.recovery_counts["further successors"] == mesh.recoveries == 1

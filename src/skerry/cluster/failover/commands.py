@@ -27,7 +27,7 @@ class Dial:
 
 @dataclass(frozen=True)
 class HangUp:
-    """Close the link to an orphan that has answered too late."""
+    """Close the link to an agent, if there is one."""
 
     agent: AgentKey
 
@@ -86,11 +86,19 @@ class Launch:
     old: AgentKey
     generation: int
     in_place: bool  # on the same computer
+    doubted: tuple[AgentKey, ...]  # agents whose computers are to be used only as a last resort
 
 
 @dataclass(frozen=True)
 class Dismiss:
-    """End a replacement agent that has not been promoted."""
+    """End a replacement that has not been promoted, even if it is still being launched."""
+
+    generation: int
+
+
+@dataclass(frozen=True)
+class Blame:
+    """Start no more agents on this one's computer."""
 
     agent: AgentKey
 
@@ -163,7 +171,7 @@ class Log:
 
 
 ForTree = Broadcast | Send | Dial | HangUp | AdoptOrphan | AdoptShadow | Replay | Switch | Join
-ForHosts = Launch | Dismiss | StandBy
+ForHosts = Launch | Dismiss | Blame | StandBy
 ForHistory = BeginHistory | Record | DiscardHistory
 ForSession = Investigate | Fail | Abort | NoteFault | Count | Log
 Command = ForTree | ForHosts | ForHistory | ForSession

@@ -103,6 +103,7 @@ class Launched:
 class LaunchFailed:
     generation: int
     why: str
+    unreachable: AgentKey | None = None  # an agent that was started, and could not be called
 
 
 @dataclass(frozen=True)
@@ -137,6 +138,7 @@ class Findings:
 
     readings: Sequence[Reading]
     silent: Failed | None  # an agent that has been silent for over half of the deadline
+    has_spare: bool  # Some machine stands idle.
 
 
 Outcome = Launched | LaunchFailed | Dialled | DialFailed  # Other threads post these.

@@ -5,38 +5,47 @@ lost or slow. It *shadows* the mesh: it repeats the batches that every rank has 
 messages from the others' logs. That has no effect on anyone, so a false alarm only ends it.
 
 It is *promoted* once the old machine is given up. Every worker then stops taking messages from
-that, and says what it has had. Only then is the replacement given the unfinished batches. Whatever
-goes wrong from there on fails the session, and everyone restarts.
-
-The agents that were below the old one in the control tree are *orphans*, and become the driver's
-own children. One that cannot be reached is another lost machine.
+that, and says what it has had. Only then is the replacement given the unfinished batches. If its
+own machine is lost, it is replaced in turn. Any other failure from there on fails the session, and
+everyone restarts.
 """
 
+import dataclasses
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Set
 
 from skerry.cluster.failover import commands as do
 from skerry.cluster.failover.epoch import Epoch
-from skerry.cluster.failover.events import DialFailed, Dialled, Launched, LaunchFailed, Replayed
+from skerry.cluster.failover.events import DialFailed, Launched, LaunchFailed, Replayed
+from skerry.cluster.failover.orphans import Orphans
 from skerry.cluster.failover.states import (
     CatchingUp,
     Fencing,
     Gate,
     GivenUp,
+    Launching,
     OnTrial,
     Promoted,
-    Ready,
     Replacement,
     Shadowing,
+    Suspect,
     Team,
-    Unavailable,
-    Verdict,
 )
-from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Fenced, Handover, Start
-from skerry.cluster.tree import BEAT, agents_below, describe, ranks_from
+from skerry.cluster.messages import (
+    AgentInfo,
+    AgentKey,
+    Failed,
+    Fenced,
+    Handover,
+    Heartbeat,
+    Promote,
+    Start,
+)
+from skerry.cluster.tree import BEAT, describe, ranks_from
 from skerry.net.transport import UNPROMOTED
 
 _WINDOW = 16  # batches that a team is sent ahead of those that it has finished
+_ATTEMPTS = 3  # replacements in a row for the same ranks, before everyone restarts
 _UNTOLD = 3 * BEAT  # seconds for which the warning of a loss may wait to name its replacement
 
 
@@ -49,7 +58,8 @@ class Replacements:
         self.by_old: dict[AgentKey, Replacement] = {}
         self.retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
         self.spurned: set[AgentKey] = set()  # suspects for which no replacement could be had
-        self.called: dict[AgentKey, float] = {}  # orphans that have yet to answer, and since when
+        self.orphans = Orphans(start, self.retired, emit)
+        self.suspects: set[AgentKey] = set()  # as of the last tick
         self.replaced_at: dict[int, float] = {}  # by rank
         self.failure: Failed | None = None  # a loss that cannot be made good
         self.recoveries = 0  # Replacements that overlap count as one.
@@ -67,63 +77,96 @@ class Replacements:
     @property
     def is_starting(self) -> bool:
         """Whether any replacement or orphan has yet to get to work."""
-        return bool(self.called) or any(
-            not x.team or (x.cause and (not x.is_promoted or x.is_held)) for x in self
-        )
+        is_idle = (not x.team or (x.cause and (not x.is_promoted or x.is_held)) for x in self)
+        return self.orphans.are_awaited or any(is_idle)
 
     def with_member(self, key: AgentKey | None) -> Replacement | None:
         """Return the replacement whose team has this agent."""
         return next((x for x in self if x.team and key in x.team.answered), None)
 
-    def begin(self, now: float, old: AgentInfo, verdict: Verdict, in_place: bool = False) -> None:
-        self.by_old[old.key] = own = Replacement(old, next(self._generations), now, verdict)
-        self._emit(do.Launch(old.key, own.generation, in_place))
+    def begin(self, now: float, old: AgentInfo, verdict: Suspect | OnTrial) -> None:
+        self.by_old[old.key] = own = Replacement(old, 0, now, verdict)
+        self._launch(own)
+        if isinstance(verdict, Suspect):
+            self.orphans.call(now, old, is_given_up=False)
+
+    def give_up(self, now: float, old: AgentInfo, verdict: GivenUp) -> None:
+        """Replace an agent for good. Promotion does not wait for its orphans, but the handover
+        does. So no batch ends until each has been adopted or replaced."""
+        if own := self.by_old.get(old.key):
+            own.verdict = verdict
+        else:
+            self.by_old[old.key] = own = Replacement(old, 0, now, verdict)
+            self._launch(own, in_place=verdict.cause.suspect is None and not verdict.is_sick)
+        self.orphans.call(now, old, is_given_up=True)
 
     def call_off(self, own: Replacement, kind: str | None = "false alarms") -> None:
         """End a replacement that has not been promoted. `kind` is what to count it as."""
         del self.by_old[own.old.key]
-        if kind and not isinstance(own.progress, Unavailable):
+        self.orphans.leave(own.old.key)
+        self._dismiss(own)
+        if kind:
             self._emit(do.Count(kind))
-        for agent in own.launched:
-            self._retire(agent)
-            self._emit(do.Dismiss(agent.key))
 
     def abandon(self, own: Replacement, why: str, suspect: int | None = None) -> None:
         """Do without a replacement that cannot go on. If it was needed, the session must fail."""
         self._emit(do.Log(f"{describe(own.old)} can have no successor: {why}"))
-        if not (cause := own.cause):
+        if not isinstance(verdict := own.verdict, GivenUp):
             self.spurned.add(own.old.key)
-            self.call_off(own, "failed successors")
+            self.call_off(own, own.team and "failed successors")
         elif not self.failure:
             self._emit(do.Count("failed successors", bool(own.team)))
+            cause = Failed(why) if verdict.is_only_slow else verdict.cause
             self.failure = cause._replace(suspect=suspect) if own.is_promoted else cause
 
-    def note_launch(self, outcome: Launched | LaunchFailed) -> None:
-        own = next((x for x in self if x.generation == outcome.generation), None)
-        if own and isinstance(outcome, Launched):
-            own.progress = Ready(outcome.agents)
-        elif own and isinstance(outcome, LaunchFailed):
-            own.progress = Unavailable(outcome.why)
-        elif isinstance(outcome, Launched):
-            for agent in outcome.agents:
-                self._emit(do.Dismiss(agent.key))
+    def lose_member(self, now: float, own: Replacement, loss: GivenUp) -> None:
+        """Carry on after the machine of one of a team's agents has been lost, or is sick."""
+        key, verdict = loss.cause.about, own.verdict
+        assert key and own.team
+        if not isinstance(verdict, GivenUp) or verdict.attempt >= _ATTEMPTS:
+            self._emit(do.Blame(key))
+            self.abandon(own, loss.cause.reason, loss.cause.suspect)
+        elif own.is_promoted:
+            (agent,) = (x for x in own.agents if x.key == key)
+            own.team.lose(key)
+            self._emit(do.Count("failed successors"))
+            self._emit(do.Count("further successors"))
+            self.give_up(now, agent, dataclasses.replace(loss, attempt=verdict.attempt + 1))
+        else:
+            self._emit(do.Count("failed successors"))
+            self._try_again(own, verdict, key)
 
-    def note_call(self, outcome: Dialled | DialFailed, epoch: Epoch | None) -> Failed | None:
-        """Adopt an orphan, or return its loss. It is sent all that it may have missed, and gives
-        its latest answers again."""
-        if self.called.pop((agent := outcome.agent).key, None) is None:
-            self._emit(do.HangUp(agent.key))
-            return None
-        if isinstance(outcome, DialFailed):
-            reason = f"{describe(agent)}, below a lost one, could not be reached: {outcome.why}"
-            return Failed(reason, suspect=agent.machine, about=agent.key)
-        assert epoch
-        ranks = ranks_from(agent, self._start, self.retired)
-        self._emit(do.AdoptOrphan(agent, ranks, epoch.finished))
-        for own in (x for x in self if isinstance(x.progress, Fencing)):
-            self._emit(do.Send(agent.key, own.order))
-        self._emit(do.Replay((agent,), range(epoch.finished + 1, epoch.sent + 1)))
-        return None
+    def note_launch(
+        self, now: float, outcome: Launched | LaunchFailed, epoch: Epoch | None
+    ) -> None:
+        own = next((x for x in self if x.generation == outcome.generation), None)
+        if isinstance(outcome, LaunchFailed):
+            if own:
+                self._note_failed_launch(own, outcome)
+        elif own and epoch:
+            self._shadow(now, own, outcome.agents, epoch)
+        else:
+            for agent in outcome.agents:
+                self._emit(do.HangUp(agent.key))
+            self._emit(do.Dismiss(outcome.generation))
+
+    def adopt_orphans(self, epoch: Epoch) -> list[Failed]:
+        """Adopt the orphans that have answered, and return the losses of those that have not. Each
+        is sent all that it may have missed, and gives its latest answers again."""
+        losses = []
+        for outcome in self.orphans.take_due():
+            agent = outcome.agent
+            if isinstance(outcome, DialFailed):
+                reason = f"{describe(agent)}, below a lost one, could not be reached: {outcome.why}"
+                losses.append(Failed(reason, suspect=agent.machine, about=agent.key))
+                continue
+            ranks = ranks_from(agent, self._start, self.retired)
+            self._emit(do.AdoptOrphan(agent, ranks, epoch.finished))
+            self._emit(do.Send(agent.key, Heartbeat(False)))  # Any word makes it the driver's.
+            for state in (x.progress for x in self if isinstance(x.progress, Fencing)):
+                self._emit(do.Send(agent.key, state.order))
+            self._emit(do.Replay((agent,), range(epoch.finished + 1, epoch.sent + 1)))
+        return losses
 
     def note_replayed(self, replayed: Replayed) -> None:
         if (own := self.with_member(replayed.agent)) and own.team:
@@ -142,24 +185,16 @@ class Replacements:
         self, now: float, own: Replacement, epoch: Epoch, needed_calls: Set[int] | None
     ) -> None:
         """Make every transition that is due."""
-        if isinstance(own.progress, Unavailable):
-            return self.abandon(own, own.progress.why)
-        if isinstance(verdict := own.verdict, GivenUp):
-            if verdict.since is None:  # They would not wait for a slow launch.
-                self._call_orphans(now, own.old, verdict)
-            elif now > verdict.since + _UNTOLD:
-                self._tell(own, verdict)
-        if isinstance(own.progress, Ready):
-            self._shadow(now, own, own.progress.agents, epoch)
+        if isinstance(verdict := own.verdict, GivenUp) and now > verdict.since + _UNTOLD:
+            self._tell(own, verdict)
         if not (team := own.team):
             return None
         if isinstance(verdict, OnTrial):
             verdict.trial.note(now, team.finished, team.fed)
             if verdict.trial.has_won(now) and not own.is_held and epoch.allows_promotion:
                 cause = Failed(f"{describe(own.old)} has been keeping the others waiting")
-                own.verdict = verdict = GivenUp(cause, is_only_slow=True)
+                self.give_up(now, own.old, verdict := GivenUp(cause, now, is_only_slow=True))
                 self._emit(do.Count("slow machines"))
-                self._call_orphans(now, own.old, verdict)
         if isinstance(verdict, GivenUp) and not own.is_promoted:
             if not epoch.allows_promotion:
                 return self.abandon(own, "a function was being audited, or a log has been lost")
@@ -173,6 +208,8 @@ class Replacements:
             own.progress = CatchingUp(team, state.repeats, state.since)
             for key in team.keys:
                 self._emit(do.Send(key, state.handover))
+        if isinstance(own.progress, CatchingUp) and not team.agents:
+            return self._end(own)  # It was kept only so that every orphan would get its order.
         if own.is_held and own.is_promoted and needed_calls is not None:
             # Users' code may write files, and one that is repeated halfway leaves them as they once
             # were. So it is repeated only as a restart would: if it is needed, and is waited for.
@@ -188,6 +225,38 @@ class Replacements:
             self._conclude(now, own, state, epoch)
         return None
 
+    def _launch(self, own: Replacement, in_place: bool = False) -> None:
+        own.generation, own.progress = next(self._generations), Launching()
+        lost = (x.old.key for x in self if x.cause and x.cause.suspect is not None)
+        doubted = tuple(sorted({*self.suspects, *lost}))
+        self._emit(do.Launch(own.old.key, own.generation, in_place, doubted))
+
+    def _note_failed_launch(self, own: Replacement, failure: LaunchFailed) -> None:
+        verdict = own.verdict
+        if not isinstance(verdict, GivenUp) or verdict.attempt >= _ATTEMPTS:
+            self.abandon(own, failure.why)
+        elif failure.unreachable:
+            self._try_again(own, verdict, failure.unreachable)
+        elif verdict.is_sick and verdict.attempt == 1:  # There is no room anywhere else.
+            verdict.is_sick = False
+            self._launch(own, in_place=True)
+        else:
+            self.abandon(own, failure.why)
+
+    def _try_again(self, own: Replacement, verdict: GivenUp, culprit: AgentKey) -> None:
+        """Launch another team in place of one that was never promoted."""
+        verdict.attempt += 1
+        self._emit(do.Blame(culprit))
+        self._emit(do.Count("further successors"))
+        self._dismiss(own)
+        self._launch(own)
+
+    def _dismiss(self, own: Replacement) -> None:
+        for agent in own.agents:
+            self._retire(agent)
+            self._emit(do.HangUp(agent.key))
+        self._emit(do.Dismiss(own.generation))
+
     def _shadow(
         self, now: float, own: Replacement, agents: tuple[AgentInfo, ...], epoch: Epoch
     ) -> None:
@@ -197,15 +266,6 @@ class Replacements:
         for agent in agents:
             self._emit(do.AdoptShadow(agent, start))
 
-    def _call_orphans(self, now: float, old: AgentInfo, verdict: GivenUp) -> None:
-        """Call the agents below a lost one. Promotion does not wait for them, but the handover
-        does. So no batch ends until each has been adopted or replaced."""
-        verdict.since = now
-        below = () if old.generation else agents_below(old.machine, self._start)
-        for agent in (x for x in below if x.key not in self.retired):
-            self.called[agent.key] = now
-            self._emit(do.Dial(agent))
-
     def _promote(
         self, now: float, own: Replacement, team: Team, verdict: GivenUp, epoch: Epoch
     ) -> None:
@@ -214,9 +274,12 @@ class Replacements:
         self.agents = self._agents_with(own)
         self._retire(own.old)
         self.promotions += 1
-        self._emit(do.Switch(own.order, team.keys, verdict.cause.suspect is not None))
+        order = Promote(own.old.key, {k: x for y in team.agents for k, x in y.workers.items()})
+        blames_host = verdict.is_sick or verdict.cause.suspect is not None
+        self._emit(do.Switch(order, team.keys, blames_host))
+        self._emit(do.Count("sick machines", verdict.is_sick))
         awaited = set(_workers_of([*self.agents, *(x for y in self for x in y.agents)]))
-        own.progress = Fencing(team, epoch.sent, now, awaited, Handover([], []))
+        own.progress = Fencing(team, epoch.sent, now, order, awaited, Handover([], []))
 
     def _feed(self, own: Replacement, team: Team, epoch: Epoch) -> None:
         """Send a team its next batches, up to the first that it may not run yet."""
@@ -230,26 +293,29 @@ class Replacements:
                 team.gate = Gate.HELD
             else:
                 team.fed += 1
-        if team.fed >= first:
+        if team.fed >= first and team.agents:
             # A trial must be run on equal terms.
             through = own.verdict.trial.first if isinstance(own.verdict, OnTrial) else team.fed
-            borrowers = tuple(x.key for y in self for x in y.launched)
+            borrowers = tuple(x.key for y in self for x in y.agents)
             self._emit(do.Replay(team.agents, range(first, team.fed + 1), through, borrowers))
         if isinstance(state, CatchingUp) and team.fed == epoch.sent:
             state.has_joined = True
             for key in team.keys:
                 self._emit(do.Join(key))
 
-    def _conclude(self, now: float, own: Replacement, state: Promoted, epoch: Epoch) -> None:
+    def _end(self, own: Replacement) -> None:
         assert own.cause
         del self.by_old[own.old.key]
-        self.replaced_at |= dict.fromkeys(own.old.workers, now)
-        self._emit(do.Count("successors"))
-        self._emit(do.Count("reserves", sum(x.was_reserve for x in own.agents)))
         if not self.pending:  # Not before, or a restart would count the same fault again.
             self._emit(do.NoteFault())
             self.recoveries += 1
         self.last_cause = own.cause.reason
+
+    def _conclude(self, now: float, own: Replacement, state: Promoted, epoch: Epoch) -> None:
+        self.replaced_at |= dict.fromkeys(own.old.workers, now)
+        self._emit(do.Count("successors"))
+        self._emit(do.Count("reserves", sum(x.was_reserve for x in own.agents)))
+        self._end(own)
         back, ran, took = (x - own.since for x in (now, state.team.since, state.since))
         text = (
             f"the mesh is back after {back:.1f} s: its new workers were running after {ran:.1f} s, "
@@ -269,7 +335,7 @@ class Replacements:
 
     def _retire(self, agent: AgentInfo) -> None:
         self.retired.add(agent.key)
-        self.called.pop(agent.key, None)
+        self.orphans.forget(agent.key)
         for state in (x.progress for x in self if isinstance(x.progress, Fencing)):
             state.awaited.difference_update(_workers_of([agent]))
 

@@ -9,6 +9,7 @@ from skerry.cluster.deadlocks import Deadlocks
 from skerry.cluster.failover import commands as do
 from skerry.cluster.failover import events as on
 from skerry.cluster.failover import triage
+from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.epoch import Epoch
 from skerry.cluster.failover.partitions import Partitions
 from skerry.cluster.failover.replacements import Replacements
@@ -52,14 +53,33 @@ class _Silence:
         return self.seconds
 
 
+class _Hearsay:
+    """The wait for a first-hand cause. It begins again while that cause could not be heard."""
+
+    def __init__(self, now: float, limit: float) -> None:
+        self._silence, self._limit, self._was_hidden = _Silence(now), limit, False
+
+    @property
+    def left(self) -> float:
+        return max(0.0, self._limit - self._silence.seconds)
+
+    def is_over(self, now: float, is_hidden: bool) -> bool:
+        self._silence.count(now, is_hidden or self._was_hidden)
+        self._was_hidden = is_hidden
+        return not self.left
+
+
 class Failover:
     """One session's state. Only `step` changes it, and anything may read it.
 
     Args:
         cut_ends: The machines at both ends of each network partition that ended an earlier session.
+        deaths: The workers that have been killed, in this session or in earlier ones.
     """
 
-    def __init__(self, now: float, start: Start, deadline: float, cut_ends: Sequence[str]) -> None:
+    def __init__(
+        self, now: float, start: Start, deadline: float, cut_ends: Sequence[str], deaths: Deaths
+    ) -> None:
         self._start, self._commands = start, list[do.Command]()
         self._emit = self._commands.append
         self.mode: Mode = Running()
@@ -67,12 +87,11 @@ class Failover:
         self.epoch: Epoch | None = None  # Without one, no machine can be replaced alone.
         self._epochs = itertools.count(1)
         self.replacements = Replacements(start, self._emit)
-        self._triage = triage.Triage(start, self.replacements, self._emit)
+        self._triage = triage.Triage(start, self.replacements, deaths, self._emit)
         self.partitions = Partitions(start.agents, deadline, cut_ends, self._emit)
         self._seated = start.agents
         self.reports: list[Failed] = []  # failures that are still unexplained
-        self._outcomes: list[on.Outcome] = []
-        self._hearsay: tuple[_Silence, float] | None = None  # the wait for a cause, and its limit
+        self._hearsay: _Hearsay | None = None
         # Seconds for the silence of an agent that is above others to become known here.
         self._climb = 2 * BEAT * depth_of(len(start.agents) - 1, start.fan_out)
         # A little longer than the deadline, so that a more exact cause gets there first.
@@ -85,9 +104,9 @@ class Failover:
         return self.finished < self.sent
 
     @property
-    def is_hurried(self) -> bool:
-        """Whether the next `Turn` is wanted within a moment, even if nothing arrives."""
-        return bool(self.reports) or self.replacements.is_starting
+    def longest_wait(self) -> float:
+        """The seconds within which the next `Turn` is wanted, even if nothing arrives."""
+        return self._hearsay.left if self._hearsay else math.inf
 
     @property
     def awaits_deadline(self) -> bool:
@@ -137,6 +156,7 @@ class Failover:
                         self._emit(do.Count("kept copies", kept))
             case Failed():
                 self.reports.append(message)
+                self._triage.note_death(now, message)
             case Fenced():
                 self.replacements.note_fenced(message)
             case Overdue():
@@ -163,8 +183,6 @@ class Failover:
             case on.Closed():
                 for own in (x for x in self.replacements if not x.team):
                     self.replacements.call_off(own, None)
-                self.replacements.called.clear()
-                self._take_outcomes()
 
     def _note(self, now: float, event: on.Event) -> None:
         match event:
@@ -175,8 +193,10 @@ class Failover:
                 self._tick(now, event)
             case on.Replayed():
                 self.replacements.note_replayed(event)
-            case on.Launched() | on.LaunchFailed() | on.Dialled() | on.DialFailed():
-                self._outcomes.append(event)
+            case on.Launched() | on.LaunchFailed():
+                self.replacements.note_launch(now, event, self.epoch)
+            case on.Dialled() | on.DialFailed():
+                self.replacements.orphans.note(event)
             case on.HistoryLost() if self.epoch:
                 self.epoch.is_whole = False
             case on.ReplayFailed(agent, why):
@@ -238,7 +258,7 @@ class Failover:
         return None
 
     def _turn(self, now: float, turn: on.Turn) -> None:
-        if self._start.keeps_logs and (self.reports or self._outcomes or self.replacements.by_old):
+        if self._start.keeps_logs and (self.reports or self.replacements.by_old):
             self._mend(now, turn)
         if not self.reports:
             self._hearsay = None
@@ -251,22 +271,17 @@ class Failover:
             self._emit(do.Investigate())
 
     def _mend(self, now: float, turn: on.Turn) -> None:
-        obstacle = self._obstacle(now, turn.at_risk)
-        self.reports = self._triage.unexplained(now, self.reports, obstacle)
-        if all(report.secondhand for report in self.reports):
-            self._take_outcomes()
-            for own in self.replacements:
-                assert self.epoch
-                self.replacements.advance(now, own, self.epoch, turn.needed_calls)
+        """Make transitions until none is due, since one may allow another."""
+        replacements, obstacle, before = self.replacements, self._obstacle(now, turn.at_risk), -1
+        while before < (before := len(self._commands)):
             self.reports = self._triage.unexplained(now, self.reports, obstacle)
-
-    def _take_outcomes(self) -> None:
-        outcomes, self._outcomes = self._outcomes, []
-        for outcome in outcomes:
-            if isinstance(outcome, on.Launched | on.LaunchFailed):
-                self.replacements.note_launch(outcome)
-            elif loss := self.replacements.note_call(outcome, self.epoch):
-                self.reports.append(loss)
+            if not (self.epoch and all(report.secondhand for report in self.reports)):
+                return
+            if losses := replacements.adopt_orphans(self.epoch):
+                self.reports, before = self.reports + losses, -1
+                continue
+            for own in replacements:
+                replacements.advance(now, own, self.epoch, turn.needed_calls)
 
     def _tick(self, now: float, tick: on.Tick) -> None:
         news, readings = tick.news, tick.news.readings
@@ -304,11 +319,14 @@ class Failover:
         if cause.lasting:
             cause = self.partitions.excuse(cause, findings.readings) or cause
         if cause.secondhand:
-            may_gain = self.epoch and cause.ends
-            wait = _REPLACEMENT_WAIT + self._climb if may_gain else _FIRSTHAND_WAIT
-            silence, limit = self._hearsay = self._hearsay or (_Silence(now), wait)
-            if silence.count(now, self._triage.may_explain(self.reports)) < limit:
+            wait = _REPLACEMENT_WAIT + self._climb if self.epoch and cause.ends else _FIRSTHAND_WAIT
+            self._hearsay = self._hearsay or _Hearsay(now, wait)
+            if not self._hearsay.is_over(now, self._triage.may_explain(self.reports)):
                 return
             if silent := findings.silent:
                 cause = silent._replace(reason=f"{silent.reason} ({cause.reason})", site=cause.site)
-        self._emit(do.Fail(cause, self.partitions.blame(cause, findings.readings)))
+        suspect = self.partitions.blame(cause, findings.readings)
+        if suspect is None and findings.has_spare:
+            suspect = self._triage.sick_machine(cause)
+            self._emit(do.Count("sick machines", suspect is not None))
+        self._emit(do.Fail(cause, suspect))

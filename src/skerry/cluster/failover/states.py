@@ -54,8 +54,10 @@ class OnTrial:
 @dataclass
 class GivenUp:
     cause: Failed
+    since: float
     is_only_slow: bool = False  # It is being replaced because it is slow. It has not failed.
-    since: float | None = None  # when its orphans were called
+    is_sick: bool = False  # Its workers keep being killed, so its computer is to be left.
+    attempt: int = 1  # It is higher if an earlier replacement of these ranks has been lost.
     is_told: bool = False  # The user has been warned.
 
 
@@ -88,22 +90,16 @@ class Team:
 
     @property
     def finished(self) -> int:
-        return min(self.answered.values())
+        return min(self.answered.values(), default=self.fed)
+
+    def lose(self, key: AgentKey) -> None:
+        self.agents = tuple(x for x in self.agents if x.key != key)
+        del self.answered[key]
 
 
 @dataclass(frozen=True)
 class Launching:
     pass
-
-
-@dataclass(frozen=True)
-class Ready:
-    agents: tuple[AgentInfo, ...]
-
-
-@dataclass(frozen=True)
-class Unavailable:
-    why: str
 
 
 @dataclass
@@ -124,6 +120,7 @@ class Promoted:
 class Fencing(Promoted):
     """Every worker is to stop taking messages from the old ones, and say what it has had."""
 
+    order: Promote
     awaited: set[tuple[int, int]]  # ranks, with their generations
     handover: Handover
 
@@ -135,7 +132,7 @@ class CatchingUp(Promoted):
     has_joined: bool = False  # It has been sent every batch, and gets new ones with the others.
 
 
-Progress = Launching | Ready | Unavailable | Shadowing | Fencing | CatchingUp
+Progress = Launching | Shadowing | Fencing | CatchingUp
 
 
 @dataclass(eq=False)
@@ -161,17 +158,9 @@ class Replacement:
         return team.agents if (team := self.team) else ()
 
     @property
-    def launched(self) -> tuple[AgentInfo, ...]:
-        return self.progress.agents if isinstance(self.progress, Ready) else self.agents
-
-    @property
     def is_promoted(self) -> bool:
         return isinstance(self.progress, Promoted)
 
     @property
     def is_held(self) -> bool:
         return bool((team := self.team) and team.gate is Gate.HELD)
-
-    @property
-    def order(self) -> Promote:
-        return Promote(self.old.key, {k: x for y in self.agents for k, x in y.workers.items()})

@@ -5,9 +5,10 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from skerry.cluster.failover import commands as do
+from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.epoch import Epoch
 from skerry.cluster.failover.replacements import Replacements
-from skerry.cluster.failover.states import GivenUp, OnTrial, Suspect
+from skerry.cluster.failover.states import GivenUp, OnTrial, Replacement, Suspect
 from skerry.cluster.failover.stragglers import Stragglers, Trial
 from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Heartbeat, Reading, Start
 from skerry.cluster.tree import BEAT, QUIET, describe, ranks_from
@@ -21,12 +22,16 @@ class Triage:
     """`obstacle`, in each method, is why no machine can be replaced alone just now, or None."""
 
     def __init__(
-        self, start: Start, replacements: Replacements, emit: Callable[[do.Command], None]
+        self,
+        start: Start,
+        replacements: Replacements,
+        deaths: Deaths,
+        emit: Callable[[do.Command], None],
     ) -> None:
         self._start, self._replacements, self._emit = start, replacements, emit
         self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
         self._stopped = Counter[int]()  # for how many ticks each rank has been
-        self._stragglers = Stragglers()
+        self._stragglers, self._deaths = Stragglers(), deaths
 
     def unexplained(
         self, now: float, reports: Sequence[Failed], obstacle: str | None
@@ -41,6 +46,15 @@ class Triage:
             return [report._replace(lasting=False) for report in left]
         return left
 
+    def note_death(self, now: float, report: Failed) -> None:
+        if (agent := self._killed(report)) and self._start.awaits_links:
+            self._deaths.note(now, agent)
+
+    def sick_machine(self, report: Failed) -> int | None:
+        """Return the machine that this report shows to be sick, if it does."""
+        agent, machines = self._killed(report), len(self._start.agents)
+        return agent.machine if agent and self._deaths.is_sick(agent, machines) else None
+
     def may_explain(self, reports: Sequence[Failed]) -> bool:
         """Whether a link has broken to a machine whose loss could not have been heard of yet."""
         ranks, keys = self._ranks_in_doubt(), {report.about for report in reports}
@@ -50,6 +64,7 @@ class Triage:
     def tick(self, now: float, news: Heartbeat, epoch: Epoch | None, obstacle: str | None) -> None:
         """End the false alarms, and act on new suspicions."""
         replacements, suspects = self._replacements, self._suspects(now, news)
+        replacements.suspects = suspects
         replacements.spurned &= suspects
         is_needed = not suspects <= replacements.by_old.keys()
         for own in replacements:
@@ -86,8 +101,7 @@ class Triage:
         if report.about in replacements.retired:
             return True
         if own := replacements.with_member(report.about):
-            replacements.abandon(own, report.reason, report.suspect)
-            return True
+            return self._takes_on_member(now, own, report, obstacle)
         known = replacements.by_old.get(report.about) if report.about else None
         if known and known.cause:
             return True
@@ -97,14 +111,37 @@ class Triage:
         if obstacle:
             self._refuse(agent, obstacle)
             return False
-        for own in replacements:
-            if isinstance(own.verdict, OnTrial) and own is not known:
-                replacements.call_off(own)  # Its spare may be needed.
-        if known:
-            known.verdict = GivenUp(report)
-        else:
-            replacements.begin(now, agent, GivenUp(report), in_place=report.suspect is None)
+        self._end_trials(but=known)
+        is_sick = self.sick_machine(report) is not None
+        replacements.give_up(now, agent, GivenUp(report, now, is_sick=is_sick))
         return True
+
+    def _takes_on_member(
+        self, now: float, own: Replacement, report: Failed, obstacle: str | None
+    ) -> bool:
+        """A replacement is itself replaced only if its machine is at fault. Any other failure,
+        such as a result that differs, would come again."""
+        assert report.about
+        if report.secondhand and own.is_promoted and report.ends[1:2] == report.about[:1]:
+            return False  # A peer's link to it has broken, and the cause may yet be reported.
+        is_sick = self.sick_machine(report) is not None
+        if (report.suspect == report.about[0] or is_sick) and not (report.secondhand or obstacle):
+            self._end_trials(but=own)
+            self._replacements.lose_member(now, own, GivenUp(report, now, is_sick=is_sick))
+        else:
+            self._replacements.abandon(own, report.reason, report.suspect)
+        return True
+
+    def _end_trials(self, but: Replacement | None) -> None:
+        """A lost machine may need the spare on which a straggler's replacement is being tried."""
+        for own in self._replacements:
+            if isinstance(own.verdict, OnTrial) and own is not but:
+                self._replacements.call_off(own)
+
+    def _killed(self, report: Failed) -> AgentInfo | None:
+        """Return the agent whose worker has been killed, if that is what the report says."""
+        agents = self._replacements.agents if report.was_killed else ()
+        return next((x for x in agents if x.key == report.about), None)
 
     def _refuse(self, agent: AgentInfo, obstacle: str) -> None:
         if agent.key not in self._refused:
@@ -117,7 +154,8 @@ class Triage:
         self._stopped = Counter({x.rank: stopped[x.rank] + 1 for x in news.readings if x.stopped})
         ranks = {rank for rank, ticks in self._stopped.items() if ticks >= _STOPPED_TICKS}
         suspects = {*news.quiet, *(x.key for x in agents if not ranks.isdisjoint(x.workers))}
-        suspects |= {k for k, since in self._replacements.called.items() if now > since + QUIET}
+        called = self._replacements.orphans.unanswered
+        suspects |= {key for key, since in called.items() if now > since + QUIET}
         return suspects & {agent.key for agent in agents}
 
     def _ranks_in_doubt(self) -> set[int]:
@@ -125,6 +163,7 @@ class Triage:
         replacements = self._replacements
         doubted = [x for x in replacements if not isinstance(x.verdict, OnTrial)]
         silent = [x.old for x in doubted if not x.is_promoted]
-        silent += [x for x in replacements.agents if x.key in replacements.called]
+        called = replacements.orphans.unanswered
+        silent += [x for x in replacements.agents if x.key in called]
         below = (ranks_from(x, self._start) for x in silent if not x.generation)
         return {rank for x in doubted for rank in x.old.workers}.union(*below)

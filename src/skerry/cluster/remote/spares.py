@@ -71,12 +71,14 @@ class Spares(Hosts):
                 with contextlib.suppress(OSError):
                     link.send(frame(message))
 
-    def start(self, old: AgentKey, generation: int, in_place: bool) -> list[AgentInfo]:
+    def start(
+        self, old: AgentKey, generation: int, in_place: bool, doubted: Sequence[AgentKey] = ()
+    ) -> list[AgentInfo]:
         """A machine that fails to start them is blamed, so the next attempt does without it."""
         while True:
             blamed = len(self._blamed)
             try:
-                return super().start(old, generation, in_place)
+                return super().start(old, generation, in_place, doubted)
             except MeshError:
                 if len(self._blamed) == blamed:
                     raise
@@ -87,6 +89,15 @@ class Spares(Hosts):
                 (self._blamed if is_suspect else self._retired).add(home.id)
             self._working |= {key[0]: self._homes[key] for key in new}
             self.dismiss(old)
+
+    def has_spare(self) -> bool:
+        with self._lock:
+            taken = {*self._blamed, *self._retired, *(x.id for x in self._working.values())}
+            return any(x.id not in taken for x in self._offers())
+
+    def blame(self, agent: AgentKey) -> None:
+        with self._lock:
+            self._blamed.add(self._homes[agent].id)
 
     def dismiss(self, agent: AgentKey) -> None:
         with self._lock:
@@ -102,12 +113,14 @@ class Spares(Hosts):
     def _computer(self, agent: AgentKey) -> tuple[str, int]:
         return self._homes[agent].id, self._homes[agent].cores
 
-    def _place(self, old: AgentSettings, generation: int, in_place: bool) -> list[AgentSettings]:
+    def _place(
+        self, old: AgentSettings, generation: int, in_place: bool, doubted: Sequence[AgentKey]
+    ) -> list[AgentSettings]:
         if in_place and (home := self._homes[old.key]).id not in self._blamed:
             self.dismiss(old.key)
             placed = [(old._replace(generation=generation), home)]
         else:
-            shares = self._share_out(old)
+            shares = self._share_out(old, {self._homes[key].id for key in doubted})
             split = self._split(old, generation, [count for _, count, _ in shares])
             each = (old.memory or 0) // len(old.ranks)
             placed = [(_moved(own, x, each, n), x) for own, (x, _, n) in zip(split, shares)]
@@ -115,7 +128,7 @@ class Spares(Hosts):
             self._homes[settings.key], self._links[settings.key] = offer, None
         return [settings for settings, _ in placed]
 
-    def _share_out(self, old: AgentSettings) -> list[tuple[Offer, int, int]]:
+    def _share_out(self, old: AgentSettings, doubted: set[str]) -> list[tuple[Offer, int, int]]:
         """Each rank goes where a core has the fewest. Gives each machine, with how many it takes
         and how many it then has."""
         ranks, taken = Counter[str](), Counter[str]()
@@ -131,7 +144,7 @@ class Spares(Hosts):
                 roomy = [x for x in roomy if x.id in taken] or roomy
             if not roomy:
                 raise MeshError("no machine has room for its ranks")
-            best = min(roomy, key=lambda x: (ranks[x.id] / x.cores, -x.speed))
+            best = min(roomy, key=lambda x: (x.id in doubted, ranks[x.id] / x.cores, -x.speed))
             ranks[best.id] += 1
             taken[best.id] += 1
         return [(x, taken[x.id], ranks[x.id]) for x in offers if x.id in taken]
