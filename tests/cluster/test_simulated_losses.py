@@ -8,6 +8,7 @@ from skerry.cluster.relay import Relay
 from skerry.system import watchdog
 from tests.cluster.simulator.faults import (
     destroy,
+    give_notice,
     kill_agent,
     kill_worker,
     pause_machine,
@@ -157,3 +158,18 @@ def test_a_machine_with_two_deaths_is_kept_if_no_other_has_room():
 def test_deaths_on_every_machine_make_none_sick():
     faults = [Fault(kill_worker, k, _AT) for k in range(4)] + [Fault(kill_worker, NEWEST, 15)]
     assert "sick machines" not in lose(4, faults, job=(EXCHANGE, WAIT) * 12).paths
+
+
+@pytest.mark.parametrize("machine", [0, 3])
+def test_a_machine_that_gives_notice_is_replaced_before_it_goes(machine):
+    """The epoch is too long to repeat in that time, so the script begins another."""
+    faults = [Fault(give_notice, machine, 25, 20)]
+    result = lose(4, faults, fan_out=2, job=(EXCHANGE, WAIT) * 45)
+    assert {"notices", "baselines"} <= result.paths and result.promoted_at[0] < 25 + 20
+    assert "has been silent for" not in result.paths
+
+
+def test_a_successor_that_is_behind_takes_over_just_before_the_notice_ends():
+    """The script is waiting for a long run of batches, and cannot checkpoint."""
+    result = lose(4, [Fault(give_notice, 1, 6, 10)], job=(*[EXCHANGE] * 15, WAIT, EXCHANGE, WAIT))
+    assert "notices" in result.paths and 6 + 5 < result.promoted_at[0] < 6 + 10

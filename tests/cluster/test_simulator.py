@@ -21,7 +21,7 @@ from skerry.cluster.remote.spares import Spares
 from tests.cluster.simulator import paths
 from tests.cluster.simulator.running import run_seed
 
-SEEDS = range(-60, 500)
+SEEDS = range(-100, 500)
 
 
 def test_every_seed_keeps_the_rules_and_every_path_is_reached():
@@ -151,6 +151,10 @@ BUGS = {
     "a call alone adopts an agent": (
         *(Agent._admit, "self._caller = channel", "self._leave_parent(); self._caller = channel"),
         "'no worker is replaced' was broken",
+    ),
+    "a notice runs out while a successor is behind": (
+        *(Replacements._take_over_if_ready, " or now > verdict.ends - _LAST_MOMENT", ""),
+        "'ranks move before their machine goes' was broken",
     ),
     "a machine is overfilled": (
         *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),

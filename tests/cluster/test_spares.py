@@ -9,7 +9,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
-from skerry.cluster.failover import state_machine
+from skerry.cluster.failover import notices, state_machine
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.protocol import Offer
@@ -81,6 +81,22 @@ def test_a_machine_whose_workers_are_killed_twice_is_left(tmp_path, monkeypatch,
             assert sick not in [w.machine for w in mesh.workers]
             assert mesh.recovery_counts["sick machines"] == 1
             assert mesh.recovery_counts["successors" if has_logs else "restarts"] == 2
+
+
+def test_a_node_that_is_given_notice_ends_once_its_ranks_have_moved(tmp_path, monkeypatch):
+    monkeypatch.setattr(notices, "_SHORT", -1)
+    with cluster_of("abcd", tmp_path, monkeypatch, "--grace=600") as (head, nodes):
+        options = {"machines": 2, "spares": 1, "on_failure": "recover", "shard_above": 0}
+        with sk.Mesh((2, 2), cluster=head, **options) as mesh:
+            x, turns, before = sk.zeros((1200, 1000)), 0, mesh.workers
+            (node := nodes[before[2].machine]).terminate()
+            while node.poll() is None:
+                x, turns = sk.roll(x, 1, axis=0) + 1, turns + 1
+                assert float(x.mean()) == turns
+            assert node.returncode == 0 and float(x.min()) == turns
+            assert mesh.workers[:2] == before[:2] and mesh.workers[2].machine != before[2].machine
+            counts = mesh.recovery_counts
+            assert counts["notices"] == 1 and counts["baselines"] and not counts["restarts"]
 
 
 def test_two_spares_share_a_lost_nodes_ranks_and_use_their_own_disks(tmp_path, monkeypatch):

@@ -33,6 +33,7 @@ from skerry.cluster.messages import (
     Failed,
     Fenced,
     Heartbeat,
+    Notice,
     Overdue,
     Paused,
     Promote,
@@ -53,6 +54,7 @@ from skerry.net.logged import IN_FLIGHT
 from skerry.net.transport import Endpoint
 from skerry.net.wire import frame
 from skerry.shipping.environment.surroundings import use_path
+from skerry.system import watchdog
 from skerry.system.linux import (
     ProcessTree,
     adopt_orphans,
@@ -101,6 +103,7 @@ class Agent:
         # A second link to each worker, for what cannot wait until its batch has ended.
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
+        self._leaves_at: float | None = None  # once it has had a notice
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         self.info = self._open()
         on_tick = partial(self._beat, Heartbeat(True))
@@ -188,7 +191,8 @@ class Agent:
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():
-                    return self.leave("the process that started its workers has ended")
+                    if stop := self._from_starter(starter):
+                        return stop
                 elif fd == self._acceptor.fileno():
                     self._admit()
                 elif fd in self._asides:
@@ -203,6 +207,14 @@ class Agent:
                 self._admit()  # which also drops the callers who have fallen silent
                 if stop := self._tick():
                     return stop
+
+    def _from_starter(self, starter: Channel) -> Stop | None:
+        try:
+            for notice in starter.receive(Notice):
+                self._leaves_at = watchdog.now() + notice.seconds
+        except OSError:
+            return self.leave("the process that started its workers has ended")
+        return None
 
     def _admit(self) -> None:
         for channel in self._acceptor.admit():
@@ -367,6 +379,9 @@ class Agent:
             self._tell(below)
         reports = [below, *self._look_at_workers()]
         reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
+        if self._leaves_at:
+            notice = self._settings.key, self._leaves_at - watchdog.now()
+            reports.append(Heartbeat(False, leaving=(notice,)))
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)

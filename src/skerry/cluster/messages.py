@@ -70,6 +70,12 @@ class AgentInfo(NamedTuple):
         return self.machine, self.generation
 
 
+class Notice(NamedTuple):
+    """From a node to its pilots, and from those to their agents: this machine is about to go."""
+
+    seconds: float
+
+
 class Start(NamedTuple):
     mesh: tuple[int, ...]
     agents: tuple[AgentInfo, ...] = ()
@@ -183,12 +189,14 @@ class Heartbeat(NamedTuple):
     progress: bool  # some rank below it is computing, or has got further
     readings: tuple[Reading, ...] = ()
     quiet: tuple[AgentKey, ...] = ()  # agents below it that have missed some heartbeats
+    leaving: tuple[tuple[AgentKey, float], ...] = ()  # those that have had a `Notice`, as it is now
 
     @classmethod
     def of(cls, heartbeats: Sequence["Heartbeat"]) -> "Heartbeat":
         readings = tuple(reading for beat in heartbeats for reading in beat.readings)
         quiet = tuple(key for beat in heartbeats for key in beat.quiet)
-        return cls(any(beat.progress for beat in heartbeats), readings, quiet)
+        leaving = tuple(notice for beat in heartbeats for notice in beat.leaving)
+        return cls(any(beat.progress for beat in heartbeats), readings, quiet, leaving)
 
 
 class Failed(NamedTuple):

@@ -145,6 +145,12 @@ class Session:
             return self.failover.needs_an_epoch(watchdog.now())
 
     @property
+    def time_to_checkpoint(self) -> float:
+        """The seconds within which a checkpoint would help a machine that is leaving, or 0."""
+        with self._lock:
+            return self.failover.time_for_an_epoch(watchdog.now())
+
+    @property
     def last_cause(self) -> str | None:
         return self.failover.replacements.last_cause or self.failover.partitions.cause
 

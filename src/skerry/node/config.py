@@ -64,6 +64,7 @@ class Config:
     patience: float
     repair_after: float
     rack: str = ""
+    grace: float = 0.0  # seconds from a SIGTERM until the node ends, if it still has workers
 
     def place(self, port: Port) -> Place:
         return self.address, self.ports[port]

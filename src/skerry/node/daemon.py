@@ -97,9 +97,10 @@ class Node:
         self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
         # A crowd that gave up on a busy head too soon would call again, and keep it busy.
         self._wait = _ANSWER
+        self._ends: float | None = None  # once it has had a notice
 
     def run(self) -> None:
-        """Until an exception, such as `KeyboardInterrupt`, ends it."""
+        """Run until a notice is over, or until an exception such as `KeyboardInterrupt`."""
         config = self._config
         allow_many_files()  # A head keeps a link to every follower.
         listener = socket.create_server(config.place(Port.NODE), backlog=4096)
@@ -108,7 +109,7 @@ class Node:
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
-            while True:
+            while self._stays():
                 processes.reap()
                 try:
                     if disk.poll() is not None:
@@ -122,6 +123,16 @@ class Node:
                     time.sleep(_AFTER_FAILURE)
         finally:
             self._leave(spare=[])
+
+    def give_notice(self) -> None:
+        """End once no worker is left here, or else after the grace. A signal's handler calls it."""
+        self._ends = self._ends or time.monotonic() + self._config.grace
+
+    def _stays(self) -> bool:
+        if not self._ends:
+            return True
+        left = self._ends - time.monotonic()
+        return left > 0 and self._pilots.give_notice(left)
 
     def _stay_joined(self, ticker: watchdog.Ticker, spare: list[int]) -> None:
         if self._membership is None:

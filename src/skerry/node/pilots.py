@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 from skerry.cluster import helpers
 from skerry.cluster.local import GRACE
-from skerry.cluster.messages import Failed
+from skerry.cluster.messages import Failed, Notice
 from skerry.cluster.remote.protocol import Full, Offer, Orphaned, StartPilot, StopPilot
 from skerry.net.channel import Channel
 from skerry.node.membership import Membership
@@ -22,9 +22,18 @@ class Pilots:
     def __init__(self, cores: int, membership: Callable[[], Membership | None]) -> None:
         self._free, self._membership = cores, membership
         self._freed, self._running = threading.Condition(), set[helpers.Helper]()
+        self._told = set[helpers.Helper]()  # of a notice
 
     def pids(self) -> list[int]:
         return [pilot.pid for pilot in list(self._running)]
+
+    def give_notice(self, seconds: float) -> bool:
+        """Tell each pilot that has not heard how long this machine has left. Return whether any is
+        still running, as each does until its last agent has ended."""
+        for pilot in (running := self._running.copy()) - self._told:
+            self._told.add(pilot)
+            pilot.tell(Notice(seconds))
+        return bool(running)
 
     def run(self, holder: Channel, order: StartPilot) -> None:
         """Keep one until the head says to stop it. If it loses its holder, until its mesh ends."""

@@ -1,5 +1,8 @@
 """The harms that a run can do. Each takes the world, an agent, and how long it is to last."""
 
+from skerry.cluster.messages import Notice
+from skerry.net.wire import frame
+
 FOR_EVER = 1e6
 
 
@@ -9,6 +12,14 @@ def destroy(world, agent, _):
     for process in host.processes:
         world.kill(process)
     world.wake_workers()
+
+
+def give_notice(world, agent, seconds):
+    """The machine tells its agents, starts no more, and goes without a word after so long."""
+    (host := agent.process.host).fails_to_launch = True
+    for own in (x for x in world.agents.values() if x.process.host is host):
+        own.starter.put(frame(Notice(seconds)))
+    world.scheduler.after(seconds, None, destroy, world, agent, None)
 
 
 def kill_agent(world, agent, _):

@@ -1,10 +1,10 @@
 """The paths that the seeds must reach between them, so that no check passes for want of a case."""
 
-from tests.cluster.simulator.faults import DEATHS, OTHERS, SILENCES, sicken
+from tests.cluster.simulator.faults import DEATHS, OTHERS, SILENCES, give_notice, sicken
 
 # These are noted by the simulator's own parts, as they happen.
 _SEEN = (
-    *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS, sicken)),
+    *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS, give_notice, sicken)),
     *(f"a replacement is {x}" for x in ("launching", "launching after a loss", "shadowing")),
     *(f"a replacement is {x}" for x in ("on trial", "fencing", "catching up", "held")),
     *(f"a successor starts {x}" for x in ("in place", "on a spare", "beside others")),
@@ -17,6 +17,7 @@ _SEEN = (
     "a worker abandons a batch",
     "a cancellation is settled",
     "a false start",
+    "a notice brings a checkpoint",
 )
 # These are keys of `Mesh.recovery_counts`.
 _COUNTED = (
@@ -27,6 +28,7 @@ _COUNTED = (
     "further successors",
     "slow machines",
     "sick machines",
+    "notices",
     "baselines",
     "logs lost",
 )

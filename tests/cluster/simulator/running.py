@@ -9,6 +9,7 @@ from tests.cluster.simulator.scenarios import (
     ABOVE,
     ANY,
     BELOW,
+    IN_TIME,
     NEWEST,
     UNTOUCHED,
     Scenario,
@@ -107,6 +108,8 @@ def _judge(world, outcome):
     require("could not follow" not in (outcome or ""), f"the driver crashed: {outcome}")
     require(not promise or outcome == FINISHED, f"'{promise}' was broken by: {outcome}")
     require(promise != UNTOUCHED or not world.checks.promoted_at, f"'{promise}' was broken")
+    is_late = any("has been silent for" in line for line in world.trace.log)
+    require(promise != IN_TIME or not is_late, f"'{promise}' was broken")
 
 
 @contextlib.contextmanager

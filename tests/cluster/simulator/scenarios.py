@@ -15,6 +15,7 @@ WAIT, REST, CHECKPOINT, EPOCH, DROP_LOGS = "wait", "rest", "checkpoint", "epoch"
 ANY, NEWEST, ABOVE, BELOW = "any", "the newest", "above the last", "below the last"
 # What must come of a run, beside the checks that every run has.
 UNTOUCHED, NO_RESTART = "no worker is replaced", "no restart"
+IN_TIME = "ranks move before their machine goes"
 # Races are found by striking just as the driver does one of these.
 CUES = "launch", "dial", "Promote", "Handover", "Cancel", "Work", "Start"
 
@@ -94,6 +95,19 @@ def relapses(rng, shape):
     return shape._replace(faults=tuple(struck), job=_job(rng), spares=8, promise=NO_RESTART)
 
 
+def notices(rng, shape):
+    """Machines give notice, and something else may happen while their ranks move."""
+    victims = rng.sample(range(shape.machines), rng.randint(1, 2))
+    struck = [Fault(faults.give_notice, k, rng.uniform(2, 10), rng.uniform(1, 30)) for k in victims]
+    if is_mixed := rng.random() < 0.5:
+        harm = rng.choice([*DEATHS, *SILENCES, *OTHERS, faults.give_notice])
+        struck.append(_on_cue(rng, harm, CUES)._replace(seconds=rng.uniform(1, 40)))
+    job = _job(rng, [FUNCTION, REST] if is_mixed else []) * 2
+    is_ample = all(x.seconds > 16 for x in struck)
+    promise = None if is_mixed else IN_TIME if is_ample else NO_RESTART
+    return shape._replace(faults=tuple(struck), job=job, spares=8, promise=promise)
+
+
 def answered(rng, shape):
     """A machine is lost after it has answered a batch, for which a straggler is still awaited."""
     straggler, victim = rng.sample(range(shape.machines), 2)
@@ -167,7 +181,7 @@ FAMILIES = (harmless, raising, slowness, *[losses] * 3, answered, functions, *[m
 
 
 # Negative seeds have these, so that the others stand for what they always did.
-LATER_FAMILIES = (relapses,)
+LATER_FAMILIES = relapses, notices
 
 
 def scenario_of(seed, machines=None):

@@ -53,6 +53,9 @@ class Script:
 
     def _do(self, step):
         world, session = self._world, self._session
+        if session.time_to_checkpoint and step != EPOCH:
+            world.trace.reach("a notice brings a checkpoint")
+            self._do(EPOCH)
         try:
             if step == WAIT:
                 self._wait()

@@ -1,8 +1,9 @@
 """Replacing one machine's workers, while all the others keep their arrays.
 
 A replacement, which users know as a *successor*, starts as soon as a machine is suspected of being
-lost or slow. It *shadows* the mesh: it repeats the batches that every rank has finished, with its
-messages from the others' logs. That has no effect on anyone, so a false alarm only ends it.
+lost or slow, or gives notice. It *shadows* the mesh: it repeats the batches that every rank has
+finished, with its messages from the others' logs. That has no effect on anyone, so a false alarm
+only ends it.
 
 It is *promoted* once the old machine is given up. Every worker then stops taking messages from
 that, and says what it has had. Only then is the replacement given the unfinished batches. If its
@@ -24,6 +25,7 @@ from skerry.cluster.failover.states import (
     Gate,
     GivenUp,
     Launching,
+    Leaving,
     OnTrial,
     Promoted,
     Replacement,
@@ -46,6 +48,7 @@ from skerry.net.transport import UNPROMOTED
 
 _WINDOW = 16  # batches that a team is sent ahead of those that it has finished
 _ATTEMPTS = 3  # replacements in a row for the same ranks, before everyone restarts
+_LAST_MOMENT = 3 * BEAT  # seconds before a notice ends. Silence after it would cost a deadline.
 _UNTOLD = 3 * BEAT  # seconds for which the warning of a loss may wait to name its replacement
 
 
@@ -57,9 +60,9 @@ class Replacements:
         self.agents = start.agents  # those that count
         self.by_old: dict[AgentKey, Replacement] = {}
         self.retired: set[AgentKey] = set()  # Whatever is said of these no longer matters.
-        self.spurned: set[AgentKey] = set()  # suspects for which no replacement could be had
+        self.spurned: set[AgentKey] = set()  # doubted ones for which no replacement could be had
         self.orphans = Orphans(start, self.retired, emit)
-        self.suspects: set[AgentKey] = set()  # as of the last tick
+        self.doubted: set[AgentKey] = set()  # those that were silent or leaving at the last tick
         self.replaced_at: dict[int, float] = {}  # by rank
         self.failure: Failed | None = None  # a loss that cannot be made good
         self.recoveries = 0  # Replacements that overlap count as one.
@@ -84,11 +87,20 @@ class Replacements:
         """Return the replacement whose team has this agent."""
         return next((x for x in self if x.team and key in x.team.answered), None)
 
-    def begin(self, now: float, old: AgentInfo, verdict: Suspect | OnTrial) -> None:
+    def begin(self, now: float, old: AgentInfo, verdict: Suspect | OnTrial | Leaving) -> None:
         self.by_old[old.key] = own = Replacement(old, 0, now, verdict)
         self._launch(own)
+        self.reconsider(now, own, verdict)
+
+    def reconsider(
+        self, now: float, own: Replacement, verdict: Suspect | OnTrial | Leaving
+    ) -> None:
+        """Change the verdict on an agent that has not been given up."""
+        own.verdict = verdict
         if isinstance(verdict, Suspect):
-            self.orphans.call(now, old, is_given_up=False)
+            self.orphans.call(now, own.old, is_given_up=False)
+        else:
+            self.orphans.leave(own.old.key)
 
     def give_up(self, now: float, old: AgentInfo, verdict: GivenUp) -> None:
         """Replace an agent for good. Promotion does not wait for its orphans, but the handover
@@ -116,7 +128,7 @@ class Replacements:
             self.call_off(own, own.team and "failed successors")
         elif not self.failure:
             self._emit(do.Count("failed successors", bool(own.team)))
-            cause = Failed(why) if verdict.is_only_slow else verdict.cause
+            cause = Failed(why) if verdict.is_planned else verdict.cause
             self.failure = cause._replace(suspect=suspect) if own.is_promoted else cause
 
     def lose_member(self, now: float, own: Replacement, loss: GivenUp) -> None:
@@ -189,17 +201,28 @@ class Replacements:
             self._tell(own, verdict)
         if not (team := own.team):
             return None
-        if isinstance(verdict, OnTrial):
-            verdict.trial.note(now, team.finished, team.fed)
-            if verdict.trial.has_won(now) and not own.is_held and epoch.allows_promotion:
-                cause = Failed(f"{describe(own.old)} has been keeping the others waiting")
-                self.give_up(now, own.old, verdict := GivenUp(cause, now, is_only_slow=True))
-                self._emit(do.Count("slow machines"))
-        if isinstance(verdict, GivenUp) and not own.is_promoted:
+        self._take_over_if_ready(now, own, team, epoch)
+        if isinstance(verdict := own.verdict, GivenUp) and not own.is_promoted:
             if not epoch.allows_promotion:
                 return self.abandon(own, "a function was being audited, or a log has been lost")
             self._promote(now, own, team, verdict, epoch)
         return self._go_on(now, own, team, epoch, needed_calls)
+
+    def _take_over_if_ready(self, now: float, own: Replacement, team: Team, epoch: Epoch) -> None:
+        """Give up a straggler, or a machine that is leaving, once that costs the others least."""
+        verdict, name, may = own.verdict, describe(own.old), epoch.allows_promotion
+        if isinstance(verdict, OnTrial):
+            verdict.trial.note(now, team.finished, team.fed)
+            if may and verdict.trial.has_won(now) and not own.is_held:
+                cause = Failed(f"{name} has been keeping the others waiting")
+                self.give_up(now, own.old, GivenUp(cause, now, is_planned=True))
+                self._emit(do.Count("slow machines"))
+        elif isinstance(verdict, Leaving):
+            is_due = team.finished >= epoch.finished or now > verdict.ends - _LAST_MOMENT
+            if may and is_due:
+                cause = Failed(f"{name} has given notice", suspect=own.old.machine)
+                self.give_up(now, own.old, GivenUp(cause, now, is_planned=True))
+                self._emit(do.Count("notices"))
 
     def _go_on(
         self, now: float, own: Replacement, team: Team, epoch: Epoch, needed_calls: Set[int] | None
@@ -228,7 +251,7 @@ class Replacements:
     def _launch(self, own: Replacement, in_place: bool = False) -> None:
         own.generation, own.progress = next(self._generations), Launching()
         lost = (x.old.key for x in self if x.cause and x.cause.suspect is not None)
-        doubted = tuple(sorted({*self.suspects, *lost}))
+        doubted = tuple(sorted({*self.doubted, *lost}))
         self._emit(do.Launch(own.old.key, own.generation, in_place, doubted))
 
     def _note_failed_launch(self, own: Replacement, failure: LaunchFailed) -> None:

@@ -129,8 +129,14 @@ class Failover:
         return bool(self.epoch and not self.replacements.pending)
 
     def needs_an_epoch(self, now: float) -> bool:
-        """Whether no replacement would be tried, even just after a checkpoint."""
-        return not self.epoch or self.epoch.seconds_after(now, 0) > triage.RESTART
+        """Whether a machine that is leaving waits for one, or no replacement would be tried even
+        just after a checkpoint."""
+        is_useless = not self.epoch or self.epoch.seconds_after(now, 0) > triage.RESTART
+        return is_useless or bool(self.time_for_an_epoch(now))
+
+    def time_for_an_epoch(self, now: float) -> float:
+        """Return the seconds for which a machine that is leaving waits for a new epoch, or 0."""
+        return self._triage.notices.time_for_an_epoch(now)
 
     def step(self, now: float, event: on.Event) -> list[do.Command]:
         """Take in one event, and return what is to be done about it."""
@@ -174,6 +180,7 @@ class Failover:
                 self._end_epoch()
                 self._emit(do.Count("baselines"))
                 self._begin_epoch(prologue)
+                self._triage.notices.note_epoch()
             case on.LogsDropped() if self.may_drop_logs:
                 self._end_epoch()
             case on.CancelAsked() if isinstance(self.mode, Running):
@@ -232,10 +239,10 @@ class Failover:
         self._emit(do.DiscardHistory())
 
     def _cancel(self, since: float) -> None:
-        """Cancel the work. A replacement could not tell where to stop, so a straggler's is waited
+        """Cancel the work. A replacement could not tell where to stop, so a planned one is waited
         for, and a lost machine's fails the session."""
         verdicts = [x.verdict for x in self.replacements if isinstance(x.verdict, GivenUp)]
-        if not all(x.is_only_slow for x in verdicts):
+        if not all(x.is_planned for x in verdicts):
             self._emit(do.Abort(verdicts[0].cause.reason))
         elif verdicts:
             self.mode = CancelDeferred(since)

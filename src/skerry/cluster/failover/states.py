@@ -20,7 +20,7 @@ class Running:
 
 @dataclass(frozen=True)
 class CancelDeferred:
-    """The workers are told once a straggler's replacement has caught up, since that could not tell
+    """The workers are told once a planned replacement has caught up, since that could not tell
     where to stop."""
 
     since: float
@@ -51,17 +51,26 @@ class OnTrial:
     trial: Trial
 
 
+@dataclass(frozen=True)
+class Leaving:
+    """It has given notice, and is replaced once its replacement has caught up, or at the last."""
+
+    ends: float
+
+
 @dataclass
 class GivenUp:
     cause: Failed
     since: float
-    is_only_slow: bool = False  # It is being replaced because it is slow. It has not failed.
+    is_planned: bool = (
+        False  # It is being replaced because it is slow or leaving. It has not failed.
+    )
     is_sick: bool = False  # Its workers keep being killed, so its computer is to be left.
     attempt: int = 1  # It is higher if an earlier replacement of these ranks has been lost.
     is_told: bool = False  # The user has been warned.
 
 
-Verdict = Suspect | OnTrial | GivenUp
+Verdict = Suspect | OnTrial | Leaving | GivenUp
 
 # The replacement's progress.
 

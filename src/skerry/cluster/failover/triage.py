@@ -1,4 +1,4 @@
-"""Which machines get a replacement: those that are reported lost, are silent, or straggle."""
+"""Which machines get a replacement: those that are reported lost, are silent, straggle or leave."""
 
 import math
 from collections import Counter
@@ -7,8 +7,9 @@ from collections.abc import Callable, Sequence
 from skerry.cluster.failover import commands as do
 from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.epoch import Epoch
+from skerry.cluster.failover.notices import Notices
 from skerry.cluster.failover.replacements import Replacements
-from skerry.cluster.failover.states import GivenUp, OnTrial, Replacement, Suspect
+from skerry.cluster.failover.states import GivenUp, Leaving, OnTrial, Replacement, Suspect
 from skerry.cluster.failover.stragglers import Stragglers, Trial
 from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Heartbeat, Reading, Start
 from skerry.cluster.tree import BEAT, QUIET, describe, ranks_from
@@ -32,6 +33,7 @@ class Triage:
         self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
         self._stopped = Counter[int]()  # for how many ticks each rank has been
         self._stragglers, self._deaths = Stragglers(), deaths
+        self.notices = Notices()
 
     def unexplained(
         self, now: float, reports: Sequence[Failed], obstacle: str | None
@@ -62,26 +64,28 @@ class Triage:
         return any(x.key in keys and not ranks.isdisjoint(x.workers) for x in agents)
 
     def tick(self, now: float, news: Heartbeat, epoch: Epoch | None, obstacle: str | None) -> None:
-        """End the false alarms, and act on new suspicions."""
-        replacements, suspects = self._replacements, self._suspects(now, news)
-        replacements.suspects = suspects
-        replacements.spurned &= suspects
-        is_needed = not suspects <= replacements.by_old.keys()
-        for own in replacements:
-            # A silent machine has more need of a spare than a slow one.
-            trial = own.verdict.trial if isinstance(own.verdict, OnTrial) else None
-            is_on_trial = trial and not (trial.has_failed(now) or is_needed)
-            if not (own.cause or own.old.key in suspects or is_on_trial):
+        """End the false alarms, and act on new suspicions and notices."""
+        replacements, doubts = self._replacements, self._doubts(now, news, epoch)
+        replacements.doubted = {*doubts, *(key for key, _ in news.leaving)}
+        replacements.spurned &= doubts.keys()
+        # A machine that is silent or leaving has more need of a spare than a slow one.
+        is_needed = not doubts.keys() <= replacements.by_old.keys()
+        for own in (x for x in replacements if not x.cause):
+            verdict = own.verdict
+            if doubt := doubts.get(own.old.key):
+                replacements.reconsider(now, own, doubt)
+            elif not isinstance(verdict, OnTrial) or is_needed or verdict.trial.has_failed(now):
                 replacements.call_off(own)
                 replacements.spurned.clear()
-        untried = suspects - replacements.spurned - replacements.by_old.keys()
+        untried = doubts.keys() - replacements.spurned - replacements.by_old.keys()
         for agent in (x for x in replacements.agents if x.key in untried):
             if not (obstacle or replacements.with_member(agent.key)):
-                self._emit(do.Log(f"{describe(agent)} is silent, so a successor is starting"))
-                replacements.begin(now, agent, Suspect())
+                how = "silent" if isinstance(doubts[agent.key], Suspect) else "leaving"
+                self._emit(do.Log(f"{describe(agent)} is {how}, so a successor is starting"))
+                replacements.begin(now, agent, doubts[agent.key])
         if not replacements.by_old:
             self._emit(do.StandBy(max((x.memory for x in news.readings), default=0)))
-        if replacements.by_old or not epoch or epoch.users_batches:
+        if replacements.by_old or news.leaving or not epoch or epoch.users_batches:
             self._stragglers.forget()
         elif (old := self._stragglers.find(replacements.agents, news.readings)) and not obstacle:
             self._emit(do.Log(f"{describe(old)} is slow, so a successor is trying its work"))
@@ -148,6 +152,15 @@ class Triage:
             self._refused.add(agent.key)
             self._emit(do.Log(f"{describe(agent)} can have no successor: {obstacle}"))
 
+    def _doubts(
+        self, now: float, news: Heartbeat, epoch: Epoch | None
+    ) -> dict[AgentKey, Suspect | Leaving]:
+        """Return the verdicts on the agents that are silent or leaving."""
+        self.notices.note(now, news.leaving, epoch)
+        due, retired = self.notices.due(now).items(), self._replacements.retired
+        leaving = {key: Leaving(ends) for key, ends in due if key not in retired}
+        return {**leaving, **dict.fromkeys(self._suspects(now, news), Suspect())}
+
     def _suspects(self, now: float, news: Heartbeat) -> set[AgentKey]:
         """Return the agents that are quiet, have a stopped worker, or are slow to answer a call."""
         stopped, agents = self._stopped, self._replacements.agents
@@ -161,7 +174,7 @@ class Triage:
     def _ranks_in_doubt(self) -> set[int]:
         """Return the ranks of silent or lost machines, and the unheard ones below them."""
         replacements = self._replacements
-        doubted = [x for x in replacements if not isinstance(x.verdict, OnTrial)]
+        doubted = [x for x in replacements if isinstance(x.verdict, Suspect | GivenUp)]
         silent = [x.old for x in doubted if not x.is_promoted]
         called = replacements.orphans.unanswered
         silent += [x for x in replacements.agents if x.key in called]

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from skerry.cluster import helpers, numerics
 from skerry.cluster.agent_process import AgentProcess
 from skerry.cluster.local import GRACE
-from skerry.cluster.messages import AgentSettings, Failed
+from skerry.cluster.messages import AgentSettings, Failed, Notice
 from skerry.cluster.remote.ballast import Ballast
 from skerry.cluster.remote.protocol import Expect, Held, Offer, Starting
 from skerry.cluster.remote.seating import measure_speed
@@ -63,6 +63,7 @@ class Pilot:
         self._lock = threading.RLock()
         self._reserve: AgentProcess | None = None
         self._ballast = Ballast()
+        self.is_leaving = False
         self.holder: Channel | None = None  # on Dask, the link that keeps this pilot
         private, listener = X25519PrivateKey.generate(), connections.listen(host.address, ports)
         connections.serve_each(listener, link_secret(private, driver_key), self._serve)
@@ -84,6 +85,13 @@ class Pilot:
         with self._lock:
             return not all(agent.has_ended() for agent in self._agents)
 
+    def give_notice(self, notice: Notice) -> None:
+        """Tell the agents that this machine is about to go, and start no more."""
+        with self._lock:
+            self.is_leaving = True
+            for agent in self._agents:
+                agent.tell(notice)
+
     def stop(self, only: AgentProcess | None = None) -> None:
         with self._lock:
             helpers.end(ending := [x for x in self._agents if only in (None, x)], GRACE)
@@ -99,6 +107,8 @@ class Pilot:
             # On a busy machine, a start that was given up may get here after the next one.
             if is_readable(link.sock, 0):
                 return
+            if self.is_leaving:
+                return link.put(Failed("it has given notice, and is about to go"), _PATIENCE)
             # Only agents of one session, with different ranks, may share the machine's memory.
             for other, own in self._agents.items():
                 if own.secret != settings.secret or {*own.ranks} & {*settings.ranks}:

@@ -1,0 +1,47 @@
+"""Machines that have given notice, as a spot machine does shortly before it is taken away.
+
+A replacement repeats its whole epoch while the job goes on, so it would seldom catch up with a long
+one in time. The script is therefore asked to checkpoint and begin another epoch first.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from skerry.cluster.failover.epoch import Epoch
+from skerry.cluster.messages import AgentKey
+
+_SHORT = 3.0  # seconds of work, in an epoch that is not worth a checkpoint
+
+
+@dataclass
+class _Notice:
+    ends: float  # when the machine goes
+    waits_until: float | None  # for a new epoch, which has half of the notice
+
+
+class Notices:
+    def __init__(self) -> None:
+        self._by_agent: dict[AgentKey, _Notice] = {}
+
+    def note(
+        self, now: float, leaving: Iterable[tuple[AgentKey, float]], epoch: Epoch | None
+    ) -> None:
+        """Note the agents that are leaving, and the seconds that each has left."""
+        for key, left in leaving:
+            if key not in self._by_agent:
+                is_long = not (epoch and epoch.is_whole) or epoch.seconds_after(now, 0) > _SHORT
+                self._by_agent[key] = _Notice(now + left, now + left / 2 if is_long else None)
+
+    def note_epoch(self) -> None:
+        """Note that a new epoch has begun."""
+        for notice in self._by_agent.values():
+            notice.waits_until = None
+
+    def time_for_an_epoch(self, now: float) -> float:
+        """Return the seconds for which a new epoch is still waited for, or 0 if none is."""
+        waits = (x.waits_until - now for x in self._by_agent.values() if x.waits_until)
+        return min((x for x in waits if x > 0), default=0.0)
+
+    def due(self, now: float) -> dict[AgentKey, float]:
+        """Return the agents whose replacements should be at work, and when each of them goes."""
+        return {k: x.ends for k, x in self._by_agent.items() if (x.waits_until or now) <= now}
