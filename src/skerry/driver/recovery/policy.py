@@ -320,6 +320,8 @@ class CheckpointPolicy:
         if job and is_allowed and since > for_a_rerun(self._cost_of(job), worked):
             return True
         at_risk = min(since, worked - session.secured)
+        if at_risk > cost and session.time_to_checkpoint > cost:  # A machine has given notice.
+            return True
         return self._supervisor.automatic and at_risk > uptimes.interval(cost, worked)
 
     def before_error(self) -> None:

@@ -1,5 +1,6 @@
 """`skerry node`"""
 
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,13 @@ from skerry.tools.cli._options import count, option, size
     "--memory", default=str(machine_memory() * 85 // 100), show_default="85%", help="For workers."
 )
 @option("--patience", default=20.0, metavar="SECONDS", help="How long any machine may be silent.")
+@option(
+    "--grace",
+    type=click.FloatRange(0, 86400),
+    default=0.0,
+    metavar="SECONDS",
+    help="After SIGTERM, how long its ranks have to move.",
+)
 @_options.rack
 @_options.repair_after
 @_options.secret_file
@@ -51,4 +59,7 @@ def main(head: str, data: list[Path], interface: str, ports: range, name: str, *
     name = lasting_name(folder, address, ports, name)
     _options.exit_on_signals()
     secret_file = secret.location().absolute()
-    Node(Config(heads, name, address, ports, folder, secret_file=secret_file, **rest)).run()
+    node = Node(Config(heads, name, address, ports, folder, secret_file=secret_file, **rest))
+    if rest["grace"]:
+        signal.signal(signal.SIGTERM, lambda *_: node.give_notice())
+    node.run()
