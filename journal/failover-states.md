@@ -1,80 +1,105 @@
-# Failover's states, as the code has them
+# Failover as a pure state machine
 
-Failover is to become one explicit state machine. A model read these states, events and commands from the code while it built [the simulator](failover-simulator.md), and before reserves were added.
-They are the rewrite's starting point. Nothing here has been rewritten yet.
+**Problem.** Failover's decisions lay in `successions.py`, `cuts.py`, `pace.py` and `Session`, among their sockets and threads. One machine's state was a record of
+17 fields, and each new path had to be right for every mix of them. Notices, sick machines and an elastic mesh were all to be added.
+
+**Outcome.** `cluster/failover/` has one entry, `Failover.step(now, event) -> list[Command]`. The import lint keeps clocks, threads, sockets and files out of it.
+The rewrite changed no byte on any link in [the simulator](failover-simulator.md): the digest of 10,000 seeds was `7009b55fb9c8c75f` before and after. Behaviour changed only afterwards.
+
+## Where things are
+
+| File | Its job |
+|---|---|
+| `events.py`, `commands.py` | All that goes in and comes out, as frozen dataclasses. Messages from the control tree are events as they are |
+| `states.py` | The mesh's modes, and a machine's two axes |
+| `state_machine.py` | `step`; batches, epochs, cancellation, stalls, and when to fail |
+| `triage.py` | Which machines get a replacement. It asks `stragglers.py`, `deaths.py` and `notices.py` |
+| `replacements.py`, `orphans.py` | One replacement's transitions, and the agents below a lost one |
+| `partitions.py`, `epoch.py` | Cut links; what is known of the batches that a replacement would repeat |
+| `cluster/coordinator.py` | Performs the commands, and holds the links and the history's file |
+
+`Relay` still times each link's silence, since agents need that too. It only measures, and its verdict arrives as a `Failed`.
+The driver still reaches the coordinator as `session.successions`.
 
 ## One turn of the listener
 
-`Session._follow` works in this order, which a rewrite must keep if it is to keep the digests.
+1. It reads every ready link, and each message is an event.
+2. If a tick is due, it sends the launcher's trouble and each overdue agent as `Failed`, and then `Tick`.
+3. It passes on what threads have posted: `Launched`, `LaunchFailed`, `Dialled` and `DialFailed`.
+4. `Turn` makes transitions until none is due. Reports that are still unexplained give `Investigate`, whose answer `Findings` may give `Fail`.
 
-1. Read every ready child. `Done` -> `History.note`, feed progress. `Fenced` -> `hear`. `Entered`, `Overdue` -> answered at once. `Failed`, or a broken link -> `_reports`.
-2. If a tick is due: launcher's `trouble`; every overdue child; `Paused`; `Successions.tick` (suspicions, false alarms, trials); `Cuts.watch`; the progress watchdog; MPI's deadlocks.
-   Between ticks, while a successor waits for the deadline, it reports every overdue child.
-3. `_mend`: `unexplained` (reports -> cases); **only if no first-hand report is left**, take threads' events and advance each case; `unexplained` again; reseat `Cuts`; pass on a deferred cancel.
-4. `_judge` what is left.
-
-It sleeps to the next tick, or 20 ms while there are reports or `is_starting`. Threads' events do not wake it.
+It sleeps until the next tick, a suspect's deadline, or the end of the wait for a first-hand cause. A thread that posts rings a doorbell.
 
 ## The mesh's states
 
-| State | Encoded as | Left by |
+| State | Left by |
+|---|---|
+| `Running` | `CancelAsked`. During a real loss that fails the session |
+| `CancelDeferred` | The last planned replacement catching up |
+| `Cancelling` | `Resumed`. The script keeps the deadline |
+
+Beside those, the mesh may be starting (`finished < 0`), holding for a cut link, or waiting for a first-hand cause, and its epoch is whole, broken or absent.
+Failure is the session's, since the script can also close it. A restart is no command: the supervisor sees the failure.
+
+## A machine's states
+
+| Verdict on the old agent | Left by |
+|---|---|
+| `Suspect` | An answer (called off), or its deadline |
+| `OnTrial` | Its replacement winning; its clock; any suspect, notice or loss that may need the spare |
+| `Leaving` | Its replacement catching up, or 3 s before the notice ends. It is a `Suspect` while it is silent |
+| `GivenUp` | Final. It may be planned or sick, and counts the attempts |
+
+| Replacement's progress | Left by |
+|---|---|
+| `Launching` | `Launched`. After `LaunchFailed` it is tried again if an agent could not be called, or in place if a sick machine's ranks have no other room |
+| `Shadowing` | `GivenUp`, caught up or not |
+| `Fencing` | Every worker's `Fenced` |
+| `CatchingUp` | Finishing the last batch that the old agent was sent |
+
+A team's `Gate` holds it before users' code in any of the last three.
+
+## Questions in mid-step
+
+| Question | Options | Chosen |
 |---|---|---|
-| Starting | `relay.finished < 0` | Batch 0 done. Any loss is a `FalseStart`, never a successor |
-| Running | | |
-| CancelDeferred | `_is_cancel_due`: a *slow* machine has been given up | The last case concludes. A cancel during a real loss fails the session |
-| Cancelling, round 1 / round 2 / Cancelled | `_cancelled_at`, `_entered` | `Entered` from every agent -> second `Cancel`; inventories; `resume`. **Its deadline is the script's** (`GRACE`, then `dismiss`) |
-| HoldingForCut | `cuts.held > 0` | Healed (counts as a recovery), or 3 deadlines -> Failed with a suspect |
-| Diagnosing | `_reports` all second-hand; `_firsthand` | A report is explained; or 0.5 s; or, with a history and `ends`, 3 s + 2 s a level of the tree, held while `may_explain` |
-| Failed / Closed / Released | `failure` (`cause` only if failed; `RELEASED` after eviction or `dismiss`) | Final. "Restart" is not a command: the supervisor sees `failure` |
+| The work at risk | A callback; a field of the event | A field of `Tick` and `Turn` |
+| Which calls are still needed, which walks the graph | Always carried; asked by a command; carried only when wanted | The last. `awaits_script` says when |
+| Whether a batch runs users' code, and how long batches took | A snapshot of the history in each event; the machine keeps those facts | `Epoch` keeps them, and `History` is only a file |
+| Eviction and the engine's diagnosis, which may block | Carried by every turn; asked by a command | `Investigate` and `Fail` |
 
-Independent of those, the **history** is whole, broken but kept (`not is_whole`; dropped at the next `keep` with nothing pending), or absent (after a cancel, `drop_logs` or a lost log; back only by `begin_epoch`, which any case refuses). It also has `awaits_verdict` and `runs_users_code`.
+## What changed afterwards
 
-## A machine's states: two axes, not one
-
-The *verdict* on the old agent is Suspect (no `cause`, no `trial`), OnTrial (`trial`), or GivenUp (`cause`, with `is_only_slow`). The *successors'* progress is separate:
-
-| State | Encoded as | Left by |
+| Change | Before | After |
 |---|---|---|
-| Launching | no `successors` | `_Launched`. Any verdict may hold, and change |
-| Shadowing | `successors`, `repeats is None` | GivenUp -> promoted in the same turn, **caught up or not**. Raises if `awaits_verdict` or the history is broken |
-| Fencing | `handover` | `awaited` is empty. It holds every worker of every agent *and of other cases' shadows*; retiring an agent removes its own. Finished batches are still fed meanwhile |
-| CatchingUp | `repeats`, no `handover` | `is_in_step` (sent all; now gets broadcasts), and finished >= `repeats` |
-| Held | `is_held`, **a flag on Shadowing, Fencing or CatchingUp** | Promotion clears it; it is set again; then `is_awaited` and `needed_calls` clear it for good, or fail it. No deadline while the script is away |
+| A silent child of a silent parent | Two deadlines, 31 s | 17 to 18 s, and 20 to 21 s with a silent grandchild too (simulated) |
+| A replacement whose machine is lost, or cannot be called | A restart | Another replacement, up to three in a row |
+| A thread's outcome | Seen within 20 ms | At once |
+| A replacement beside a suspect | Possible | Only if no other machine has room |
+| A trial that is called off while it launches | Held its spare | Frees it at once |
+| A restart after a straggler's replacement died | Blamed the slowness | Gives the death |
+| A machine whose workers keep being killed (`sick_machine`) | The job raised after 22 to 28 kills | It finished after 4 |
+| A node gets SIGTERM after 20 s of work (`machine_gives_notice`) | A pause of 12 s | 1.8 s with `--grace 19`, most of it a checkpoint (one run) |
 
-**Adopting is no state of the lost machine.** It is a state of each orphan: Called (`_called[key]`), which becomes Healthy (adopted at once; resent open `Promote`s, then unfinished `Work`), Suspect after 2.5 s, or GivenUp when the call fails. Promotion does not wait for it. The handover does, and that alone keeps a batch from ending without the orphans.
-Three more sets are states too: `_spurned` (a suspect with no successor to be had; retried when a false alarm frees a spare), `_retired` (reports on it are dropped), `_refused` (only logs once). `_replaced_at` hides cuts for 4 s.
-One case may have up to 8 successor agents, with new machine numbers. All successors are the driver's own children, with nobody below them.
+The scenario `losses` now draws cuts from a parent, unless the two machines hold neighbouring ranks.
+The figures of the last two rows' "before" are an earlier study's. The others were taken on three shared cores.
 
-There are other transitions too: a trial is called off by its clock, by any new suspect, or by any loss (its spare may be needed); a suspect or trial that is lost keeps its case; `forget` calls off every case without a cause; a successor that fails before a cause -> `_spurned`, and after one -> Failed, with no second try; a successor that is itself lost before it concludes -> Failed; `in_place` is chosen only at `_begin`, from `suspect is None`, and dismisses the old agent before the launch.
-
-## Events
-
-- From links: `Done` (its notes carry LogLost, audit and users' code; there is no separate event), `Heartbeat` (progress, `quiet`, and readings: `stopped` for 3 ticks, `busy`, `cut`, `doubted`), `Failed` (`secondhand`, `lasting`, `suspect`, `ends`, `about`), `Fenced`, `Entered`, `Overdue`, `Stop` from below or a closed link.
-- From threads: `_Launched` (agents and their channels, or one error: launching and calling a successor are one job), `_Dialled` (one orphan).
-- From the script's thread, **under the lock, and still writing fields directly**: `submit`, `cancel`, `begin_epoch`, `drop_logs`, `fail`, `close`. Without the lock: `resume`, `note_secured`, `dismiss`, `is_awaited`. `submit`, `begin_epoch` and `drop_logs` need an answer at once.
-- Questions asked in mid-step, which a pure function must be given: `at_risk()`, `needed_calls()`, `is_auditing()`, `History.work` (can raise `OSError`), `launcher.trouble`, `was_evicted`, `diagnose`, `disk_of`, `ends`.
-
-## Commands
-
-Launch(old, generation, in_place), Dial, Dismiss, `hosts.promote` (blames or retires the *computer*), adopt and drop a child, `Start` to a successor, Replay, Promote (**one machine at a time**; `Fenced` names it by generation), Handover, Broadcast (`Work`, `Cancel` twice, `Paused`, `Overdue`, `Stop`), `note_failure(suspect)` and `cut_ends` (blame for the next session, one machine only), `on_fault`, counts, Log, ring the script. There is no Checkpoint or Notice.
-
-## The agent has a small machine of its own
-
-Uncalled -> Attached -> Orphaned (waits 8 s, and 2 deadlines more for each agent above its parent) -> adopted, at most once, or Leaving. Grace: 2 s after a failure about itself. It repeats its last 64 answers and its failures on adoption, and drops repeated `Work`.
+- **Children.** To call an agent used to adopt it. Now the driver's first word on that link does, so it can call at the first suspicion and hang up after a false alarm. No new message was needed.
+  A call that fails counts only once the parent is given up, or a firewall between the driver and a sound child would make a loss of a false alarm.
+- **Lost replacements.** The lost member is simply given up as any agent is. Its old record must stay until its fence is complete, even with no member left: an orphan that is adopted late learns only from that order to drop the first lost agent.
+  A replacement that fails on a sound machine is not tried again, since other results or too little memory would recur, and a restart can lower the limit.
+- **Sick machines.** Only SIGKILL counts, so a function that crashes blames nobody. Deaths are kept by the launcher, so they add up across restarts. A restart leaves the machine only if a spare is idle.
+- **Notices.** A shadow is no faster than the machine that it follows, so with one rank to a machine it never catches up with a long epoch. A notice therefore first asks for a checkpoint and an epoch, and waits for those for half of its time.
 
 ## What is left
 
 Each costs a restart or time, and none gives a wrong answer.
 
-1. **A silent child of a silent parent costs two deadlines** (31 s against 16). The driver learns of it only by calling, and a call is an adoption. Either probe the children when the parent is first suspected, or take a neighbour's `cut` reading with an unanswered call as proof.
-2. A successor that is lost, or cannot be called, after the old machine is given up restarts everyone, though spares remain. `Spares.start` retries only a failed *launch*.
-3. `Spares` does not know which machines are suspects, so it may try one (4 s each), or put a successor beside a dying agent.
-4. A trial or false alarm that is still launching holds its spare until its thread ends (by reading).
-5. A cut during replay from logs is neither held nor blamed (`net/feeds.py` notes no cut).
-6. If a slow machine's promoted successor dies, the restart's reason is still "has been keeping the others waiting".
-7. Orphans leave after 8 s if the driver is suspended meanwhile, and become further losses.
-8. The scenario `losses` leaves out every cut from a parent. [Only those between neighbouring ranks need that](promise-checks.md#beginning-on-purpose-and-the-order-of-saves).
+1. A cut during replay from logs is neither held nor blamed, since `net/feeds.py` notes no cut.
+2. Orphans leave after 8 s if the driver is suspended meanwhile, and become further losses.
+3. Survivors take a lost machine's ranks only if they have room for the whole limit. To go by need, the limit must be lowered on the script's thread before any later batch is planned.
+   And until a mesh can grow back, crowding would slow the rest of a job for which Ray's restart finds a new machine.
+4. A script that is away, or in one long wait, makes no checkpoint on a notice. Slurm's warnings are not taken as notices.
+5. A promoted replacement that falls silent has no shadow of its own before its deadline.
 
-## Using the simulator for the rewrite
-
-`python -m tests.cluster.simulator --seeds 10000 --jobs N --digests`, before and after. Each link draws its own delays, so the order of sends to *different* links in one turn does not matter. Waking at once on an event, in place of the 20 ms poll, *will* change digests, so do that as a later step. Only `checks.states`, `checks._counted` and the planted bugs' texts (test_simulator.py) look inside `Successions` and the session's relay. The simulator sets `watchdog.now`, for its own thread only; `Agent` is subclassed for four methods that fork, watch or kill; `Hosts.runtime` is an attribute, so spares.py is untouched.
+`min_cores`, `scale` and growing back fit as one more verdict, like `Leaving`, whose `Launch` names the machines to spread over.
