@@ -19,7 +19,7 @@ import psutil
 from tests.chaos import intruder
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event
-from tests.chaos.worlds import Bucket, Cluster, Disk, Slurm, Spilling, World, runs, until
+from tests.chaos.worlds import GRACE, Bucket, Cluster, Disk, Slurm, Spilling, World, runs, until
 from tests.support.faults import paused, signal_all
 from tests.support.processes import is_alive
 
@@ -108,6 +108,44 @@ def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
     new = new[: 1 + any(map(_keeper_of, new[:1]))]  # A reserve alone would be too light a blow.
     signal_all(new, signal.SIGKILL)
     yield at.one_mesh([*victims, *new])  # the first may have come as the mesh was closing
+
+
+def kill_successors_agent(at: Target) -> Iterator[Effect]:
+    """A local mesh that recovers loses a worker, and then the agent of its successor."""
+
+    def agents() -> set[psutil.Process]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return {x for x in driver.children() if runs(x, "cluster.agent") and x.children()}
+        return set()
+
+    at = at._replace(driver="recover")
+    driver = psutil.Process(at.world.drivers[at.driver].pid)
+    old = {x for x in driver.children() if not _keeper_of(x)}
+    signal_all(victims := at.worker(), signal.SIGKILL)
+    until(lambda: bool(agents() - old), 3, pause=0.005)
+    time.sleep(at.rng.uniform(0, 0.3))
+    signal_all(new := list(agents() - old), signal.SIGKILL)
+    yield at.one_mesh([*victims, *new])
+
+
+def sicken_machine(at: Target) -> Iterator[Effect]:
+    """A mesh that recovers has its workers on one machine killed, and then their successors."""
+    at = at._replace(driver="recover")
+    signal_all(victims := at.world.workers(at.driver, at.machine), signal.SIGKILL)
+    until(lambda: not victims or bool({*at.world.workers(at.driver, at.machine)} - {*victims}), 15)
+    signal_all(new := at.world.workers(at.driver, at.machine), signal.SIGKILL)
+    yield at.one_mesh([*victims, *new])
+
+
+def give_notice(at: Target) -> Iterator[Effect]:
+    """A node gets SIGTERM, and ends within its grace. Any mesh may lose its workers there."""
+    world = at.world
+    node, *_ = victims = world.processes(at.machine)
+    node.terminate()
+    until(lambda: not is_alive(node.pid), GRACE + PROMISE)
+    strays = [x.pid for x in victims if x.is_running() and is_alive(x.pid)]
+    yield Effect(victims, readable=world.store_outlives(at.machine), repair=True, strays=strays)
+    world.start(at.machine)
 
 
 def _keeper_of(process: psutil.Process) -> psutil.Process | None:
@@ -551,7 +589,7 @@ ANYWHERE: list[Harm] = [
     *(kill_worker, kill_worker, kill_worker_and_its_successor, pause_worker, kill_driver),
     *(kill_machine, pause_machine, slow_machine, pause_driver, cut_off, cut_one_way),
     *(interrupt, interrupt, signal_driver, signal_workers),
-    *(suspect_falsely, wake_beside_successor, kill_saver),
+    *(suspect_falsely, wake_beside_successor, kill_saver, kill_successors_agent),
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),
@@ -559,6 +597,7 @@ ON_OWN_DISKS: list[Harm] = [
 ]
 ON_A_BUCKET: list[Harm] = [pause_bucket, cut_bucket]
 ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon, damage_link]
+WITH_SPARES: list[Harm] = [sicken_machine, give_notice] * 2
 ON_SLURM: list[Harm] = [time_out, intrude]
 ON_SPILL: list[Harm] = [fill_spill, damage_spill] * 3
 ON_A_SPILL_THAT_FREEZES: list[Harm] = [slow_spill, hang_spill] * 3

@@ -143,6 +143,7 @@ class Lane:
         usual += harms.ON_A_CLUSTER * world.is_cluster + [harms.slow_disk] * can_freeze
         usual += [harms.cut_link_for_a_while] * (KINDS[self.plan.kind][1] == "tcp")
         usual += [harms.lose_head] * 2 * (type(world) is Cluster)
+        usual += harms.WITH_SPARES * isinstance(world, WithSpares)
         usual += [harms.kill_driver] * 8 * (self.plan.kind == "resume")
         if isinstance(world, Slurm) and world.has_users:
             usual += harms.ON_SLURM

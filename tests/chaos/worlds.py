@@ -26,6 +26,7 @@ from tests.support.processes import is_alive
 _CLI = sys.executable, "-m", "skerry"
 _CORES = 6  # so that three machines can hold every mesh
 _ROOM = f"--cores={_CORES}", "--memory=12GiB"
+GRACE = 20  # seconds from a notice until its node ends
 _S3_PORT = 5000
 # One request at a time, since moto checks a write's condition and makes the write in two steps.
 _S3_SERVER = f"""
@@ -258,7 +259,7 @@ class Cluster(World):
 
     def start(self, machine: int) -> None:
         words = f"--head={self._heads}", f"--data={self.disks[machine].link}", f"--name={machine}"
-        self._nodes[machine] = self._on(machine, *_CLI, "node", *words, *_ROOM)
+        self._nodes[machine] = self._on(machine, *_CLI, "node", *words, *_ROOM, f"--grace={GRACE}")
 
     def inside(self, machine: int) -> Sequence[str]:
         return self._hosts[machine][1]
