@@ -207,7 +207,7 @@ class Session:
         """From now on a successor would run this, in place of all that has been sent. Returns
         whether that is so."""
         packed = _packed(payloads)
-        with self._lock:
+        with held_back(), self._lock:
             if may_begin := self.failover.may_begin_epoch and not self.failure:
                 self.successions.handle(on.EpochBegun(Work(self.sent, batch, packed)))
             return may_begin
@@ -215,7 +215,7 @@ class Session:
     def drop_logs(self) -> bool:
         """Discard the message logs, unless a failover needs them. Return whether they were
         discarded. Workers delete theirs with the next batch."""
-        with self._lock:
+        with held_back(), self._lock:
             if may_go := self.failover.may_drop_logs:
                 self.successions.handle(on.LogsDropped())
             return may_go
@@ -230,7 +230,7 @@ class Session:
 
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
-        with self._lock:
+        with held_back(), self._lock:  # Ctrl-C must not leave a step's commands half performed.
             if self.failure is None:
                 self.successions.handle(on.CancelAsked())
                 self._ring()

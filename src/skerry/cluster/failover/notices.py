@@ -29,8 +29,9 @@ class Notices:
         """Note the agents that are leaving, and the seconds that each has left."""
         for key, left in leaving:
             if key not in self._by_agent:
-                is_long = not (epoch and epoch.is_whole) or epoch.seconds_after(now, 0) > _SHORT
-                self._by_agent[key] = _Notice(now + left, now + left / 2 if is_long else None)
+                is_fit = epoch and epoch.is_whole and not epoch.users_batches
+                will_do = epoch and is_fit and epoch.seconds_after(now, 0) <= _SHORT
+                self._by_agent[key] = _Notice(now + left, None if will_do else now + left / 2)
 
     def note_epoch(self) -> None:
         """Note that a new epoch has begun."""
