@@ -152,8 +152,8 @@ BUGS = {
         *(Agent._admit, "self._caller = channel", "self._leave_parent(); self._caller = channel"),
         "'no worker is replaced' was broken",
     ),
-    "a notice runs out while a successor is behind": (
-        *(Replacements._take_over_if_ready, " or now > verdict.ends - _LAST_MOMENT", ""),
+    "a notice is not passed on": (
+        *(Agent._tick, "if self._leaves_at:", "if False:"),
         "'ranks move before their machine goes' was broken",
     ),
     "a machine is overfilled": (
