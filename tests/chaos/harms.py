@@ -111,19 +111,22 @@ def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
 
 
 def kill_successors_agent(at: Target) -> Iterator[Effect]:
-    """A local mesh that recovers loses a worker, and then the agent of its successor."""
+    """A local mesh that recovers loses a worker, and its successor's agent as that takes over."""
 
     def agents() -> set[psutil.Process]:
         with contextlib.suppress(psutil.NoSuchProcess):
             return {x for x in driver.children() if runs(x, "cluster.agent") and x.children()}
         return set()
 
-    at = at._replace(driver="recover")
+    def has_taken_over() -> bool:
+        said = (x for x in at.world.reader.events()[-50:] if x["time"] > began)
+        return any("is being repeated" in x.get("message", "") for x in said)
+
+    at, began = at._replace(driver="recover"), time.time()
     driver = psutil.Process(at.world.drivers[at.driver].pid)
     old = {x for x in driver.children() if not _keeper_of(x)}
     signal_all(victims := at.worker(), signal.SIGKILL)
-    until(lambda: bool(agents() - old), 3, pause=0.005)
-    time.sleep(at.rng.uniform(0, 0.3))
+    until(has_taken_over, 3, pause=0.002)
     signal_all(new := list(agents() - old), signal.SIGKILL)
     yield at.one_mesh([*victims, *new])
 
