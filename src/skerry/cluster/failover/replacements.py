@@ -125,7 +125,7 @@ class Replacements:
         self._emit(do.Log(f"{describe(own.old)} can have no successor: {why}"))
         if not isinstance(verdict := own.verdict, GivenUp):
             self.spurned.add(own.old.key)
-            self.call_off(own, own.team and "failed successors")
+            self.call_off(own, "failed successors" if own.team else None)
         elif not self.failure:
             self._emit(do.Count("failed successors", bool(own.team)))
             cause = Failed(why) if verdict.is_planned else verdict.cause
