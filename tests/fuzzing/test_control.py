@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.cluster.failover.deaths import Deaths
+from skerry.cluster.hosts import Hosts
 from skerry.cluster.messages import (
     FROM_ABOVE,
     FROM_BELOW,
@@ -80,7 +82,11 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
         pass
 
     methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
-    idle = dict.fromkeys(methods, nothing) | {"cut_ends": ()}
+    idle = dict.fromkeys(methods, nothing) | {
+        "cut_ends": (),
+        "hosts": Hosts([]),
+        "deaths": Deaths(),
+    }
 
     @trials(100, 20_000)
     def check(rng):
@@ -96,7 +102,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
                 for _ in range(2):  # it never says that the second batch is done
                     session.submit(b"")
                 session.wait()
-        assert session._finished in (-1, 0, 1)
+        assert session.finished in (-1, 0, 1)
         assert all(reading.position + reading.filed is not None for reading in session.readings)
 
 
