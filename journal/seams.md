@@ -55,6 +55,16 @@ A stencil's loop now has three bodies and up to twice the operands. LLVM's secon
 the forecast's loops took about 130 ms where they took 125, **but 148 against 94 with AVX2**, where a masked load of booleans is written out lane by lane. The analysis's take a tenth less.
 Lowering the two stages takes 20 to 30 ms and 10 to 15, with a flat profile. A form now reuses the boxes that `forms.wide` has inferred, which was a fifth of one profile and is too little for this clock.
 
+## The whole job
+
+Three workers ran 32x8x181x543 on three cores of the crowded computer, five times in turn, with [the product's changes](fused-products.md) too. The stages' gains should save 0.08 s, and **this clock cannot show that.**
+
+| `run`, seconds: least, median, most | Before | After |
+|---|---|---|
+| First, with empty caches | 1.76, 1.97, 2.31 | 1.90, 2.06, 2.41 |
+| First, with an earlier run's caches | 1.23, 1.46, 1.75 | 1.24, 1.49, 1.74 |
+| Second (ten runs) | 1.02, 1.13, 1.27 | 1.00, 1.11, 1.25 |
+
 ## What failed
 
 - **Sharing the shard's prefetches among the steps** lost again: 0.95 to 0.99 alone, and nothing on top of the near prefetch. I had taken the first step's stall for the memory's bandwidth.
