@@ -26,7 +26,7 @@ from skerry.system import exits
 from skerry.system.catching import insist, would_swallow
 from skerry.system.linux import end_awaited_program
 from skerry.system.signals import held_back_at_locks, is_at_a_lock
-from skerry.system.threads import current_frames, in_background
+from skerry.system.threads import current_frames, in_background, in_this_context, outcome_of
 from skerry.system.watchdog import TICK, Ticker, Watchdog
 
 if TYPE_CHECKING:
@@ -166,7 +166,7 @@ def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _
 
     def hand_over(operation: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         answer = queue.SimpleQueue[Callable[[], Any]]()
-        errands.put(lambda: answer.put(_outcome(partial(operation, *args, **kwargs))))
+        errands.put(lambda: answer.put(outcome_of(partial(operation, *args, **kwargs))))
         while is_waiting:
             try:
                 result = answer.get(timeout=TICK)
@@ -179,11 +179,11 @@ def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _
         if not is_mesh_free:
             hooks.around.set(hand_over)
             _caller.set(hand_over)
-        errands.put(partial(results.append, _outcome(call)))
+        errands.put(partial(results.append, outcome_of(call)))
 
     ticker = Ticker()
     try:
-        in_background(contextvars.copy_context().run, work)
+        in_this_context(work)
         while not results:
             try:
                 errand = errands.get(timeout=ticker.remaining())
@@ -196,19 +196,6 @@ def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _
         return results.pop()()
     finally:
         is_waiting = False
-
-
-def _outcome(call: Callable[[], _T]) -> Callable[[], _T]:
-    """Make a call now. What this gives will return its result, or raise its error."""
-    try:
-        result = call()
-    except BaseException as error:
-        return partial(_raise, error)
-    return lambda: result
-
-
-def _raise(error: BaseException) -> Any:
-    raise error
 
 
 def _break_in(request: _BreakIn) -> None:

@@ -6,20 +6,26 @@ All of them are daemons, so that such a call cannot keep a process from ending.
 import contextlib
 import contextvars
 import gc
+import os
 import queue
 import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from functools import partial
 from types import FrameType
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 from skerry.system.signals import held_back
-from skerry.system.watchdog import Ticker
+from skerry.system.watchdog import TICK, Ticker
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
+_KEPT = 1.0  # seconds for which an idle thread waits for another job
+_idle = deque[queue.SimpleQueue[Callable[[], object]]]()  # where each such thread waits
+os.register_at_fork(after_in_child=_idle.clear)
 on_start: list[Callable[[int], None]] = []  # Each is told the kernel's number for a new thread.
 
 
@@ -54,12 +60,67 @@ def _announced(function: Callable[..., object], *arguments: Any) -> None:
     function(*arguments)
 
 
-def attended(call: Callable[[], _T], look: Callable[[], object]) -> _T:
-    """Make a call, and `look` every second until it ends. If that raises, leave it behind."""
-    (result,) = in_parallel(lambda _: call(), [0], 1, look)
-    if isinstance(result, OSError):
-        raise result
-    return result
+def in_this_context(job: Callable[[], object]) -> None:
+    """Start a job on a new thread, with a copy of the caller's context variables."""
+    in_background(contextvars.copy_context().run, job)
+
+
+def on_a_kept_thread(job: Callable[[], object]) -> None:
+    """Start a job, which must not raise, on a thread that is kept for a moment afterwards.
+
+    To start a thread costs more than all the work on one piece of a stream.
+    """
+    try:
+        inbox = _idle.pop()
+    except IndexError:
+        in_background(_serve, inbox := queue.SimpleQueue())
+    inbox.put(job)
+
+
+def _serve(inbox: queue.SimpleQueue[Callable[[], object]]) -> None:
+    while True:
+        try:
+            job = inbox.get(timeout=_KEPT)
+        except queue.Empty:
+            with contextlib.suppress(ValueError, IndexError, RuntimeError):  # A job may be coming.
+                return _idle.remove(inbox)
+        else:
+            job()
+            del job
+            _idle.append(inbox)
+
+
+def outcome_of(call: Callable[[], _T]) -> Callable[[], _T]:
+    """Make a call now, and give a function that returns its result or raises its error."""
+    try:
+        result = call()
+    except BaseException as error:
+        return partial(_raise, error)
+    return lambda: result
+
+
+def _raise(error: BaseException) -> NoReturn:
+    raise error
+
+
+def attended(
+    call: Callable[[], _T],
+    look: Callable[[], object],
+    every: float = TICK,
+    start: Callable[[Callable[[], object]], object] = in_this_context,
+) -> _T:
+    """Make a call on another thread, and `look` every so many seconds until it ends.
+
+    If `look` raises, the call is left behind. What counts as stuck is for `look` to say.
+    """
+    outcomes = queue.SimpleQueue[Callable[[], _T]]()
+    start(lambda: outcomes.put(outcome_of(call)))
+    while True:
+        with contextlib.suppress(queue.Empty):
+            outcome = outcomes.get(timeout=every)
+            break
+        look()
+    return outcome()
 
 
 def in_parallel(
@@ -90,7 +151,7 @@ def in_parallel(
     try:
         for _ in range(min(threads, len(results))):
             # A save computes on these threads, and the context has NumPy's settings for errors.
-            in_background(contextvars.copy_context().run, work)
+            in_this_context(work)
         left, ticker = len(results), Ticker()
         while left:
             if ticker.tick():  # though results keep coming, as they may for minutes
@@ -105,6 +166,49 @@ def in_parallel(
     finally:
         todo.clear()
     return results
+
+
+class Pool:
+    """A pool that a process does not wait for as it ends, as it does for Python's own.
+
+    Calls start in order. A thread ends as soon as none is waiting, so it needs no closing.
+    """
+
+    def __init__(self, threads: int) -> None:
+        self._spare, self._lock = threads, threading.Lock()
+        self._waiting = deque[tuple[Future[Any], Callable[..., Any], tuple[Any, ...]]]()
+
+    def submit(self, function: Callable[..., Any], *arguments: Any) -> Future[Any]:
+        future = Future[Any]()
+        with self._lock:
+            self._waiting.append((future, function, arguments))
+            if self._spare:
+                in_background(self._work)
+                self._spare -= 1
+        return future
+
+    def _work(self) -> None:
+        while True:
+            with self._lock:
+                if not self._waiting:
+                    self._spare += 1
+                    return
+                call = self._waiting.popleft()
+            _run(*call)
+            del call
+
+
+def _run(future: Future[Any], function: Callable[..., Any], arguments: tuple[Any, ...]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(function(*arguments))
+        except BaseException as error:
+            future.set_exception(error)
+
+
+def own_clock() -> int:
+    """The calling thread's clock of processor time, which any thread can read by `thread_time`."""
+    return time.pthread_getcpuclockid(threading.get_ident())
 
 
 def thread_time(clock: int) -> float:

@@ -21,6 +21,7 @@ from skerry.io.store.format import shards
 from skerry.io.store.format.grids import PEERS
 from skerry.io.store.homes import Homes
 from skerry.layout import Layout, Spec
+from skerry.system.threads import attended, on_a_kept_thread
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
 from tests.support.stores import begun
@@ -174,7 +175,7 @@ def test_streams_share_a_file_whose_blocks_are_too_large_for_direct_reads(tmp_pa
 def test_a_kept_thread_forgets_who_watched_its_last_piece():
     for _ in range(20):
         stalls.unless_hung(bool, is_one_of_many=True)
-        assert warm.attended(stalls._watchdogs, bool) == ()
+        assert attended(stalls._watchdogs, bool, start=on_a_kept_thread) == ()
 
 
 @pytest.mark.parametrize("change", ["restarted", "replaced", "skipped", "repeated"])

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from skerry.errors import StoreError
 from skerry.io.formats.reading import reader_process
-from skerry.system.threads import attended, thread_time
+from skerry.system.threads import attended, own_clock, thread_time
 from skerry.system.watchdog import Watchdog
 
 _T = TypeVar("_T")
@@ -30,7 +30,7 @@ def unless_silent(name: object, call: Callable[[], _T], look: Callable[[], objec
 
     def work() -> _T:
         callers.append(threading.current_thread())
-        clocks.append(time.pthread_getcpuclockid(threading.get_ident()))
+        clocks.append(own_clock())
         return call()
 
     def watch() -> None:

@@ -19,7 +19,7 @@ from typing import TypeVar
 from skerry.errors import StoreError
 from skerry.system import nfs
 from skerry.system.signals import held_back
-from skerry.system.threads import attended, in_background, thread_time
+from skerry.system.threads import attended, in_background, own_clock, thread_time
 from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import MiB
 
@@ -59,7 +59,7 @@ class Errand:
             with self._busy:
                 _current.set(self)
                 check_is_wanted()
-                self._clock = time.pthread_getcpuclockid(threading.get_ident())
+                self._clock = own_clock()
                 return call()
 
         try:
@@ -141,7 +141,7 @@ def moving(nbytes: int = 0) -> Iterator[None]:
     The errand is given up if no thread in such a block runs for as long as that may take."""
     moves, key = errand._moves if (errand := _current.get()) else {}, object()
     try:
-        moves[key] = nbytes, time.pthread_getcpuclockid(threading.get_ident())
+        moves[key] = nbytes, own_clock()
         yield
     finally:
         moves.pop(key, None)
@@ -184,7 +184,7 @@ def aside(call: Callable[[], object]) -> None:
 
     def work() -> None:
         check_is_wanted()
-        errand._clock = time.pthread_getcpuclockid(threading.get_ident())
+        errand._clock = own_clock()
         call()
 
     own = errand._clock  # which goes on while we only wait, and would pass for work

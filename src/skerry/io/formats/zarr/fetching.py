@@ -18,7 +18,7 @@ from skerry.io.formats.zarr.encodings import ABSENT, Encoding
 from skerry.io.store.format.shards import Bytes
 from skerry.net import rooms
 from skerry.system import nfs
-from skerry.system.pool import Pool
+from skerry.system.threads import Pool
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 

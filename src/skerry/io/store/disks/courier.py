@@ -19,9 +19,9 @@ from dataclasses import dataclass
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
-from skerry.io.store.disks import warm
 from skerry.io.store.disks.link import DiskAddress
 from skerry.net import rpc
+from skerry.system.threads import on_a_kept_thread
 from skerry.system.watchdog import Watchdog
 
 HEDGES = 2  # overdue requests that a process may leave running, each with a buffer, by default
@@ -111,7 +111,7 @@ class Courier:
                     outcome.errors[disk] = TimeoutError("it does not answer")
                     continue
                 running[disk] = _Request(disk, time.monotonic())
-                warm.run(partial(make, running[disk]))
+                on_a_kept_thread(partial(make, running[disk]))
             elif not running or (grace is not None and not hoped_for):
                 break
             else:

@@ -1,11 +1,10 @@
 """Going on without the disks that are much slower to answer than the rest."""
 
-import queue
 import time
 from collections.abc import Callable
 from typing import Any
 
-from skerry.system.threads import in_background
+from skerry.system.threads import attended, in_background
 
 HURRIED = 0.1  # seconds for which a small save or a load lingers
 LAG = 4.0  # seconds for which one voter may hold up all the writes of such a save together
@@ -26,29 +25,18 @@ class Hurry:
 
     def wait_for(self, disk: str, call: Callable[[], Any]) -> Any:
         """Its result, or `TimeoutError` if it is left behind."""
+        began = time.monotonic()
 
-        def job() -> None:
-            try:
-                outcomes.put((call(), None))
-            except BaseException as error:
-                outcomes.put((None, error))
+        def look() -> None:
+            allowed = max(self._linger, min(self._last - self._began, _SLOWEST_PACE))
+            is_late = time.monotonic() - max(began, self._last) > allowed
+            if is_late and self._is_enough(self._answers.copy()):
+                self.left.add(disk)
+                raise TimeoutError("it does not answer")
 
-        outcomes, began = queue.SimpleQueue[tuple[Any, BaseException | None]](), time.monotonic()
-        in_background(job)
-        while True:
-            try:
-                answer, error = outcomes.get(timeout=self._linger / 4)
-            except queue.Empty:
-                allowed = max(self._linger, min(self._last - self._began, _SLOWEST_PACE))
-                is_late = time.monotonic() - max(began, self._last) > allowed
-                if is_late and self._is_enough(self._answers.copy()):
-                    self.left.add(disk)
-                    raise TimeoutError("it does not answer") from None
-            else:
-                if error:
-                    raise error
-                lag = time.monotonic() - self._last - USUAL_LAG
-                if lag > 0 and self._is_enough(self._answers.copy()):
-                    self.lag += lag
-                self._answers[disk], self._last = answer, time.monotonic()
-                return answer
+        answer = attended(call, look, self._linger / 4, in_background)
+        lag = time.monotonic() - self._last - USUAL_LAG
+        if lag > 0 and self._is_enough(self._answers.copy()):
+            self.lag += lag
+        self._answers[disk], self._last = answer, time.monotonic()
+        return answer

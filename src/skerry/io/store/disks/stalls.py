@@ -8,8 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
-from skerry.io.store.disks import warm
-from skerry.system.threads import attended
+from skerry.system.threads import attended, in_this_context, on_a_kept_thread
 from skerry.system.watchdog import TICK, Watchdog
 
 _T = TypeVar("_T")
@@ -53,7 +52,7 @@ def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
         if watchdog.expired():
             raise stuck()
 
-    return (warm.attended if is_one_of_many else attended)(work, look)
+    return attended(work, look, start=on_a_kept_thread if is_one_of_many else in_this_context)
 
 
 class Stalls:
