@@ -1,9 +1,14 @@
-"""Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
+"""Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil.
+
+Python runs a handler in the main thread, between any two steps of whatever that is doing.
+"""
 
 import _signal  # `signal` makes each call ten times as slow.
 import contextlib
 import ctypes
 import dis
+import functools
+import inspect
 import itertools
 import operator
 import os
@@ -13,6 +18,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -21,6 +27,7 @@ from skerry.system import exits
 
 OnError = Callable[[BaseException, FrameType | None], None]
 
+_OURS = f"{Path(__file__).parents[1]}/"
 # Those that people, timers and batch systems send to a running program.
 _NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
 _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
@@ -245,6 +252,49 @@ def send_again(number: int) -> None:
 
     main = threading.main_thread().ident or 0
     threading.Timer(_PAUSE, send).start()
+
+
+@functools.cache
+def raise_lost_interrupts() -> None:
+    """Python only prints what a signal's handler raises within a weak reference's callback or a
+    finaliser. A loop over arrays runs many of those, so from now on the signal is sent again."""
+    earlier = sys.unraisablehook
+
+    def hook(details: "sys.UnraisableHookArgs") -> None:
+        if (number := signal_behind(details.exc_value)) and callable(signal.getsignal(number)):
+            send_again(number)  # not at once, or this hook would swallow it too
+        else:
+            earlier(details)
+
+    sys.unraisablehook = hook
+
+
+def refuse_handlers() -> None:
+    """Raises if its caller was called by a signal's handler that has interrupted our own code.
+
+    The search ends at an earlier call of the same caller, which has already been through it.
+    """
+    caller = sys._getframe(1)
+    frame, callers = caller.f_back, list[FrameType]()
+    while frame is not None:
+        if not frame.f_code.co_filename.startswith(_OURS):
+            callers.append(frame)
+        elif callers:
+            if any(map(_is_handler, callers)):
+                raise RuntimeError(
+                    "a signal's handler cannot use the mesh while it is interrupting another call "
+                    "to Skerry. Set a flag in the handler, and act on it between two calls"
+                )
+            callers = []
+        frame = None if frame.f_code is caller.f_code else frame.f_back
+
+
+def _is_handler(frame: FrameType) -> bool:
+    """Only a handler is given, as an argument, the frame that it has interrupted."""
+    names, rest, _, values = inspect.getargvalues(frame)
+    extra = values.get(rest) if rest else ()
+    arguments = [*map(values.get, names), *(extra if type(extra) is tuple else ())]
+    return any(argument is frame.f_back for argument in arguments)
 
 
 class _Arrivals:

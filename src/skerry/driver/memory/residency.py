@@ -24,11 +24,12 @@ from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.driver.passes.terms import NARROW
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import sites
 from skerry.driver.program.graph import Graph, Node, ancestors
 from skerry.errors import PlanError
 from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange
+from skerry.system import signals
 from skerry.system.threads import attended
 from skerry.units import MiB, format_bytes
 from skerry.worker.chunked import Read
@@ -192,7 +193,7 @@ def _evict_spare(graph: Graph, spare: list[Node], most: int) -> None:
     """Drop the largest of those that can be read again, until at `most` these bytes are held."""
     for node in sorted(spare, key=lambda node: -node.nbytes):
         if graph.nbytes > most:
-            with interrupts.held_back():
+            with signals.held_back():
                 graph.evict(node)
 
 
@@ -207,7 +208,7 @@ def _has_others(graph: Graph, batch: Batch, nodes: list[Node]) -> bool:
 def _empty_caches(graph: Graph) -> bool:
     if not any(empty(graph) for empty in caches):
         return False
-    with interrupts.held_back():
+    with signals.held_back():
         graph.collect()
     return True
 
@@ -219,7 +220,7 @@ def _evict_behind_passed(graph: Graph, inside: set[Node], small: int) -> bool:
     unused = (x for x in graph.stored if x.holds == uses[x] and x not in inside)
     large = [x for x in unused if x.is_array and x.spec.shard_bytes > small]
     if large:
-        with interrupts.held_back():
+        with signals.held_back():
             for node in large:
                 graph.evict(node)
             graph.collect()
@@ -255,7 +256,7 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, l
                     "keep them, or persist() it:\n  %s",
                     sites.describe(node.site),
                 )
-            with interrupts.held_back():
+            with signals.held_back():
                 graph.evict(node)
             return True
     return False

@@ -21,7 +21,7 @@ from skerry.driver.memory import residency
 from skerry.driver.memory.halo_cache import HaloCache
 from skerry.driver.passes import batch as passes
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import interrupts, sending, sites
+from skerry.driver.program import sending, sites
 from skerry.driver.program.graph import (
     Graph,
     Node,
@@ -40,6 +40,7 @@ from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
 from skerry.plan.steps import Compute, Generate, Step
 from skerry.shipping.checks.files.waits import waiting
+from skerry.system import signals
 from skerry.system.watchdog import TICK
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import DIGESTS
@@ -244,19 +245,19 @@ class Program:
         A lock that was taken in here would stay held if Ctrl-C left this generator suspended.
         """
         self.refuse_handlers()
-        carriers = interrupts.carry_errors(self.lock)
+        carriers = signals.carry_errors(self.lock)
         try:
             yield
         except BaseException as error:
             self.interrupted(error)
             raise
         finally:
-            interrupts.stop_carrying(carriers)
+            signals.stop_carrying(carriers)
 
     def refuse_handlers(self) -> None:
         """The lock is reentrant, so it would let a signal's handler in on a half-finished call."""
         if self.lock._is_owned():  # type: ignore[attr-defined]
-            interrupts.refuse_handlers()
+            signals.refuse_handlers()
 
     def check(self) -> None:
         if self.closed and self._pid != os.getpid():
@@ -601,7 +602,7 @@ class Program:
         if planned.instructions or graph.drops:
             if self.session:
                 self.session.wait_for_room()
-            with interrupts.held_back():
+            with signals.held_back():
                 sending.send(self, nodes, planned, idle, payloads)
         graph.fresh, self._haste, self._uncut = later, self._haste if later else _HASTE, 0
         unread = [nodes[k] for k in planned.deferred]

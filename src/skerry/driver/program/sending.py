@@ -12,13 +12,14 @@ from skerry.cluster.session import Payload
 from skerry.driver.memory import residency
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import sites
 from skerry.driver.program.graph import Node
 from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Download, Step, checksummed
 from skerry.shipping.capture import Captured
+from skerry.system import signals
 from skerry.units import format_bytes
 from skerry.worker.fault_votes import VOTE, runs_users_code
 
@@ -96,7 +97,7 @@ def send(
 def send_the_rest(program: "Program") -> None:
     """Send what followed a read in its batch. It was held back so that the read need not wait."""
     if program.rest and program.session:
-        with interrupts.held_back():
+        with signals.held_back():
             rest, program.rest = program.rest, None
             _submit(program.session, rest, ())
 

@@ -13,7 +13,6 @@ from typing import Any
 
 from skerry.cluster.session import Payload, Session
 from skerry.driver.data import saving
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.supervisor import Supervisor
@@ -22,6 +21,7 @@ from skerry.io.store.pins import Pin
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.steps import Task
+from skerry.system import signals
 from skerry.system.watchdog import Timer
 from skerry.units import MiB
 from skerry.worker import repeating
@@ -139,7 +139,7 @@ class Baselines:
         ]
         spilled = frozenset[Any](node.name for node in tasks if node.on_disk)
         batch = Batch(steps, instructions, ([], []), {}, spilled, program.ledger.limit or 0)
-        with interrupts.held_back():
+        with signals.held_back():
             if not session.begin_epoch(pickle.dumps(batch, 5), payloads):
                 return
             program.graph.drops += [halo.name for halo in program.halos.held.values()]

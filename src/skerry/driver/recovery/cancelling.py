@@ -8,13 +8,14 @@ from collections.abc import Sequence
 from functools import partial
 
 from skerry.driver.memory.residency import gaps_in
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import sites
 from skerry.driver.program.graph import Node, Value, ancestors, next_serial
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import is_safe
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError
 from skerry.plan.instructions import Inventory
+from skerry.system import signals
 from skerry.worker.shards import CHECK
 
 _FORGOTTEN = (
@@ -29,7 +30,7 @@ def roll_back(program: Program, by_rank: list[Inventory]) -> None:
     graph, names = program.graph, [set(own.names.tolist()) for own in by_rank]
     intact = set.intersection(*names) if names else set()
     in_memory = set[int]().union(*(own.in_memory.tolist() for own in by_rank))
-    with interrupts.held_back():
+    with signals.held_back():
         graph.collect()
         for node in [node for node in graph.stored if node.name not in intact]:
             graph.evict(node)
@@ -86,7 +87,7 @@ def _try_again(program: Program, node: Node) -> None:
         with program.aside():
             program.ask(CHECK, [Value(program, node)])
     except BaseException:
-        with interrupts.held_back():
+        with signals.held_back():
             node.lacks_source = True
             for spoilt in [x for x in program.graph.stored if x not in before]:
                 program.graph.evict(spoilt)
@@ -173,7 +174,7 @@ def _fetch(program: Program, node: Node) -> str | None:
         except SourceGone as error:
             reason = error.reason
         else:
-            with interrupts.held_back():
+            with signals.held_back():
                 program.graph.hand_over(twin.node, node)
                 source.is_doubted = False
                 if node.is_passed and is_safe(node):  # Nothing behind it was ever computed.

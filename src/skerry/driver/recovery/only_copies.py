@@ -9,11 +9,11 @@ import contextlib
 from collections import Counter
 from collections.abc import Collection
 
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors, by_serial
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Lineage, is_safe, reads_files
 from skerry.errors import MeshError, PlanError
+from skerry.system import signals
 from skerry.worker.shards import CHECK
 
 
@@ -33,7 +33,7 @@ class OnlyCopies:
         program = self._program
         with program.aside():
             program.ask(CHECK)
-        with interrupts.held_back():
+        with signals.held_back():
             for node in (x for x in nodes if x.name is not None):
                 self._graph.pin(node)
                 if forget_lineage:

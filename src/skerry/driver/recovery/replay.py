@@ -7,12 +7,13 @@ from itertools import groupby
 from operator import attrgetter
 
 from skerry.cluster.session import Session
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import sites
 from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
+from skerry.system import signals
 from skerry.worker.shards import CHECK
 
 _FORGOTTEN = (
@@ -105,7 +106,7 @@ class Replay:
             self.left_out = [x for x, twin in twins.items() if _has_lost_a_source(program, twin)]
             self.why_left_out = str(refusal).removeprefix(_REFUSED)
 
-        with interrupts.held_back():
+        with signals.held_back():
             unsound = [twins.pop(node).node.name for node in self.left_out]
             for node in [node for node in main.graph.stored if node not in twins]:
                 main.graph.evict(node)

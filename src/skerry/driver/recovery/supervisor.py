@@ -15,7 +15,6 @@ from skerry.cluster import pace
 from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
@@ -25,6 +24,7 @@ from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.instructions import Batch
 from skerry.shipping.checks.files.waits import waiting
+from skerry.system import signals
 
 _T = TypeVar("_T")
 
@@ -198,7 +198,7 @@ class Supervisor:
 
     def cancel(self) -> None:
         """Tell the workers to stop. It returns at once, and may be called from any thread."""
-        with interrupts.held_back(), self._cancelling:
+        with signals.held_back(), self._cancelling:
             if not self._program.closed:
                 self._program.settle = self._settle
                 self._newest.cancel()  # which may be in the middle of a replay
@@ -227,7 +227,7 @@ class Supervisor:
             _log.warning("skerry: replacing the workers of cancelled work, after: %s", cause)
             session.dismiss()
         roll_back(self._program, [own for _, own in sorted((left or {}).items())])
-        with interrupts.held_back(), self._cancelling:
+        with signals.held_back(), self._cancelling:
             session.resume()
             self._program.settle = None
         if session.failure is None:

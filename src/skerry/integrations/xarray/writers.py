@@ -29,7 +29,6 @@ from skerry.api.files import (
 )
 from skerry.api.wrappers import is_dasks
 from skerry.driver.data import sinks
-from skerry.driver.program import interrupts
 from skerry.integrations.wrapping import Function, array_in, by_name, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray import meanings
@@ -46,6 +45,7 @@ from skerry.io.formats.reading import sliced
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
+from skerry.system import signals
 from skerry.units import KiB, MiB
 
 _WRITERS = "xarray.backends.writers"
@@ -116,7 +116,7 @@ def _shared_in(data: Any) -> set[str]:
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 @even_without_dask
 @unless_dry_run
-@interrupts.held_back_at_locks()
+@signals.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := arrays_of(data)):
         return original(data, *args, **kwargs)

@@ -12,7 +12,6 @@ from functools import partial
 import numpy as np
 
 from skerry.driver.data import saving, transfers
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
 from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.program.sending import may_read_anything
@@ -31,6 +30,7 @@ from skerry.io.store.versions import Label, Version
 from skerry.layout import Spec
 from skerry.layout.defaults import default_layout
 from skerry.plan.steps import Allocate, Step
+from skerry.system import signals
 from skerry.units import KiB, MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
@@ -244,7 +244,7 @@ class Job:
             small = {x.key: copy.shards.tobytes() for x, copy in copies.items()}
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
                 return self._give_up_name()
-            with interrupts.held_back():
+            with signals.held_back():
                 for node, source in (
                     copies | {x: _in_store(pin, x) for x in large if pin.is_held}
                 ).items():
