@@ -18,6 +18,7 @@ from skerry.shipping import current_folder
 from skerry.shipping.current_folder import OpenFolder
 from skerry.shipping.environment.option_table import is_secret
 from skerry.shipping.pickling.owners import is_installed
+from skerry.system import rights
 
 _NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
 _BOOT_PATH, _BOOT_VARIABLES = tuple(sys.path), dict(os.environ)
@@ -68,7 +69,7 @@ class Surroundings(NamedTuple):
             _unlisted(),
             _machines_zone(),
             decimals,
-            _umask(),
+            rights.umask(),
             _tempdir(),
             open_folders,
         )
@@ -112,12 +113,6 @@ def _machines_zone() -> str | None:
         return "UTC"
     name = str(file.resolve()).partition("/zoneinfo/")[2]
     return name or b"".join(file.read_bytes().splitlines()[-1:]).decode(errors="ignore") or None
-
-
-def _umask() -> int:
-    """`os.umask` tells it only by changing it, which another thread could meet."""
-    with open("/proc/self/status", "rb") as lines:
-        return next((int(x.split()[1], 8) for x in lines if x.startswith(b"Umask:")), 0o022)
 
 
 def _tempdir() -> Any:

@@ -26,8 +26,7 @@ from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.reading import working_folder
 from skerry.io.formats.writing import folders, publish_steps
 from skerry.io.formats.writing.folders import OLD_FILE, closing
-from skerry.io.store.disks import rights
-from skerry.system import linux, nfs
+from skerry.system import linux, nfs, rights
 from skerry.system.linux import allow_many_files, has_writers
 from skerry.system.watchdog import comes_true
 from skerry.units import format_bytes

@@ -18,7 +18,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.netcdf import drafts
 from skerry.io.formats.writing import folders
 from skerry.io.formats.writing.folders import closing
-from skerry.io.store.disks import rights
+from skerry.system import rights
 
 # The paths that are being written, and where each led when it was checked.
 _destinations = ContextVar[dict[str, str]]("destinations")

@@ -14,8 +14,7 @@ from pathlib import Path
 
 from skerry.errors import StoreError
 from skerry.io.formats.writing import publish_steps
-from skerry.io.store.disks import beneath, rights
-from skerry.system import nfs
+from skerry.system import beneath, nfs, rights
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
 CLAIM = f"{OURS}claim"

@@ -15,7 +15,7 @@ from pathlib import Path, PurePosixPath
 from typing import Any
 
 from skerry.io.formats.writing.folders import closing
-from skerry.io.store.disks import rights
+from skerry.system import rights
 
 _PLACE = getattr(os, "O_PATH", 0) | os.O_DIRECTORY  # A dry run imports this on macOS too.
 

@@ -12,10 +12,10 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from skerry.io.store.disks import beneath
 from skerry.io.store.disks.keys import VERSION, draft_of
 from skerry.io.store.disks.volume import Append, Bytes, Folder
 from skerry.io.store.mounts import fingerprint, guard
+from skerry.system import beneath
 from skerry.units import GiB
 
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once

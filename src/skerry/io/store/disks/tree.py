@@ -10,7 +10,9 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
-from skerry.io.store.disks import beneath, rights
+from skerry.io.store.disks.keys import HEADER
+from skerry.io.store.disks.stalls import advance
+from skerry.system import beneath, rights
 
 # The folders that a store makes for itself, in the one that its user has named.
 _OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
@@ -248,3 +250,34 @@ def _is_to_be_made(folder: int | None, name: str) -> bool:
         return rights.is_unfinished(os.lstat(name, dir_fd=folder))
     except FileNotFoundError:
         return True
+
+
+def remove_own(folder: int, name: str, contents: Sequence[re.Pattern[str]] = ()) -> None:
+    """Remove a file or a link, or as much of a folder as is ours. Others may be removing it too.
+
+    Args:
+        contents: What the store calls its files in that folder, then one level below, and so on.
+            Anything else was not made by the store, and stays, as do the folders above it.
+    """
+    try:
+        if not stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode):
+            os.unlink(name, dir_fd=folder)
+            return
+    except FileNotFoundError:
+        return
+    with contextlib.suppress(OSError):
+        if contents:
+            with contextlib.suppress(PermissionError), beneath.opened(folder, name) as tree:
+                if rights.could_be_made_in(tree, folder):
+                    _empty(tree, contents)
+        os.rmdir(name, dir_fd=folder)
+
+
+def _empty(folder: int, contents: Sequence[re.Pattern[str]]) -> None:
+    for name in sorted(os.listdir(folder), key=HEADER.__ne__):
+        with contextlib.suppress(OSError):
+            if contents[0].fullmatch(name) or (
+                contents[1:] and stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode)
+            ):
+                remove_own(folder, name, contents[1:])
+        advance()

@@ -14,12 +14,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
-from skerry.io.store.disks import beneath, direct, warm
+from skerry.io.store.disks import direct, warm
 from skerry.io.store.disks.keys import VERSION_FILE, draft_of
 from skerry.io.store.disks.stalls import STUCK_AFTER, advance, on_behalf, stuck
-from skerry.io.store.disks.tree import Tree
+from skerry.io.store.disks.tree import Tree, remove_own
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
+from skerry.system import beneath
 from skerry.system.linux import birth_of
 from skerry.system.threads import in_parallel
 from skerry.system.watchdog import TICK, Watchdog
@@ -337,7 +338,7 @@ class Folder(Tree):
 
     def remove(self, key: str) -> None:
         with contextlib.suppress(FileNotFoundError), self._place(key) as (folder, name):
-            beneath.remove(folder, name, self._contents(key))
+            remove_own(folder, name, self._contents(key))
 
     def set_aside(self, key: str) -> str:
         """Give an entry another name in its folder, and return that."""
@@ -370,7 +371,7 @@ class Folder(Tree):
                 else:
                     os.rename(name, draft, src_dir_fd=folder, dst_dir_fd=drafts)
             finally:
-                beneath.remove(drafts, draft)
+                remove_own(drafts, draft)
             beneath.sync(folder)
         if not target:
             self._prune(names)
@@ -442,7 +443,7 @@ class Folder(Tree):
                     os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
                     return
                 except OSError as error:
-                    beneath.remove(root, draft)
+                    remove_own(root, draft)
                     size = size - max(size // 8, 4 * KiB) if error.errno in FULL else 0
 
     def _put_by_spare(self) -> None:
@@ -465,7 +466,7 @@ class Folder(Tree):
                     self._using_ballast(partial(self._make_inside, writers, turn))
                     if _turns_in(writers) == [turn]:
                         return f"{_WRITERS}/{turn}"
-                    beneath.remove(writers, turn)
+                    remove_own(writers, turn)
             for other in others:
                 if other not in seen:
                     advance()
@@ -484,7 +485,7 @@ class Folder(Tree):
             write()
 
     def _contents(self, key: str) -> list[re.Pattern[str]]:
-        """What the store keeps in a folder, level by level; see `beneath.remove`."""
+        """What the store keeps in a folder, level by level; see `remove_own`."""
         top, *below = key.split("/")
         if top == "versions":  # A server's guests choose the names of their own files.
             return [_ANY_FILE if self._is_private else _VERSION_FILE] * (3 - len(below))

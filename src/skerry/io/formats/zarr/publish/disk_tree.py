@@ -34,8 +34,7 @@ from skerry.io.formats.zarr.publish.tree import (
     is_ours,
     join,
 )
-from skerry.io.store.disks import rights
-from skerry.system import nfs
+from skerry.system import nfs, rights
 from skerry.system.linux import is_local
 
 

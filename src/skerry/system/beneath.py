@@ -8,15 +8,12 @@ before it, and each check is made on the descriptor that is then used.
 import contextlib
 import errno
 import os
-import re
 import stat
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
-from skerry.io.store.disks import rights
-from skerry.io.store.disks.keys import HEADER
-from skerry.io.store.disks.stalls import advance
+from skerry.system import rights
 
 _T = TypeVar("_T")
 _FOLDER = getattr(os, "O_PATH", 0) | os.O_DIRECTORY  # A dry run imports this on macOS too.
@@ -152,34 +149,3 @@ def refresh(folder: int) -> None:
 def sync(folder: int) -> None:
     with opened(folder) as fd:
         os.fsync(fd)
-
-
-def remove(folder: int, name: str, contents: Sequence[re.Pattern[str]] = ()) -> None:
-    """Remove a file or a link, or as much of a folder as is ours. Others may be removing it too.
-
-    Args:
-        contents: What the store calls its files in that folder, then one level below, and so on.
-            Anything else was not made by the store, and stays, as do the folders above it.
-    """
-    try:
-        if not stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode):
-            os.unlink(name, dir_fd=folder)
-            return
-    except FileNotFoundError:
-        return
-    with contextlib.suppress(OSError):
-        if contents:
-            with contextlib.suppress(PermissionError), opened(folder, name) as tree:
-                if rights.could_be_made_in(tree, folder):
-                    _empty(tree, contents)
-        os.rmdir(name, dir_fd=folder)
-
-
-def _empty(folder: int, contents: Sequence[re.Pattern[str]]) -> None:
-    for name in sorted(os.listdir(folder), key=HEADER.__ne__):
-        with contextlib.suppress(OSError):
-            if contents[0].fullmatch(name) or (
-                contents[1:] and stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode)
-            ):
-                remove(folder, name, contents[1:])
-        advance()

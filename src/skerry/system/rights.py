@@ -1,4 +1,4 @@
-"""Who may use what the store makes.
+"""Who may use a file or a folder, and the rights that a store gives to those that it makes.
 
 In a folder that a group works in, each new entry is as open as that folder, whatever the umask. It
 is made closed and then opened through its descriptor, so nothing else can be opened in its place.
