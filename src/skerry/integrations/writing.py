@@ -104,13 +104,19 @@ def postponed(
     """A delayed call that will `write`, on the thread that computes it. `file` is xarray's."""
     if not HAS_DASK:
         return delayed(write, file and file.close)
-    if importlib.util.find_spec("dask.task_spec"):  # which came in 2025.1
-        from skerry.integrations.dask import graph as dask_graph
+    check_can_postpone()
+    from skerry.integrations.dask import graph as dask_graph
 
-        return dask_graph.delayed(DelayedWrite(write, template))
-    from skerry.integrations.dask import older_graph
+    return dask_graph.delayed(DelayedWrite(write, template))
 
-    return older_graph.delayed(DelayedWrite(write, template))
+
+def check_can_postpone() -> None:
+    """Raise if Dask is too old to make a delayed write on the thread that computes it."""
+    if HAS_DASK and not importlib.util.find_spec("dask.task_spec"):
+        raise PlanError(
+            "nothing was written, since compute=False needs Dask 2025.1 or later. With an earlier "
+            "one, Ctrl-C could not stop the write. Upgrade Dask, or leave out compute=False"
+        )
 
 
 is_writing = ContextVar("is_writing", default=False)  # within `writing_from`

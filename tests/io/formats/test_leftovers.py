@@ -283,13 +283,10 @@ def test_the_marks_of_a_template_go_though_no_thread_can_start_at_exit(tmp_path)
 
 
 @pytest.mark.parametrize("is_fused", [False, True])
-@pytest.mark.parametrize("is_older", [False, True])
 @pytest.mark.parametrize("options", [{}, {"callbacks": []}])
 def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
-    mesh, tmp_path, monkeypatch, is_fused, is_older, options
+    mesh, tmp_path, monkeypatch, is_fused, options
 ):
-    if is_older:
-        monkeypatch.setitem(sys.modules, "dask.task_spec", None)
     later, write, threads = ours(OLD).to_zarr(tmp_path / "out", compute=False), sinks.write, []
     monkeypatch.setattr(
         sinks, "write", lambda *jobs: threads.append(threading.get_ident()) or write(*jobs)
@@ -300,14 +297,18 @@ def test_a_delayed_write_is_made_where_a_signal_can_stop_it(
     xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))
 
 
-@pytest.mark.parametrize("lacks", ["task_spec", "ContextAwareThreadPoolExecutor"])
-def test_a_delayed_write_works_with_an_older_dask(mesh, tmp_path, monkeypatch, lacks):
-    if lacks == "task_spec":
-        monkeypatch.setitem(sys.modules, "dask.task_spec", None)
-        monkeypatch.delitem(sys.modules, "skerry.integrations.dask.graph", raising=False)
-        monkeypatch.delattr("skerry.integrations.dask.graph", raising=False)
-    else:
-        monkeypatch.delattr(dask.threaded, lacks)
+@pytest.mark.parametrize("writer", ["to_zarr", "to_netcdf"])
+def test_a_dask_from_before_2025_is_refused_a_delayed_write(mesh, tmp_path, monkeypatch, writer):
+    getattr(dataset(OLD), writer)(path := tmp_path / "out")
+    with monkeypatch.context() as patch, pytest.raises(sk.PlanError, match="Upgrade Dask"):
+        patch.setitem(sys.modules, "dask.task_spec", None)
+        getattr(ours(OLD + 1), writer)(path, mode="w", compute=False)
+    engine = "zarr" if writer == "to_zarr" else "netcdf4"
+    xr.testing.assert_identical(xr.load_dataset(path, engine=engine), dataset(OLD))
+
+
+def test_a_delayed_write_works_with_an_older_dask(mesh, tmp_path, monkeypatch):
+    monkeypatch.delattr(dask.threaded, "ContextAwareThreadPoolExecutor")
     mixed = ours(OLD).assign(salt=dataset(OLD).salt.chunk())
     mixed.to_zarr(tmp_path / "out", compute=False).compute(scheduler="sync")
     xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset(OLD))

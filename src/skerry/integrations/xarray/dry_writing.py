@@ -18,7 +18,7 @@ from skerry.api.forms import output
 from skerry.driver import dry_run
 from skerry.errors import PlanError
 from skerry.integrations.wrapping import Function, array_in, by_name, sk
-from skerry.integrations.writing import postponed
+from skerry.integrations.writing import check_can_postpone, postponed
 from skerry.integrations.xarray import dry_netcdf
 from skerry.io.formats.zarr import stores
 
@@ -35,6 +35,8 @@ def unless_dry_run(wrapper: Function) -> Function:
         except TypeError:
             return original(*args, **kwargs)  # which says what is wrong with the call
         arrays = arrays_of(next(iter(call.values())))
+        if arrays and not call["compute"]:  # before a template takes an old file's place
+            check_can_postpone()
         for x in {x.mesh: x for x in arrays}.values():
             check_write(x)
         if not (scope := dry_run.here() or (dry_run.around_thread() if arrays else None)):
