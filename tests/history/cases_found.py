@@ -344,9 +344,15 @@ def delayed_write_does_not_go_on_once_a_timeout_has_been_raised():
 
 @case("lost", seconds=120)
 def delayed_write_does_not_go_on_with_an_older_dask():
-    """The same, with a Dask from before 2025.1, which has no nodes of data."""
-    with mock.patch.dict(sys.modules, {"dask.task_spec": None}):
-        write_after_a_delayed_write_has_timed_out()
+    """A Dask from before 2025.1 has no nodes of data, so the write is refused before it begins."""
+    xr.Dataset({"sst": (DIMS, np.zeros((8, 6)))}).to_zarr("ocean.zarr")
+    with sk.Mesh(2), mock.patch.dict(sys.modules, {"dask.task_spec": None}):
+        with contextlib.suppress(sk.PlanError):
+            xr.Dataset({"sst": (DIMS, sk.ones((8, 6)))}).to_zarr(
+                "ocean.zarr", mode="w", compute=False
+            )
+            raise AssertionError("the write was not refused")
+    assert (zarr.open_array("ocean.zarr/sst")[...] == 0).all(), "the old values are lost"
 
 
 def write_after_a_delayed_write_has_timed_out():
