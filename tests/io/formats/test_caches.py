@@ -1,10 +1,9 @@
-"""A write through a store that caches builds on what is stored, and is seen through it."""
+"""Workers read past a cache, and a write through one is refused."""
 
 import gzip
 import os
 import threading
 
-import dask.array
 import fsspec
 import numpy as np
 import pytest
@@ -12,9 +11,10 @@ import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
 from zarr.experimental.cache_store import CacheStore
-from zarr.storage import LocalStore, MemoryStore, WrapperStore
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, WrapperStore
 
 import skerry as sk
+from skerry.integrations import writing
 from skerry.io.formats.zarr import stores
 from tests.io.formats.test_publishing import objects  # noqa: F401
 
@@ -54,73 +54,36 @@ def plain(request, tmp_path):
     return LocalStore(tmp_path / "out") if is_local else request.getfixturevalue("objects")
 
 
-@pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize("outer", [lambda store: store, WrapperStore], ids=["bare", "wrapped"])
-def test_appends_through_zarrs_cache_all_stay(mesh, plain, version, outer):
-    """Each adds to a chunk that the cache has."""
-    chunks = {"v": {"chunks": (5, 4)}, "time": {"chunks": (5,)}}
-    days(0, 2).to_zarr(plain, zarr_format=version, encoding=chunks)
-    store = outer(cached(plain))
-    for day in 2, 4:
-        xr.testing.assert_equal(stored(store), days(0, day))
-        days(day, day + 2, sk.asarray).to_zarr(store, append_dim="time")
-    for view in plain, store:
-        xr.testing.assert_equal(stored(view), days(0, 6))
+def by_url(cache):
+    return lambda path: f"{cache}::file://{path}"
 
 
-def test_an_append_goes_by_what_is_stored_though_the_cache_is_behind(mesh, plain):
-    days(0, 2).to_zarr(store := cached(plain))
-    days(2, 4).to_zarr(plain, append_dim="time")
-    days(4, 6, sk.asarray).to_zarr(store, append_dim="time")
-    xr.testing.assert_equal(stored(plain), days(0, 6))
+CACHES = {
+    "zarr": lambda path: cached(LocalStore(path)),
+    "wrapped zarr": lambda path: WrapperStore(cached(LocalStore(path))),
+    "wrapped fsspec": lambda path: WrapperStore(FsspecStore.from_url(by_url("simplecache")(path))),
+    **{x: by_url(x) for x in ("simplecache", "filecache", "blockcache", "filecache::simplecache")},
+}
+WRITES = {
+    "append": lambda to: days(2, 4, sk.asarray).to_zarr(to, append_dim="time"),
+    "replace": lambda to: days(2, 4, sk.asarray).to_zarr(to, mode="w"),
+    "template": lambda to: days(2, 4, sk.asarray).to_zarr(to, mode="w", compute=False),
+    "array": lambda to: sk.to_zarr(sk.zeros((2, 4)), to, "v", overwrite=True),
+    "store": lambda to: writing.store(sk.zeros((2, 4)), zarr.open_array(to, path="v", mode="r+")),
+}
 
 
-@pytest.mark.parametrize("mode", ["w", "a"])
-@pytest.mark.parametrize("compute", [True, False])
-def test_the_cache_gives_what_has_been_written_over_it(mesh, plain, mode, compute):
-    def both(to, other):
-        return days(0, 4, to).assign(w=days(0, 4, other).v)
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("cache", CACHES)
+def test_a_write_through_a_cache_is_refused_and_changes_nothing(mesh, tmp_path, cache, write):
+    def contents():
+        return {x: x.is_file() and x.read_bytes() for x in tmp_path.rglob("*")}
 
-    (-both(np.asarray, np.asarray)).to_zarr(store := cached(plain))
-    later = both(sk.asarray, dask.array.asarray).to_zarr(store, mode=mode, compute=compute)
-    if not compute:
-        stored(store)
-        later.compute()
-    xr.testing.assert_equal(stored(store), both(np.asarray, np.asarray))
-
-
-def test_so_it_does_for_a_plain_array_and_parts_of_its_shards(mesh, plain):
-    store, options = cached(plain), {"chunks": (2,), "shards": (8,), "overwrite": True}
-    for value in 1, 2:
-        sk.to_zarr(sk.full(8, value), store, **options)
-        assert_array_equal((array := zarr.open_array(store))[:2], value)
-    for value in 3, 4:
-        xr.namedarray.parallelcompat.guess_chunkmanager("skerry").store(
-            [sk.full(2, value)], [array], regions=[(slice(2 * value - 6, 2 * value - 4),)]
-        )
-    assert_array_equal(array[:4], [3, 3, 4, 4])
-
-
-def test_a_cache_on_disk_loses_an_earlier_scripts_entries_and_no_other_file(mesh, tmp_path):
-    def opened():
-        return cached(LocalStore(tmp_path / "out"), cache_store=LocalStore(tmp_path / "scratch"))
-
-    zarr.create_array(opened(), data=np.ones(8), chunks=(4,))
-    (notes := tmp_path / "scratch/notes.txt").write_text("dear")
-    sk.to_zarr(sk.zeros(8), opened(), chunks=(4,), overwrite=True, config={})
-    assert_array_equal(zarr.open_array(opened())[:], 0)
-    assert notes.read_text() == "dear"
-
-
-@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
-def test_appends_through_fsspecs_caches_all_stay(mesh, tmp_path, cache):
-    url = f"{cache}::file://{tmp_path}/out"
-    days(0, 2).to_zarr(tmp_path / "out", encoding={"v": {"chunks": (5, 4)}})
-    for day in 2, 4:
-        xr.testing.assert_equal(stored(url), days(0, day))
-        days(day, day + 2, sk.asarray).to_zarr(url, append_dim="time")
-    for view in tmp_path / "out", url:
-        xr.testing.assert_equal(stored(view), days(0, 6))
+    days(0, 2).to_zarr(tmp_path)
+    before = contents()
+    with pytest.raises(sk.StoreError, match="behind a cache"):
+        WRITES[write](CACHES[cache](tmp_path))
+    assert contents() == before
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
@@ -181,11 +144,12 @@ def on_the_mesh(store, is_moved):
 @pytest.mark.parametrize("is_moved", [False, True])
 @pytest.mark.parametrize("is_wrapped", [False, True])
 def test_nor_behind_dask_or_a_wrapper(mesh, tmp_path, is_moved, is_wrapped):
-    store = zarr.storage.FsspecStore.from_url(f"simplecache::file://{tmp_path}")
+    store = FsspecStore.from_url(f"simplecache::file://{tmp_path}")
     store = WrapperStore(store) if is_wrapped else store
-    for day in 0, 2:
-        days(day, day + 2, sk.asarray).to_zarr(store, mode="w")
-        xr.testing.assert_equal(on_the_mesh(store, is_moved), days(day, day + 2))
+    for new in days(0, 2), -days(0, 2):
+        new.to_zarr(tmp_path, mode="w")
+        xr.testing.assert_equal(on_the_mesh(store, is_moved), new)
+        stored(store)  # which fills the cache
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
@@ -204,22 +168,6 @@ def test_new_values_are_not_given_the_old_dates_of_a_cache(mesh, tmp_path, is_mo
     new.to_zarr(tmp_path, mode="w")
     with pytest.raises(sk.StoreError, match="Clear the cache"):
         on_the_mesh(url, is_moved)
-
-
-def test_a_plain_array_is_seen_through_the_url_that_it_was_written_to(mesh, tmp_path):
-    for value in 1, 2:
-        sk.to_zarr(sk.full(8, value), url := f"simplecache::file://{tmp_path}", overwrite=True)
-        assert_array_equal(zarr.open_array(url)[:], value)
-
-
-def test_appends_through_two_of_fsspecs_caches_all_stay(mesh, tmp_path):
-    days(0, 2).to_zarr(tmp_path)
-    options = {"append_dim": "time", "storage_options": {"file": {"auto_mkdir": True}}}
-    for day in 2, 4:
-        days(day, day + 2, sk.asarray).to_zarr(
-            f"filecache::simplecache::file://{tmp_path}", **options
-        )
-    xr.testing.assert_equal(stored(tmp_path), days(0, 6))
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
@@ -268,13 +216,6 @@ def test_a_cache_that_decompresses_takes_no_write(mesh, tmp_path):
     zarr.create_array(tmp_path, data=np.ones(8))
     gzip_files(tmp_path)
     url, options = f"simplecache::file://{tmp_path}", {"simplecache": {"compression": "gzip"}}
-    with pytest.raises(sk.StoreError, match="can only read"):
+    with pytest.raises(sk.StoreError, match="behind a cache"):
         sk.to_zarr(sk.full(8, 2.0), url, overwrite=True, storage_options=options)
     assert_array_equal(sk.open_zarr(url, storage_options=options), 1)
-
-
-def test_appends_through_a_block_cache_all_stay(mesh, tmp_path):
-    days(0, 2).to_zarr(tmp_path, encoding={"v": {"chunks": (5, 4)}})
-    for day in 2, 4:
-        days(day, day + 2, sk.asarray).to_zarr(f"blockcache::file://{tmp_path}", append_dim="time")
-    xr.testing.assert_equal(stored(tmp_path), days(0, 6))

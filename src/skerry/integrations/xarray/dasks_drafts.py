@@ -1,6 +1,5 @@
 """Dask fills its variables of one of our Zarr templates in drafts, as our workers do theirs."""
 
-import contextlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -15,15 +14,12 @@ def fill_by(fill: Callable[..., None], jobs: Sequence[tuple[Any, Any, Any]]) -> 
     ours = [x for source, x, _ in jobs if not is_dasks(source) and hasattr(x, "store_path")]
     if not ours or dry_run.here():
         return fill()
-    from skerry.io.formats.zarr import caches
     from skerry.io.formats.zarr.publish.transaction import MetadataLast
 
     if not isinstance(template := ours[0].store, MetadataLast):
         return fill()
     theirs = [(x, getattr(to, "array", to), region) for x, to, region in jobs if is_dasks(x)]
-    with contextlib.ExitStack() as stack:
-        attempt = MetadataLast(stack.enter_context(caches.bypassed(theirs[0][1].store)))
-        stack.enter_context(attempt.abandoned_on_error())
+    with (attempt := MetadataLast(theirs[0][1].store)).abandoned_on_error():
         drafts = []
         for x, array, region in theirs:
             ranges = ranges_of(region or (slice(None),) * x.ndim, x.shape, array)

@@ -127,8 +127,6 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
 def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
     from zarr.api.asynchronous import make_store_path
 
-    from skerry.io.formats.zarr import caches
-
     mode = _choose_default_mode(
         mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
     )
@@ -140,8 +138,8 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
     place = stores.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not stores.is_shared(place.store):
         return original(**call)
-    with caches.bypassed(place.store) as store:
-        return _write_at(type(place)(store, place.path), mode, original, call, data, arrays)
+    stores.refuse_cached_target(place.store)
+    return _write_at(place, mode, original, call, data, arrays)
 
 
 def _write_at(

@@ -115,7 +115,7 @@ class Tree(ABC):
             self.remove_if_empty(folder)
             raise StoreError(
                 f"{self.name_of(folder)} is behind a cache that Skerry cannot keep up to date, so "
-                f"nothing was written. Write to the store that it wraps, or use zarr's CacheStore"
+                f"nothing was written. Write to the store that it wraps"
             )
 
     def _remembers(self, folder: str) -> bool:
