@@ -771,8 +771,8 @@ def a_write_through_a_cache_gives_its_other_readers_no_blanks():
 
     Expected: the reader always gets its variable, which nobody changes. Got: some chunks are zeros.
 
-    Cause: io/formats/zarr/caches.py `_FsspecBypass.empty_cache` deletes the cached file of every
-    key of the store. One that vanishes just after fsspec has found it is an absent chunk to zarr.
+    A write deleted the cached file of every key of the store. One that vanishes just after fsspec
+    has found it is an absent chunk to zarr. Such a write is now refused.
     """
     made = xr.Dataset({"depth": (DIMS, np.ones((100, 10), "i4")), "sst": (DIMS, noise(100, 10))})
     made.to_zarr("a.zarr", encoding={"depth": {"chunks": (1, 10)}})
@@ -794,7 +794,8 @@ def a_write_through_a_cache_gives_its_other_readers_no_blanks():
         new = xr.Dataset({"sst": (DIMS, sk.ones((100, 10)))})
         end = time.monotonic() + (80 if TRIGGER else 20)
         while reader.poll() is None and time.monotonic() < end:
-            new.to_zarr(url, mode="r+", storage_options=options)
+            with contextlib.suppress(sk.StoreError):
+                new.to_zarr(url, mode="r+", storage_options=options)
             time.sleep(0.1)  # for the reader to fill the cache again
         lowest = reader.communicate("\n")[0].strip()
     assert lowest == "1", f"a variable of ones, which nobody wrote, was read with {lowest} in it"
