@@ -7,7 +7,8 @@ from docutils import nodes
 # A page that is not named here is listed under "More", and a name with no page is passed over.
 SECTIONS = {
     "Start here": "../README tutorial gallery from-dask from-dtensor limits",
-    "How to": "open-an-archive slurm size-a-job regrid find-a-slow-line saving troubleshooting",
+    "How to": "open-an-archive intake slurm size-a-job regrid find-a-slow-line saving "
+    "troubleshooting",
     "Analysing": "xarray scipy packages data numpy-functions indexing-and-sorting your-own-rule "
     "local-map ../examples/README",
     "Seeing what it does": "pictures placements explain watching memory",

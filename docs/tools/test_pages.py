@@ -22,6 +22,8 @@ PAGES = [
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 def test_the_examples_run(page, tmp_path):
+    for package in re.findall(r"<!-- needs: (\w+) -->", page.read_text()):
+        pytest.importorskip(package)
     command = [sys.executable, "-m", "docs.tools.examples", page]
     subprocess.run(command, cwd=tmp_path, env=os.environ | {"PYTHONPATH": str(ROOT)}, check=True)
 

@@ -8,27 +8,24 @@ import json
 import os
 import pkgutil
 import re
+from importlib.util import find_spec
 from pathlib import Path
 
 from skerry import compat
-from skerry.integrations import (
-    for_h5pys,
-    for_numpy,
-    for_old_files,
-    for_pandas,
-    for_scipy,
-    for_xarray,
-    for_zarrs,
-    patching,
-)
+from skerry.integrations import for_old_files, for_others, for_pandas, for_xarray, patching
+
+OPTIONAL = "cartopy", "intake_esm"  # `make test` does not install these.
 
 
 def installed():
-    """The fingerprint of each patch that is declared. It needs a process with none in place."""
+    """The fingerprint of each patch that is declared. It needs a process with none in place.
+    It is None if the package is optional, and is not installed."""
     fingerprints, os.environ["SCIPY_ARRAY_API"] = {}, "1"
-    switches = for_h5pys, for_numpy, for_old_files, for_pandas, for_scipy, for_xarray, for_zarrs
-    for switch in (*switches, compat._switch):
+    for switch in for_old_files, for_others, for_pandas, for_xarray, compat._switch:
         for library in switch.libraries:
+            if (package := library.partition(".")[0]) in OPTIONAL and not find_spec(package):
+                fingerprints |= dict.fromkeys(switch.patches(library))
+                continue
             importlib.import_module(library)
             for name, patch in switch.patches(library).items():
                 functions = list(map(pkgutil.resolve_name, patch.places))

@@ -25,14 +25,20 @@ for_xarray = Switch(
 )
 # pandas gives no sign that it has met one of our scalars, so these go on as a mesh opens.
 for_pandas = Switch(__name__, {"pandas": ("pandas.scalars",)}, suit_any_version=True)
-# Nor does SciPy. This changes nothing unless `SCIPY_ARRAY_API` is set.
-for_scipy = Switch(__name__, {"scipy.stats": ("for_scipy_stats",)}, suit_any_version=True)
-# Nor do NumPy's polynomial evaluators, which have no dispatch.
-for_numpy = Switch(__name__, {"numpy.polynomial": ("for_polynomials",)}, suit_any_version=True)
-# Nor does zarr, as it is assigned one of our arrays.
-for_zarrs = Switch(__name__, {"zarr": ("for_zarr",)}, suit_any_version=True)
-# Nor does h5py.
-for_h5pys = Switch(__name__, {"h5py": ("for_h5py_values",)}, suit_any_version=True)
+# Nor do these. They need no call of the user's either, so they go on at the same time.
+for_others = Switch(
+    __name__,
+    {
+        "cartopy.mpl.geoaxes": ("for_cartopy",),
+        "h5py": ("for_h5py_values",),
+        "intake_esm.source": ("for_intake",),
+        "matplotlib.axes": ("for_matplotlib",),
+        "numpy.polynomial": ("for_polynomials",),
+        "scipy.stats": ("for_scipy_stats",),  # It changes nothing unless `SCIPY_ARRAY_API` is set.
+        "zarr": ("for_zarr",),
+    },
+    suit_any_version=True,
+)
 # No audit event tells a dry run of its threads. This goes on as the first one begins.
 for_old_files = Switch(__name__, {"threading": ("for_threading",)}, suit_any_version=True)
 
@@ -71,7 +77,4 @@ sliced.checks.append(_checking_xarrays_reads)
 pickler.reducers.append(_reducer_of_held_files)
 mesh.before_opening.append(for_pandas.turn_on)
 mesh.before_opening.append(partial(for_xarray.turn_on, for_good=True))
-mesh.before_opening.append(for_scipy.turn_on)
-mesh.before_opening.append(for_numpy.turn_on)
-mesh.before_opening.append(for_zarrs.turn_on)
-mesh.before_opening.append(for_h5pys.turn_on)
+mesh.before_opening.append(for_others.turn_on)
