@@ -108,6 +108,14 @@ UNITS = [
     ("xsdba", "p.set_options(extra_output=True)", "p.options.OPTIONS['extra_output']"),
     ("cartopy", "p.config['data_dir'] = '/maps'", "str(p.config['data_dir'])"),
 ]
+RESAMPLING = "p.env.get_gdal_config('GDAL_RASTERIO_RESAMPLING')"
+MAPS = [
+    ("rasterio", "p.Env(GDAL_RASTERIO_RESAMPLING='cubic').__enter__()", RESAMPLING),
+    ("rasterio", "p.env.set_gdal_config('GDAL_RASTERIO_RESAMPLING', 'mode')", RESAMPLING),
+    ("pyogrio", "p.set_gdal_config_options({'SEA': 'deep'})", "p.get_gdal_config_option('SEA')"),
+    ("geopandas", "p.options.display_precision = 2", "p.options.display_precision"),
+    ("regionmask", "p.set_options(display_max_rows=2)", "str(p.defined_regions.srex)"),
+]
 SCRIPT = """
 import importlib, json, sys, zlib, skerry as sk
 def outcome(function):
@@ -126,12 +134,14 @@ with sk.Mesh(1, audit=0):
         if before == after or found != (after, before):
             print(change, found, after, before)
 """
-GROUPS = {"standard": STANDARD, "arrays": ARRAYS, "models": MODELS, "units": UNITS}
+GROUPS = {"standard": STANDARD, "arrays": ARRAYS, "models": MODELS, "units": UNITS, "maps": MAPS}
 
 
 @pytest.mark.parametrize("group", GROUPS)
 def test_each_function_has_the_settings_of_its_own_call(group, tmp_path):
     rows = [row for row in GROUPS[group] if find_spec(row[0].partition(".")[0])]
+    if not rows:
+        pytest.skip("none of its packages is installed")
     command = [sys.executable, "-c", SCRIPT, json.dumps(rows)]
     done = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
     assert not (done.returncode or done.stdout), done.stdout + done.stderr

@@ -13,22 +13,24 @@ TESTED = frozenset(
     """
     cartopy cf_xarray cftime climpred dask datashader distributed flox fsspec gcm_filters gsw
     h5netcdf h5py icechunk joblib matplotlib metpy netCDF4 numba numbagg numcodecs numpy obstore
-    pandas pint pint_xarray pyproj scipy shapely skerry skimage sklearn sparse statsmodels utide
-    uxarray xarray xarray_regrid xclim xeofs xgcm xrft xsdba xskillscore zarr
+    pandas pint pint_xarray pyproj rasterio regionmask scipy shapely skerry skimage sklearn sparse
+    statsmodels utide uxarray xarray xarray_regrid xclim xeofs xesmf xgcm xrft xsdba xskillscore
+    zarr
     """.split()  # noqa: SIM905
 )
 # The tested packages require these. A test compares the list with their metadata.
 _REQUIRED = """
-    PIL _cffi_backend _polars_runtime_32 _yaml annotated_doc annotated_types antimeridian boltons
-    certifi cffi charset_normalizer click cloudpickle colorcet contourpy cryptography cycler
-    dateutil docstring_parser donfig filelock flexcache flexparser fontTools formulaic google_crc32c
-    idna imageio importlib_metadata interface_meta jinja2 jsonpickle kiwisolver lazy_importer
-    lazy_loader llvmlite locket markdown_it markupsafe mdurl mpl_toolkits msgpack msgspec
-    multipledispatch narwhals networkx numpy_groupies packaging param partd patsy platformdirs
-    polars pooch properscoring psutil pyarrow pycparser pyct pydantic pydantic_core pygments pylab
-    pyparsing pytz requests rich shapefile shellingham six sortedcontainers tblib threadpoolctl
-    tifffile tlz toolz tornado tqdm traitlets typer typing_extensions typing_inspection tzdata
-    urllib3 wrapt xhistogram yamale yaml zict zipp
+    PIL _cffi_backend _polars_runtime_32 _yaml affine annotated_doc annotated_types antimeridian
+    attr attrs boltons certifi cffi charset_normalizer click click_plugins cligj cloudpickle
+    colorcet contourpy cryptography cycler dateutil docstring_parser donfig esmpy filelock flexcache
+    flexparser fontTools formulaic geopandas google_crc32c idna imageio importlib_metadata
+    interface_meta jinja2 jsonpickle kiwisolver lazy_importer lazy_loader llvmlite locket
+    markdown_it markupsafe mdurl mpl_toolkits msgpack msgspec multipledispatch narwhals networkx
+    numpy_groupies packaging param partd patsy platformdirs polars pooch properscoring psutil
+    pyarrow pycparser pyct pydantic pydantic_core pygments pylab pyogrio pyparsing pytz requests
+    rich shapefile shellingham six sortedcontainers tblib threadpoolctl tifffile tlz toolz tornado
+    tqdm traitlets typer typing_extensions typing_inspection tzdata urllib3 wrapt xhistogram yamale
+    yaml zict zipp
     """.split()  # noqa: SIM905
 # These run the user's code, and may put their own names in it, as pytest does in an `assert`.
 _RUNNERS = "IPython", "_pytest", "mpi4py", "pytest", "ray"

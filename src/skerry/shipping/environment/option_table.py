@@ -32,7 +32,8 @@ HOLDERS = (
     *("pint:application_registry", "cf_xarray.units:units", "xclim.core.units:units"),
     *("climpred.options:OPTIONS", "pandas:options", "statsmodels.formula:options"),
     *("netCDF4:default_fillvals", "os:environ", "os:environb", "posix:environ"),
-    *("xsdba.options:OPTIONS", "cartopy:config"),
+    *("xsdba.options:OPTIONS", "cartopy:config", "geopandas:options"),
+    "regionmask.core.options:OPTIONS",
 )
 UNSET = object()
 _libc = ctypes.CDLL(None)
@@ -51,6 +52,11 @@ _OF_THE_CLUSTER = {
 }
 _WITHIN_A_PROCESS = "sync", "synchronous", "single-threaded", "threads"
 _CARTOPYS = "data_dir", "pre_existing_data_dir", "downloaders"  # The rest describe a machine.
+# These settings of GDAL's describe a machine or a process, or hold a password.
+_NOT_GDALS = re.compile(
+    r"GDAL_(DATA|DRIVER_PATH|NUM_THREADS|CACHEMAX|HTTP_(BEARER|HEADERS|.*USERPWD))|RASTERIO_ENV"
+    r"|PROJ_(LIB|DATA)|CPL_TMPDIR|.*CA_BUNDLE"
+)
 _CYCLE = "axes.prop_cycle"
 Options = dict[Any, Any]
 
@@ -273,6 +279,31 @@ def _set_projs_folder(pyproj: Any, options: Options) -> None:
     pyproj.datadir._set_context_data_dir()
 
 
+@functools.cache
+def _gdal(extension: Any) -> Any:
+    """The copy of GDAL that a compiled module is linked to. Only its C interface lists settings."""
+    gdal = ctypes.CDLL(extension.__file__, os.RTLD_NOLOAD)
+    for function in gdal.CPLGetConfigOptions, gdal.CPLGetThreadLocalConfigOptions:
+        function.restype = ctypes.POINTER(ctypes.c_char_p)
+    return gdal
+
+
+def _gdals(extension: Any) -> Options:
+    """The process's settings, and over those this thread's."""
+    gdal, found = _gdal(extension), list[bytes]()
+    for lines in gdal.CPLGetConfigOptions(), gdal.CPLGetThreadLocalConfigOptions():
+        found += lines[: gdal.CSLCount(lines)] if lines else []
+        gdal.CSLDestroy(lines)
+    pairs = (os.fsdecode(line).partition("=")[::2] for line in found)
+    return {k: x for k, x in pairs if not (_NOT_GDALS.fullmatch(k.upper()) or is_secret(k, x))}
+
+
+def _set_gdals(extension: Any, options: Options) -> None:
+    for key, value in options.items():
+        text = None if value is UNSET else os.fsencode(value)
+        _gdal(extension).CPLSetConfigOption(os.fsencode(key), text)
+
+
 def _dialects(csv: Any) -> Options:
     dialects = {name: csv.get_dialect(name) for name in csv.list_dialects()}
     return {name: [getattr(x, key) for key in _DIALECT] for name, x in dialects.items()}
@@ -397,6 +428,10 @@ TABLE = {
     ),
     "xsdba.options": _entries(lambda x: x.OPTIONS),
     "cartopy": _entries(lambda x: x.config, is_sent=lambda _, key, x: key in _CARTOPYS),
+    "rasterio._env": _Access(_gdals, _set_gdals),
+    "pyogrio._ogr": _Access(_gdals, _set_gdals),
+    "geopandas": _attributes(lambda x: x.options, "display_precision", "io_engine"),
+    "regionmask.core.options": _entries(lambda x: x.OPTIONS),
     "joblib.parallel": _together(
         config=_Access(_joblibs, _set_joblibs, lambda x: x.default_parallel_config),
         default=_attributes(lambda x: x, "DEFAULT_BACKEND"),
