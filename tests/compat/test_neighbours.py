@@ -173,7 +173,7 @@ def test_every_patch_is_listed_with_its_source_and_what_would_retire_it():
         sources = { {place: entry["sources"] for place, entry in listed.items()} }
         fingerprints = installed()
         assert fingerprints.keys() == sources.keys()
-        met = {{x: found for x, found in fingerprints.items() if found or not x.startswith(OPTIONAL)}}
+        met = {{k: x for k, x in fingerprints.items() if x or not k.startswith(OPTIONAL)}}
         assert not [place for place in met if met[place] not in sources[place]]
         """
     )
