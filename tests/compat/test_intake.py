@@ -23,13 +23,14 @@ def catalogue(folder, members):
     for member, start in ((k, start) for k in range(members) for start in (0, 3)):
         days = xr.Dataset({"temp": (("time", "x"), VALUES[member])}, {"time": np.arange(6)})
         days.isel(time=slice(start, start + 3)).to_netcdf(path := folder / f"{member}-{start}.nc")
-        rows.append({"path": str(path), "variable": "temp", "run": "a", "member": f"r{member}"})
+        rows.append({"path": str(path), "variable": "temp", "member": f"r{member}"})
     joins = [{"type": "union", "attribute_name": "variable"}]
     joins += [{"type": "join_new", "attribute_name": "member"}] * (members > 1)
-    control = {"variable_column_name": "variable", "groupby_attrs": ["run"], "aggregations": joins}
+    keys = {"run": "control", "step": "day"}
+    control = {"variable_column_name": "variable", "groupby_attrs": [*keys], "aggregations": joins}
     about = {"esmcat_version": "0.1.0", "attributes": [], "aggregation_control": control}
     about["assets"] = {"column_name": "path", "format": "netcdf"}
-    return intake_esm.esm_datastore({"esmcat": about, "df": pd.DataFrame(rows)})
+    return intake_esm.esm_datastore({"esmcat": about, "df": pd.DataFrame(rows).assign(**keys)})
 
 
 @pytest.mark.parametrize("members", [1, 2])

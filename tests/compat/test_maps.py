@@ -1,19 +1,20 @@
 """Matplotlib and Cartopy draw a map that is larger than any implicit read may be."""
 
+import sys
+
 import numpy as np
 import pytest
 import xarray as xr
 from matplotlib.figure import Figure
 
 import skerry as sk
-from skerry.api import array
 
 VALUES = np.arange(48.0).reshape(6, 8)
 
 
 @pytest.fixture(autouse=True)
 def small_limit(monkeypatch):
-    monkeypatch.setattr(array, "_IMPLICIT_READ", VALUES.nbytes - 1)
+    monkeypatch.setattr(sys.modules["skerry.api.array"], "_IMPLICIT_READ", VALUES.nbytes - 1)
 
 
 @pytest.fixture(params=["matplotlib", "cartopy"])

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.integrations import patching
 
 # Lower this when a patch is retired. Raise it only to mend a bug.
-MOST_PATCHES = 99
+MOST_PATCHES = 96
 
 SNAPSHOT = """
 import pickle, sys, warnings

@@ -522,7 +522,7 @@ def refuse_cached_target(store: Any) -> None:
     """Raise if a write would go through zarr's cache or one of fsspec's. We publish by moving
     files, of which a cache never hears. `Tree.refuse_a_cache` finds any other kind by a trial."""
     kind = getattr(sys.modules.get("zarr.experimental.cache_store"), "CacheStore", None)
-    if is_cached_by_fsspec(store) or kind in map(type, wrappers_of(store)):
+    if is_cached_by_fsspec(store) or any(type(x) is kind for x in wrappers_of(store)):
         raise StoreError(
             f"nothing was written to {store}, since it is behind a cache, which would go on giving "
             f"the old values. Write to the store that it wraps, or to the URL without its "
