@@ -1,5 +1,8 @@
 """An intake-esm catalogue gives our arrays, though a Dask client is open."""
 
+import threading
+
+import dask
 import numpy as np
 import pandas as pd
 import pytest
@@ -42,3 +45,20 @@ def test_the_arrays_are_those_that_were_asked_for(mesh, tmp_path, members, how):
         temp = found.to_dask(xarray_open_kwargs=given, progressbar=False).temp
     assert isinstance(temp.data, sk.Array) == (how != "neither")
     np.testing.assert_array_equal(temp.to_numpy(), VALUES[:members].squeeze())
+
+
+def test_with_no_client_netcdf_files_are_opened_on_one_thread(mesh, tmp_path):
+    threads, found = set(), catalogue(tmp_path, 2)
+
+    def note(ds):
+        threads.add(threading.current_thread())
+        started.wait(0.2) if len(threads) == 1 else started.set()
+        return ds
+
+    started = threading.Event()
+    with (
+        dask.config.set(scheduler="threads", num_workers=4),
+        xr.set_options(chunk_manager="skerry"),
+    ):
+        found.to_dask(preprocess=note, progressbar=False)
+    assert len(threads) == 1

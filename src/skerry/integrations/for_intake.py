@@ -1,6 +1,9 @@
 """intake-esm opens each file in a task of Dask's. With a `Client`, that runs in another process,
-which has neither xarray's options nor the mesh, and so would give Dask's arrays."""
+which has neither xarray's options nor the mesh, and so would give Dask's arrays. With none, it runs
+on threads, and HDF5 crashes if two of them open NetCDF files at once."""
 
+import contextlib
+import threading
 from typing import Any
 
 import dask.base
@@ -9,17 +12,20 @@ import dask.threaded
 from skerry.integrations.wrapping import Function, wraps
 from skerry.integrations.xarray.opening import is_for_a_mesh
 
-
-def _would_open_elsewhere(args: Any, _: Any) -> bool:
-    source, scheduler = args[0], dask.base.get_scheduler()  # type: ignore[no-untyped-call]
-    is_local = scheduler in (None, dask.threaded.get) or not getattr(source, "threaded", True)
-    return not is_local and is_for_a_mesh(source.xarray_open_kwargs or {})
+_turn = threading.RLock()  # Each of a catalogue's datasets is opened on a thread of its own.
 
 
-@wraps("intake_esm.source:ESMDataSource._open_dataset", applies=_would_open_elsewhere)
+@wraps(
+    "intake_esm.source:ESMDataSource._open_dataset",
+    applies=lambda args, _: is_for_a_mesh(args[0].xarray_open_kwargs or {}),
+)
 def _open_here(original: Function, source: Any, /) -> Any:
-    source.threaded = False
+    is_netcdf = not {"netcdf", "opendap"}.isdisjoint(source.df["_data_format_"])
+    scheduler = dask.base.get_scheduler()  # type: ignore[no-untyped-call]
+    was_threaded = getattr(source, "threaded", True)
+    source.threaded = was_threaded and not is_netcdf and scheduler in (None, dask.threaded.get)
     try:
-        return original(source)
+        with _turn if is_netcdf else contextlib.nullcontext():
+            return original(source)
     finally:
-        source.threaded = True
+        source.threaded = was_threaded
