@@ -29,7 +29,6 @@ from skerry.api.files import (
 )
 from skerry.api.wrappers import is_dasks
 from skerry.driver.data import sinks
-from skerry.driver.program import interrupts
 from skerry.integrations.wrapping import Function, array_in, by_name, wraps
 from skerry.integrations.writing import as_errand, is_writing, writing_from
 from skerry.integrations.xarray import meanings
@@ -46,6 +45,7 @@ from skerry.io.formats.reading import sliced
 from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
+from skerry.system import signals
 from skerry.units import KiB, MiB
 
 _WRITERS = "xarray.backends.writers"
@@ -116,7 +116,7 @@ def _shared_in(data: Any) -> set[str]:
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 @even_without_dask
 @unless_dry_run
-@interrupts.held_back_at_locks()
+@signals.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := arrays_of(data)):
         return original(data, *args, **kwargs)
@@ -126,8 +126,6 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
 
 def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: list[Any]) -> Any:
     from zarr.api.asynchronous import make_store_path
-
-    from skerry.io.formats.zarr import caches
 
     mode = _choose_default_mode(
         mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
@@ -140,8 +138,8 @@ def _write_zarr(original: Function, call: dict[str, Any], data: Any, arrays: lis
     place = stores.sync(make_store_path(where, mode=how, storage_options=call["storage_options"]))
     if not stores.is_shared(place.store):
         return original(**call)
-    with caches.bypassed(place.store) as store:
-        return _write_at(type(place)(store, place.path), mode, original, call, data, arrays)
+    stores.refuse_cached_target(place.store)
+    return _write_at(place, mode, original, call, data, arrays)
 
 
 def _write_at(
