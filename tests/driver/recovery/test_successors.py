@@ -17,6 +17,7 @@ from skerry.cluster import history, local, session
 from skerry.cluster.failover import epoch, state_machine, states, stragglers
 from skerry.driver.recovery import baselines, checkpoints
 from skerry.io.store import saving
+from skerry.system import beneath, linux
 from tests.driver.recovery.test_blows import ROWS, bits, lose, recovering, restarted, start, stir
 from tests.driver.recovery.test_blows import calm as calm_run
 from tests.support.faults import paused, signal_all
@@ -175,8 +176,9 @@ def test_a_save_that_loses_a_machine_and_its_disk_has_two_copies(tmp_path, monke
     def strike():
         until(lambda: len({x for k in range(4) for x in files(tmp_path / f"machine-{k}")}) > 2)
         drafts.extend(x.name for x in (tmp_path / "machine-0/versions").iterdir())
-        (tmp_path / "machine-3").rename(tmp_path / "gone")
-        (tmp_path / "machine-3").touch()
+        (tmp_path / "gone").touch()
+        with beneath.opened(None, str(tmp_path)) as folder:  # or its server could make a blank one
+            linux.exchange(folder, "machine-3", folder, "gone")
         signal_all(old, signal.SIGKILL)
 
     with recovering(store=begun(tmp_path), deadline=25) as mesh:
