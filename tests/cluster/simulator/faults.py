@@ -1,5 +1,8 @@
 """The harms that a run can do. Each takes the world, an agent, and how long it is to last."""
 
+from skerry.cluster.messages import Notice
+from skerry.net.wire import frame
+
 FOR_EVER = 1e6
 
 
@@ -11,6 +14,14 @@ def destroy(world, agent, _):
     world.wake_workers()
 
 
+def give_notice(world, agent, seconds):
+    """The machine tells its agents, starts no more, and goes without a word after so long."""
+    (host := agent.process.host).fails_to_launch = True
+    for own in (x for x in world.agents.values() if x.process.host is host):
+        own.starter.put(frame(Notice(seconds)))
+    world.scheduler.after(seconds, None, destroy, world, agent, None)
+
+
 def kill_agent(world, agent, _):
     world.kill(agent.process)
 
@@ -18,6 +29,11 @@ def kill_agent(world, agent, _):
 def kill_worker(world, agent, _):
     (worker := world.random.choice(agent.process.children)).was_shot = True
     world.kill(worker)
+
+
+def sicken(world, agent, _):
+    """From now on, each agent there has a worker killed before it can finish a batch."""
+    agent.process.host.is_sick = True
 
 
 def pause_machine(world, agent, seconds):

@@ -14,6 +14,7 @@ from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import sites
 from skerry.driver.program.graph import Node
+from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange, Offset
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
@@ -121,7 +122,7 @@ def _after_the_read(planned: Schedule, batch: Batch) -> int:
 
 
 def may_read_anything(node: Node) -> bool:
-    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
+    """Whether it runs a function that is not known to be pure; see `Captured.is_pure`."""
     if not runs_users_code(node.step):
         return False
     # A ufunc is part of its kernel. Any other function is within the first argument.
@@ -129,7 +130,14 @@ def may_read_anything(node: Node) -> bool:
     found = ufunc or next(iter(node.arguments), None)
     while not (found is None or isinstance(found, Captured)):
         found = getattr(found, "function", None)
-    return found is None or not found.is_closed
+    return found is None or not found.is_pure
+
+
+def list_files(program: "Program", nodes: list[Node], planned: Schedule) -> None:
+    """Find the versions of the chunks that a batch is about to read, if it is the first to."""
+    for node in (nodes[k] for x in planned.instructions for k in x.calls):
+        if node.step.is_file:
+            blocks.settle(node.arguments, program.look)
 
 
 def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
