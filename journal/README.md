@@ -55,6 +55,9 @@ The developers, readers and testers in these entries are models. None of their r
 - [Fusion: who decides, and what is never stored](fusion.md). **Superseded** by [pending-graph](pending-graph.md) and [stages](stages.md).
 - [Temporaries in operations built from others](temporaries.md). **Superseded** by [pending-graph](pending-graph.md).
 - [Files are deferred values](deferred-values.md)
+- [Costs that grew faster than the work](cliffs.md)
+- [A stencil takes whole rows](seams.md)
+- [Short products use fused multiply-add](fused-products.md)
 
 ## Algorithms
 
@@ -120,6 +123,10 @@ The developers, readers and testers in these entries are models. None of their r
 - [The order of saves](order-of-saves.md)
 - [Saving datasets, and pickling opened ones](saving-datasets.md)
 - [Saves in Google's buckets](googles-buckets.md)
+- [A large Zarr array is listed where it is read, and not as it is opened](late-listing.md)
+- [A writer chooses zstd's level by trying whole chunks](zstd-levels.md)
+- [Coding a chunk in one pass, and sharing a save's syncs](byte-planes.md)
+- [Opening a bucket by its listings](listing-a-bucket.md)
 
 ## Clusters and links
 
@@ -153,7 +160,11 @@ The developers, readers and testers in these entries are models. None of their r
 - [Recovery by replay](recovery-by-replay.md). **Partly superseded** by [pending-graph](pending-graph.md) and [mending](mending.md).
 - [A simulator of failover, and the faults that it found](failover-simulator.md)
 - [Cutting a successor's fixed costs](quicker-successors.md)
-- [Failover's states, as the code has them](failover-states.md)
+- [Failover as a pure state machine](failover-states.md)
+- [A second loss after a full recovery](second-loss.md)
+- [One save for a checkpoint's arrays](shared-checkpoints.md)
+- [Workers that are killed for memory](killed-for-memory.md)
+- [Functions that the user vouches for](pure-functions.md)
 
 ## Tools and documentation
 
@@ -164,6 +175,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Help that is generated, and other packages' tests](generated-help.md)
 - [Explaining a job in the kernel's sandbox](sandbox.md)
 - [A bare dry run must be asked for](bare-dry-runs.md)
+- [One mechanism for each job, and two corners that became refusals](one-mechanism-each.md)
 
 ## Measurements
 
@@ -188,6 +200,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
 - [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
+- [What a whole script spends, beside Dask](whole-scripts.md)
 
 ## Tests and reviews
 
@@ -884,7 +897,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A restored disk took one that had been replaced since for a copy's](bugs/restored-disk-accused-a-new-one.md)
 - [A mesh that opened read a bucket's records one at a time](bugs/opening-read-a-bucket-one-name-at-a-time.md)
 - [A mesh that opened before its drive was mounted never looked at the store](bugs/mesh-before-its-mount-never-looked-again.md)
-- [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md). **Partly fixed.**
+- [What a lost worker's blocks wrote has their replay refused](bugs/lost-workers-files-refuse-the-replay.md)
 - [Beginning a store raced with its change into stand-in disks](bugs/beginning-raced-with-stand-in-disks.md)
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
@@ -1014,7 +1027,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [pandas's warnings can name our wrapper in place of the script](bugs/pandas-warnings-name-our-wrapper.md). **Open.**
 - [`persist()` runs a chunked function more than once if its result spills](bugs/persist-runs-a-chunked-function-again.md)
 - [Assigning values at points takes memory for every element](bugs/points-take-a-table.md).
-- [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md). **Partly fixed.**
+- [A product computed a formula of flattened maps many times over](bugs/product-recomputes-flattened-maps.md)
 - [A quantity of the script's own registry is refused, though nothing converts it](bugs/quantity-refused-needlessly.md). **Open.**
 - [One record on a bad sector took its whole disk out of every listing](bugs/record-on-a-bad-sector.md)
 - [A repair clears the last roster, and then takes the store for unmounted](bugs/repair-misses-the-roster-it-cleared.md)
