@@ -14,7 +14,7 @@ Any worker that passed 230 MiB was killed, as on a computer that others share. T
 | Halve it after three rounds of kills in a row | Chosen |
 
 It halves the most that the workers were planned to hold, and not the limit, which may be many times that. A successor that fails counts as a round. A lowering also renews the five attempts.
-The job above ended after 18 kills, at a limit of 128 MiB. That is three rounds of six, so it has no slack against that target.
+The job above ended after 18 kills, at a limit of 128 MiB, and after 16 in another run. The target is 18, so there is little slack.
 
 The limit never rises again, since nothing shows that the memory is back. Only a restart lowers it: a successor must repeat its batches as they were planned.
 

@@ -13,7 +13,7 @@ The floor is the one array's time, which was 0.7 s on three cores of a busy comp
 |---|---|---|
 | A save for each | 40 to 54 | It was the old way |
 | One save of a dictionary | 5.7 (4.0 s) | Chosen. Of 3.6 s in a profile, 1.3 went on syncing folders, 1.2 on writing, 0.5 on making folders and 0.3 on the driver's copies |
-| The same, once a save's arrays share their syncs | 2.2 and 2.9, under load | That is the store's own change |
+| The same, once a save's arrays share their syncs | 3.75 (2.3 s); 2.2 and 2.9 under load, which slows the one array too | That is the store's own change. The target of 3 is still missed |
 | Join the shards in one array | Not built | It would be near 1, but a replay or a successor that wants one array would have to read a part of another |
 
 ## What sharing costs

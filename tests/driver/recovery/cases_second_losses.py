@@ -33,6 +33,7 @@ def job_outlives_the_loss_of_both_first_copies_of_its_input():
                 np.testing.assert_array_equal(x.to_numpy(), data + 1)
                 comes(lambda: mesh.recovery_counts["repairs"])
             assert mesh.recoveries == 2 and mesh.recovery_counts["repairs"]
+            servers.start(first, second)  # The mesh needs a quorum to remove its pins.
 
 
 if __name__ == "__main__":
