@@ -1,5 +1,6 @@
 """Machines that are lost together are replaced together, wherever they are in the control tree."""
 
+import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -100,10 +101,11 @@ def test_a_false_alarm_leaves_the_machines_below_where_they_were(monkeypatch):
 @pytest.mark.parametrize("fan_out", [32, 1])
 def test_a_successor_whose_machine_is_lost_has_a_successor_too(tmp_path, monkeypatch, fan_out):
     def lose_machine_twice(row):
-        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
-            (tmp_path / str(os.getpid())).touch()
-            os.kill(os.getppid(), signal.SIGKILL)
-            os.kill(os.getpid(), signal.SIGKILL)
+        for turn in "12" if row[0] == 60 else ():
+            with contextlib.suppress(FileExistsError):  # It may not read what it changes.
+                os.mkdir(tmp_path / turn)
+                os.kill(os.getppid(), signal.SIGKILL)
+                os.kill(os.getpid(), signal.SIGKILL)
         return row + 1
 
     monkeypatch.setattr(session, "FAN_OUT", fan_out)
