@@ -85,6 +85,7 @@ class Chunked(Lazy):
         self._bounds = [edges(*side).tolist() for side in zip(window, grain, strict=True)]
         self._held: dict[tuple[int, ...], tuple[Box, np.ndarray]] = {}  # each chunk's block
         self._passed = 0  # no chunk before this one along `flow` is held
+        self._expected: Box = ()
 
     @abstractmethod
     def _decode(self, box: Box, out: np.ndarray) -> None:
@@ -129,6 +130,20 @@ class Chunked(Lazy):
     def read(self, box: Box) -> np.ndarray:
         if not box or 0 in extent(box):
             return np.empty(extent(box), self.dtype) if box else self.store()
+        if len(parts := self._parts(box)) == 1:
+            return parts[0][1]
+        self.read_into(box, out := np.empty(extent(box), self.dtype))
+        return out
+
+    def read_into(self, box: Box, out: np.ndarray) -> None:
+        if not (box and out.size):
+            return super().read_into(box, out)
+        for common, part in self._parts(box):
+            out[relative(common, box)] = part
+        return None
+
+    def _parts(self, box: Box) -> list[tuple[Box, np.ndarray]]:
+        """What each decoded block has of a box."""
         ranges = [
             range(bisect_right(bounds, side.start) - 1, bisect_left(bounds, side.stop))
             for bounds, side in zip(self._bounds, box, strict=True)
@@ -137,15 +152,26 @@ class Chunked(Lazy):
             self._passed = first
             self._held = {k: held for k, held in self._held.items() if k[self._flow] >= first}
         wanted = list(itertools.product(*ranges))
-        self._fetch([index for index in wanted if index not in self._held])
+        if not all(map(self._held.__contains__, wanted)):
+            batch = itertools.product(*self._batch(box, ranges))
+            self._fetch([index for index in batch if index not in self._held])
         distinct = {id(held): held for held in map(self._held.__getitem__, wanted)}.values()
-        parts = [(c, block[relative(c, at)]) for at, block in distinct if (c := intersect(at, box))]
-        if len(parts) == 1:
-            return parts[0][1]
-        out = np.empty(extent(box), self.dtype)
-        for common, part in parts:
-            inside(out, relative(common, box))[...] = part
-        return out
+        return [(c, block[relative(c, at)]) for at, block in distinct if (c := intersect(at, box))]
+
+    def expect(self, box: Box) -> None:
+        self._expected = box
+
+    def _batch(self, box: Box, ranges: list[range]) -> list[range]:
+        """The chunks of a box, and if they are small, the next that are expected along the flow."""
+        d, expected = self._flow, self._expected
+        if not (expected and expected[d].start <= box[d].start):
+            return ranges
+        if (*box[:d], expected[d], *box[d + 1 :]) != expected:
+            return ranges
+        slab = math.prod(map(len, ranges)) // len(ranges[d]) * math.prod(self._grain)
+        stop = ranges[d].stop - 1 + BLOCK // (slab * self.dtype.itemsize)
+        stop = max(ranges[d].stop, min(stop, bisect_left(self._bounds[d], expected[d].stop)))
+        return [*ranges[:d], range(ranges[d].start, stop), *ranges[d + 1 :]]
 
     def _fetch(self, missing: list[tuple[int, ...]]) -> None:
         if not missing:

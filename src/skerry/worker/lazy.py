@@ -1,7 +1,7 @@
 """Shards that are not stored, but worked out a box at a time as a step reads them."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -20,6 +20,16 @@ class Lazy(ABC):
     @abstractmethod
     def read(self, box: Box) -> np.ndarray:
         """The elements in `box`, in any order in memory. The caller must not write to them."""
+
+    def read_into(self, box: Box, out: np.ndarray) -> None:
+        out[...] = self.read(box)
+
+    def expect(self, box: Box) -> None:  # noqa: B027
+        """The next reads will go through all of this box, along one dimension."""
+
+    def parts(self, boxes: Sequence[Box]) -> Iterator[tuple[Box, np.ndarray]] | None:
+        """Blocks that cover these boxes, from one checked pass over spill, if it has such a way."""
+        return None
 
     def store(self) -> np.ndarray:
         out = memory.empty(self.shape, self.dtype)

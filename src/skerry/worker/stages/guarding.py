@@ -1,4 +1,8 @@
-"""Noticing damage to a result on disk, and to any operand beneath it, while a stage writes it."""
+"""Noticing damage to a result on disk, and to any operand beneath it, while a stage writes it.
+
+This is for stages that cannot take `batches`: mostly those whose tiles have a little of each of
+thousands of runs, as a sort along the first dimension does.
+"""
 
 import numpy as np
 

@@ -165,7 +165,10 @@ def _writing(
             held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
         block = inside(held[1], relative(box, held[0]))
         key = tuple(span(p[side]) for p, side in zip(window, box))
-        behind.write(target, key, block, lasts=not (isinstance(shard, Lazy) or pages_of(shard)))
+        # A block that waits keeps all of its slab in memory, beside the next one.
+        is_light = not isinstance(shard, Lazy) or memory.owner(block).nbytes == block.nbytes
+        has_room = is_light or memory.spare_for(memory.owner(block).nbytes, 1)
+        behind.write(target, key, block, may_wait=bool(has_room) and not pages_of(block))
 
 
 def _gathered(
@@ -190,13 +193,13 @@ class _WriteBehind:
         self._threads = ThreadPoolExecutor(_MOST_BEHIND, "skerry-write")
         self._writes: deque[Future[None]] = deque()
 
-    def write(self, target: Target, key: Box, block: np.ndarray, lasts: bool) -> None:
-        """Unless the block `lasts`, it may lie in memory that the next read will use again."""
+    def write(self, target: Target, key: Box, block: np.ndarray, may_wait: bool) -> None:
+        """Unless the block `may_wait` where it lies, a thread is given a copy."""
         target.foresee(key, block)
         most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
         self._wait(max(0, most - 1))
         if most:
-            own = block if lasts else block.copy()
+            own = block if may_wait else block.copy()
             self._writes.append(self._threads.submit(_write, target, key, own))
         else:
             _write(target, key, block)
