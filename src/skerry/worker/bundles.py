@@ -16,7 +16,7 @@ from skerry.worker.exchange import Exchanger
 from skerry.worker.forwarding import ForwardingExchanger
 from skerry.worker.lockstep import Rounds, together
 from skerry.worker.parcels import SmallExchange, forwarded
-from skerry.worker.stages.running import Handler
+from skerry.worker.stages.producing import Handler
 from skerry.worker.tree import Gatherer, Tree
 
 

@@ -23,7 +23,7 @@ from skerry.worker.lazy import Generated, Local, read_contiguous
 from skerry.worker.observing import checksumming
 from skerry.worker.spill import failure_of, pages_of, spill
 from skerry.worker.stages.fetching import Room
-from skerry.worker.stages.running import Handler
+from skerry.worker.stages.producing import Handler
 from skerry.worker.tree import Gatherer, Tree
 
 
