@@ -22,7 +22,7 @@ from skerry.worker.loops import trees
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 from skerry.worker.send_ahead import AHEAD, SendAhead
-from skerry.worker.spill import spill
+from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages.views import halo_pieces
 
 _T = TypeVar("_T")
@@ -193,19 +193,21 @@ class Exchanger:
                 into = piece.target.of(out)[(*before, taken)]
                 if piece.peer == self._rank:
                     assign(into, part.of(slab))
+                elif into.flags.c_contiguous and not pages_of(out):
+                    receives.append((piece.peer, into))
                 else:
-                    receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
-                    arrivals.append(into)
+                    receives.append((piece.peer, buffer := memory.empty(into.shape, into.dtype)))
+                    arrivals.append((into, buffer))
 
         with memory.recycling():
             for slabs in step.slabs:
                 sends: list[tuple[int, np.ndarray]] = []
                 receives: list[tuple[int, np.ndarray]] = []
-                arrivals: list[np.ndarray] = []
+                arrivals: list[tuple[np.ndarray, np.ndarray]] = []
                 for ends in slabs:
                     add(ends)
                 self._worker.transfer(sends, receives)
-                for into, (_peer, data) in zip(arrivals, receives, strict=True):
+                for into, data in arrivals:
                     assign(into, data)
         return [out]
 
