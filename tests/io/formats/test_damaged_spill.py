@@ -17,6 +17,7 @@ from skerry.ops import masks, quantiles, rows, sorting
 from skerry.plan.steps import Task
 from skerry.worker import evidence, memory, shields, spill
 from skerry.worker.spill import Spill
+from skerry.worker.stages import batches
 from skerry.worker.stages.running import _Run
 from skerry.worker.tree import Tree
 from tests.io.formats.test_spill import status
@@ -244,6 +245,25 @@ def test_damage_just_before_a_checksum_is_taken_never_becomes_a_value(crowded, n
                 assert is_right, f"damage {moment} of {readings} went unnoticed"
 
 
+def take_no_batches(*_):
+    """As a stage cannot if its tiles are scattered. It then maps its files, and guards them."""
+    batches.plan = lambda *_: None
+
+
+@pytest.fixture(scope="module")
+def guarded(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("guarded")
+    with sk.Mesh(2, memory_limit="4 MiB", spill=folder / "spill") as mesh:
+        stop_the_pager(mesh)
+        mesh._program.tell(Task(take_no_batches))
+        yield mesh, noise(N, seed=1).persist(), folder
+
+
+@pytest.mark.parametrize("name", ["tiles", "narrow tiles", "in place", "stencil in place"])
+def test_nor_does_it_in_a_stage_that_takes_no_batches(guarded, name):
+    test_damage_just_before_a_checksum_is_taken_never_becomes_a_value(guarded, name)
+
+
 def test_a_step_that_writes_to_spill_with_no_check_gives_no_value(crowded):
     def careless(worker, shards):
         (out := memory.empty(shards[0].shape, shards[0].dtype))[:] = 1
@@ -265,6 +285,7 @@ def test_nor_does_damage_to_an_operand_just_before_its_tile_is_written_over_it(t
         _Run.run = damaging
 
     with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        mesh._program.tell(Task(take_no_batches))
         x = sk.cumsum(sk.ones(N)).persist()
         mesh._program.tell(Task(arm))
         x += 1
