@@ -4,17 +4,21 @@ Stages are written over their operands whatever the limit, so the first schedule
 does not, its live ranges say what must be given up. The steps of that are few and fixed.
 """
 
-from collections.abc import Collection, Iterator
+import math
+from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
 
+from skerry.driver import decoding
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.liveness import LiveRange, Schedule
 from skerry.driver.passes.panels import columns, stretches
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import SLACK
 from skerry.driver.passes.terms import NARROW
+from skerry.io.formats.writing.writers import Write
 from skerry.layout import Spec
+from skerry.plan.stages import Stage
 from skerry.units import MiB
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
@@ -29,6 +33,8 @@ Planned = tuple[Batch, Schedule]
 def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     """A schedule that adds no more than `room`, or failing that the one to spill or to refuse."""
     ways = [best := _fit(batch, room, rereadable)]
+    if best[1].steps_on_disk and best[1].peak <= room:
+        return best  # Any other way would only leave this turn's work to the next.
     is_poor = not _is_in_memory(best, room) or best[1].passes > FEW_PASSES
     if is_poor and columns.are_possible(batch):
         ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
@@ -39,6 +45,35 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
         return in_memory if is_better else best
     return best
+
+
+def streamed(batch: Batch, planned: Schedule, plan: Callable[[Batch], Schedule]) -> Planned:
+    """For a schedule that fits. A write of what comes from large files takes them as a stream, if
+    that decodes no more, as fresh memory costs more than tiles do. Files that have been read before
+    are kept as usual, and so is what a user's function makes."""
+    if not planned.passes or planned.peak <= batch.policy.large:
+        return batch, planned
+    steps = [call.step for call in batch.calls if not isinstance(call.step, Spec)]
+    is_first = not any(call.seen for call in batch.calls) and not any(x.foreign for x in steps)
+    is_write = Write in map(type, steps) and batch.fuse and not batch.everything
+    if not (is_first and is_write):
+        return batch, planned
+    lean = plan(streaming := batch._replace(streams=True))
+    is_better = lean.peak < planned.peak and _decoded(lean) <= _HARDLY_MORE * _decoded(planned)
+    return (streaming, lean) if is_better else (batch, planned)
+
+
+def _decoded(planned: Schedule) -> int:
+    """The bytes of files that one worker decodes, with those that are read only for a halo."""
+    total, steps = 0, planned.instructions
+    readers = {slot: (x.step, k) for x in steps for k, slot in enumerate(x.operands)}
+    for step, _, _, results, *_ in (x for x in steps if x.step.decoded):
+        if type(step) is Stage:
+            reader, place = readers[results[0]] if step.lazy else (step, 0)
+            total += decoding.decoded_by(step, reader, place, is_sample=True)
+        else:
+            total += step.decoded // math.prod(step.results[0].layout.mesh)
+    return total
 
 
 def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
@@ -105,7 +140,7 @@ def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
 def _forced_spill(batch: Batch, room: int) -> Planned | None:
     """The first schedule with spill, if it spills hardly more than any other would have to. To give
     things up would then be in vain, and would make each turn of a loop a new batch to plan."""
-    needed, ranges = _ancestors(batch) - _optional(batch), schedule(batch).ranges
+    needed, ranges = _ancestors(batch), schedule(batch).ranges
     large = (x for x in ranges if x.nbytes > batch.limit and not x.is_cheap)
     if not (least := sum(x.nbytes for x in large if x.call in needed)):
         return None

@@ -79,6 +79,7 @@ class Schedule(NamedTuple):
     disk: int  # the most that they add to one worker's disk
     passes: float  # about how often its files are decoded
     traffic: float  # what decoding them, spilling and repeated calls cost one worker, in bytes
+    steps_on_disk: bool  # it spills the next state of a loop, in place of the last
 
     @property
     def peak(self) -> int:
@@ -171,6 +172,7 @@ class Account:
             disk=self._most_disk,
             passes=decoded / max(1, sum(files.values())),
             traffic=decoded + repeated + _SPILL_PRICE * sum(x.nbytes for x in self._on_disk),
+            steps_on_disk=any(x.is_next_state for x in self._on_disk),
         )
 
     def _repeated(self) -> float:

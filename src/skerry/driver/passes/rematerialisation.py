@@ -4,9 +4,10 @@ A value that is larger than the limit could only be stored on disk, and reading 
 less than that. But a loop's arrays must not be computed from its very start on every turn, so a
 value whose recipe has grown long is spilled after all, and later recipes start from it. In a
 time-stepping loop the place for that is the end of a turn's stencils, which several passes read.
+The loop's next state is spilled too.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from skerry.driver.passes.batch import Batch
@@ -19,10 +20,11 @@ _LONGEST_STENCIL = 16  # that each of several passes may compute for itself
 
 
 def mark(terms: Sequence[Term], batch: Batch) -> None:
-    is_tight = batch.lean or batch.rematerialised or batch.in_panels
+    is_tight = batch.lean or batch.rematerialised or batch.in_panels or batch.streams
     if not (is_tight or any(x.nbytes > batch.limit for x in terms)):
         return
-    cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else ()
+    cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else set()
+    free |= _straight_from_files(terms, batch.policy.large) if batch.streams else set()
     for term in terms:
         is_given_up = term.rematerialised or term.call in batch.rematerialised
         is_wanted = is_given_up or term.nbytes > _most_stored(term, batch) or term in free
@@ -71,7 +73,32 @@ def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:
             cheap.add(term)
         if term in cheap or not (term.live or len(term.readers) > 1):
             recipes[term] = recipe
-    return cheap
+    return cheap - _next_states(terms, cheap, batch.limit) if batch.may_spill else cheap
+
+
+def _next_states(terms: Sequence[Term], cheap: set[Term], limit: int) -> set[Term]:
+    """Mark and return the live values that follow from a stencil, and that alone keep a spilled
+    array alive. Each can take that array's room on the disk. Left pending, it would be computed
+    again by every pass of the loop's next turn, and for that turn's halos too."""
+    bases: dict[Term, frozenset[Term]] = {}  # the spilled arrays from which each is computed
+    heirs, stepped, from_files = defaultdict[Term, list[Term]](list), set[Term](), set[Term]()
+    for term in (x for x in terms if x.nbytes > limit):
+        is_file = term.step.is_file and not term.step.stays_loaded
+        if is_file or not from_files.isdisjoint(term.operands):
+            from_files.add(term)
+        if any(x in stepped or (x.patches > 1 and term.kind is Kind.KERNEL) for x in term.operands):
+            stepped.add(term)
+        if term in cheap and term.is_staged:
+            bases[term] = frozenset[Term]().union(*(bases.get(x, ()) for x in term.operands))
+        else:
+            bases[term] = frozenset([term])
+        for base in bases[term] if term.live and not term.transient else ():
+            heirs[base].append(term)
+    only = {heir for base, (heir, *others) in heirs.items() if not others and heir is not base}
+    states = {x for x in only & stepped - from_files if x.kind is Kind.KERNEL}
+    for term in states:
+        term.is_next_state = True
+    return states
 
 
 def _can_be_repeated(term: Term, batch: Batch) -> bool:
@@ -93,6 +120,16 @@ def _forks(terms: Sequence[Term]) -> set[Term]:
         if ends[term] not in ways and len({phases[x] for x in ends[term]}) > 1:
             forks.add(term)
     return forks
+
+
+def _straight_from_files(terms: Sequence[Term], large: int) -> set[Term]:
+    """The large values that a stage could make from files, with nothing stored between."""
+    reached = set[Term]()
+    for term in (x for x in terms if x.is_staged):
+        is_file = term.step.is_file and not term.step.stays_loaded
+        if is_file or not reached.isdisjoint(term.operands):
+            reached.add(term)
+    return {x for x in reached if x.nbytes > large}
 
 
 def _from_what_stays(terms: Sequence[Term]) -> set[Term]:

@@ -26,6 +26,7 @@ _LITTLE = 0.5  # and so is any step of which no more than this share is needed
 _MOST_SHOWN = 2.5  # computed elements that one view may keep alive, for each of its own
 _MOST_PATCHES = 48
 _MOST_REPEATS = 3  # that a value may be computed, to spare storing it
+_MOST_UNSPILLED = 8  # or to spare spilling it, if none of its steps is costly
 _SMALL_BUFFERS = 8 * MiB
 _MOST_BUFFERS = 16  # a buffer of under this fraction of a stage's scratch is not to blame for it
 
@@ -174,7 +175,9 @@ def _suits_reader(members: list[Term], reader: Term, files: list[Term], batch: B
         return True
     rows = extent(next(tiles_of([dim.longest or 1 for dim in term.spec.layout.dims])))
     block = step.blocks[reader.operands.index(term)] if step.blocks else rows
-    return not any(x.step.flow for x in files) and tiles.repeats(term, block) <= _MOST_REPEATS
+    is_light = not any(x.step.foreign or (x.step.costly and not x.step.is_file) for x in members)
+    most = _MOST_UNSPILLED if is_light and term.nbytes > batch.limit else _MOST_REPEATS
+    return not any(x.step.flow for x in files) and tiles.repeats(term, block) <= most
 
 
 class _Roots:
