@@ -17,11 +17,13 @@ from skerry.worker.stages.boxes import Boxes
 _MOST_PASSES = 256  # beyond which only those of the leading dimensions are counted, to save time
 
 
-def decoded_by(stage: Stage, reader: Step, place: int) -> int:
-    """If it is lazy, it is the operand at that `place` of the `reader`."""
+def decoded_by(stage: Stage, reader: Step, place: int, is_sample: bool = False) -> int:
+    """If it is lazy, it is the operand at that `place` of the `reader`. A sample is of one rank."""
     edges = getattr(reader, "exchange", reader) if reader.reading is Reading.EDGES else None
     block = _block_of_a_pass(stage, reader.blocks[place]) if reader.blocks else None
-    return _decoded_by(stage, edges, place, type(reader) is Halo, block)
+    ranks = range(math.prod(stage.specs[-1].layout.mesh))
+    ranks = ranks[len(ranks) // 2 :][:1] if is_sample else ranks
+    return _decoded_by(stage, edges, place, type(reader) is Halo, block, ranks)
 
 
 def _block_of_a_pass(stage: Stage, chunk: tuple[int, ...]) -> tuple[int, ...] | None:
@@ -46,12 +48,17 @@ def _block_of_a_pass(stage: Stage, chunk: tuple[int, ...]) -> tuple[int, ...] | 
 
 @lru_cache(maxsize=64)
 def _decoded_by(
-    stage: Stage, edges: Exchange | None, place: int, is_halo: bool, block: tuple[int, ...] | None
+    stage: Stage,
+    edges: Exchange | None,
+    place: int,
+    is_halo: bool,
+    block: tuple[int, ...] | None,
+    ranks: range,
 ) -> int:
     """A lazy stage of which an exchange takes only `edges` computes only the tiles around those.
     One that is read a `block` at a time decodes its files anew for each."""
     total, specs = 0, stage.specs
-    for rank in range(math.prod(specs[-1].layout.mesh)):
+    for rank in ranks:
         windows = [None] if edges is None else _taken(edges, place, rank, is_halo)
         if block:
             cuts = zip(stage.results[0].layout.local_shape(rank), block, strict=True)

@@ -18,6 +18,7 @@ from skerry.driver.passes.fitting import (
     fit_keeping_nothing,
     fit_without_spill,
     only_required,
+    streamed,
 )
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
@@ -77,7 +78,7 @@ def make_room(
         planned = _watched(look, schedule, batch)
         fits = graph.nbytes + planned.peak <= batch.limit
         if (fits and planned.passes <= FEW_PASSES) or not planned.instructions:
-            return batch, planned, []
+            return *streamed(batch, planned, partial(_watched, look, schedule)), []
         return _fitted(graph, ledger, batch, nodes, look)
     finally:
         forget_stages()

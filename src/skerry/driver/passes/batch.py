@@ -38,6 +38,8 @@ class Batch(NamedTuple):
     spare: int = UNLIMITED  # bytes that may go to keeping what could be read again from files
     on_disk: frozenset[int] = frozenset()  # held values that were spilled by an earlier batch
 
+    streams: bool = False  # what is large and comes straight from files is not stored, room or not
+
     # What `fitting` has given up, so that the schedule may fit.
     in_panels: bool = False  # its files are taken a few columns of chunks at a time
     in_stretches: bool = False  # what it writes is made and written a few rows at a time

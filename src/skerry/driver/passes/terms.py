@@ -33,6 +33,7 @@ class Term:
     # What the passes have decided.
     is_output = False  # it must be stored
     rematerialised = False  # it had better not be
+    is_next_state = False  # of a loop, and it takes the last one's place on the disk
     ends_block = False  # a chain of halos, or a panel, starts here, so it is stored if it can be
     is_deferred = False  # it is to be computed when its files are next read through
 
