@@ -1,5 +1,7 @@
 # Spill is a mapped file
 
+Most stages and halos no longer map it: see [spill through buffers](spill-through-buffers.md).
+
 **The problem.** Only elementwise work and reductions ran on data larger than memory. On a store four
 times the limit, 18 of 24 everyday analyses were refused, since each needs one whole shard somewhere: the
 result of an exchange, say.

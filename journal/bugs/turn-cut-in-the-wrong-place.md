@@ -38,4 +38,5 @@ A long stencil of a file that two passes read may be spilled, where the file was
 
 ## Tests
 
-`tests/driver/passes/test_rematerialisation.py`: `test_a_turn_of_stencils_is_computed_once_and_spilled_once`.
+`tests/driver/passes/test_rematerialisation.py`: `test_a_turn_of_stencils_is_computed_once_and_written_in_place`. The analysis has since been
+[spilled too](../spill-through-buffers.md), so a cycle writes two ensembles.
