@@ -53,7 +53,9 @@ def fix_the_room(*_):
 
 @pytest.fixture(scope="module")
 def tight(tmp_path_factory):
-    with sk.Mesh(2, memory_limit="6 MiB", spill=tmp_path_factory.mktemp("spill")) as mesh:
+    """It is locked, since the tests call its program, and no idle batch may leave meanwhile."""
+    mesh = sk.Mesh(2, memory_limit="6 MiB", spill=tmp_path_factory.mktemp("spill"))
+    with mesh, mesh._program.lock:
         mesh._program.tell(Task(fix_the_room))
         yield mesh
 
@@ -239,7 +241,7 @@ def test_a_buffer_holds_any_runs_in_any_order_and_keeps_few_pages(tmp_path):
 def test_small_chunks_are_decoded_in_batches_and_only_if_they_are_needed(tmp_path, is_written):
     data = np.random.default_rng(0).integers(0, 9, (300, 128, 256)).astype("f4")
     zarr.create_array(tmp_path / "in", data=data, chunks=(1, 128, 256), compressors=None)
-    with sk.Mesh(1) as mesh:
+    with sk.Mesh(1) as mesh, mesh._program.lock:
         with intercepting(mesh, Unread, "_decode", lambda *_: None) as calls:
             x = sk.open_zarr(tmp_path / "in")[7:290] * 2
             if is_written:
