@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from skerry.driver import decoding
+from skerry.driver.passes import decoding
 from skerry.driver.passes.liveness import Scheduled
 from skerry.driver.passes.spilling import SLACK
 from skerry.errors import PlanError

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
 
-from skerry.driver import decoding
+from skerry.driver.passes import decoding
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.liveness import LiveRange, Schedule
 from skerry.driver.passes.panels import columns, stretches
