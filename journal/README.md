@@ -51,7 +51,9 @@ The developers, readers and testers in these entries are models. None of their r
 - [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md) and [loop-nests](loop-nests.md).
 - [An order of adding that tiles cannot change](summation-order.md)
 - [An error in the data is a value](faults-as-values.md)
-- [Spill is a mapped file](spill.md)
+- [Spill is a mapped file](spill.md). **Partly superseded** by the next.
+- [Stages take spill through buffers](spill-through-buffers.md)
+- [A write streams though there is room](streaming-by-default.md)
 - [Fusion: who decides, and what is never stored](fusion.md). **Superseded** by [pending-graph](pending-graph.md) and [stages](stages.md).
 - [Temporaries in operations built from others](temporaries.md). **Superseded** by [pending-graph](pending-graph.md).
 - [Files are deferred values](deferred-values.md)

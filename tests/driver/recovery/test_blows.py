@@ -269,6 +269,15 @@ def test_work_before_a_move_counts_towards_the_uptime():
     assert moved.interval(1, 10) == stayed.interval(1, 60) > stayed.interval(1, 10)
 
 
+def is_first(path):
+    """Whether nobody has asked before. It reads nothing, as a function may not read its changes."""
+    try:
+        os.mkdir(path)
+    except FileExistsError:
+        return False
+    return True
+
+
 @both_ways_if_thorough
 def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
     """The first workers do 5 s of work. All later ones are killed after 3 s."""
@@ -277,8 +286,7 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
         time.sleep(0.25)
         with open(tmp_path / str(os.getpid()), "ab", buffering=0) as turns:
             turns.write(b".")
-            if turns.tell() > (12 if (tmp_path / "struck").exists() else 20):
-                (tmp_path / "struck").touch()
+            if turns.tell() > 20 or (turns.tell() == 13 and not is_first(tmp_path / "spared")):
                 os.kill(os.getpid(), signal.SIGKILL)
         return block + 1
 
@@ -296,8 +304,7 @@ def test_a_log_that_keeps_its_records_keeps_no_array(tmp_path, caplog):
     """An error among a record's arguments would hold the frames of the call that it ended."""
 
     def fatal_twice(block):
-        if len(list(tmp_path.iterdir())) < 2:
-            (tmp_path / str(os.getpid())).touch()
+        if is_first(tmp_path / "once") or is_first(tmp_path / "twice"):
             os.kill(os.getpid(), signal.SIGKILL)
         return block + 1
 
