@@ -45,7 +45,8 @@ A script rewrote a table from 1 to 2 after the call. A worker then made a cache 
 | Excuse only files that the function goes on to replace | It keeps a NetCDF file for each block working. But a function that reads a table and writes it back looks the same, and stays wrong |
 | Excuse only files that were born while the lost worker ran | A rename gives a table a new birth, and a cache has one |
 | Have the watcher deny a write once its block has read something newer than the call | It is exact only for plain files, and needs the clocks on every worker. Not built |
-| Excuse nothing | Chosen. It is exact, and deletes 45 lines |
+| Excuse nothing | It is exact. But it refused a function that only asks whether a file is there, such as its own mark that a block is done, or a signal from outside. Four tests that had long passed failed |
+| Excuse only the existence of a file that was born while the script waited for the lost worker | Chosen. A function may see its own marks with no loss too, and no contents are trusted |
 
 The price is that [a replay which opens what a lost worker has left is refused](bugs/lost-workers-files-refuse-the-replay.md). Only a report of each change before it is made would be both exact and lenient.
 

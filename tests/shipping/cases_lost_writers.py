@@ -76,6 +76,17 @@ def function_that_deletes_its_old_file_first_outlives_a_worker():
     assert_outlives_a_worker(write)
 
 
+def mark_as_done(number):
+    if not os.path.exists(f"{number}.done"):
+        Path(f"{number}.done").touch()
+    return 1
+
+
+@case("promise")
+def function_that_marks_its_blocks_as_done_outlives_a_worker():
+    assert_outlives_a_worker(mark_as_done)
+
+
 def weights(_):
     if not os.path.exists("weights.npy"):
         np.save("weights.npy", 1.0)
@@ -170,6 +181,22 @@ def rewritten_table_that_a_lost_worker_has_replaced_is_refused():
         return int(text)
 
     assert_refused_after_the_script_rewrites_its_table(tidied)
+
+
+@case("wrong")
+def flag_that_the_script_set_late_and_a_lost_worker_has_touched_is_refused():
+    def flagged(_):
+        if is_set := os.path.exists("flag"):
+            os.utime("flag")
+        return is_set
+
+    with sk.Mesh(1, on_failure="recover", audit=0) as mesh:
+        mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
+        y = dying_once(flagged)
+        Path("flag").touch()
+        with pytest.raises(RuntimeError, match="flag, which has changed"):
+            print("it gave", float(y.mean()))
+        assert mesh.recoveries == TRIGGER
 
 
 @case("wrong")

@@ -58,6 +58,7 @@ class Testimony(NamedTuple):
     trouble: str  # why a block could not be kept, if one could not
     files: tuple[Any, ...]  # the fields of its `Log`
     clock: int  # this machine's, in nanoseconds
+    began: int  # when the worker did, by that clock
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 
@@ -147,7 +148,7 @@ class Docket:
 
     def open(self, worker: Worker, faults: dict[int, Fault]) -> None:
         """`faults` are the executor's, by the names of the values that carry them."""
-        self.worker, self._faults = worker, faults
+        self.worker, self._faults, self._began = worker, faults, time.time_ns()
         self.evidence: dict[int, Evidence] = {}
         self.origins: dict[int, frozenset[int]] = {}  # the applications that each value came from
         self._running: set[int] = set()  # in the current instruction
@@ -192,6 +193,7 @@ class Docket:
                 x.trouble,
                 tuple(vars(x.files).values()),
                 time.time_ns(),
+                self._began,
                 k in held,
                 k in self._shown,
             )

@@ -29,7 +29,18 @@ class History:
 
     def __init__(self, moment: Moment) -> None:
         self._moment, self.log, self._proven = moment, Log(), set[State]()
-        self._waits = this_thread.waits
+        self._waits, self._sent = this_thread.waits, NEVER  # the first sending since a verdict
+        # When the script was waiting for workers that were then lost with their logs.
+        self._lost_in_waits = list[Span]()
+
+    def note_sending(self) -> None:
+        self._sent = min(self._sent, self._waits.mark())
+
+    def note_workers(self, began: int) -> None:
+        """Note when the newest of those that have run it began. It may have replaced another."""
+        if self._sent < began:
+            self._lost_in_waits += self._waits.between(self._sent, began)
+        self._sent = NEVER
 
     def changed(self, logs: Iterable[tuple[Log, int]], persisted: int | None) -> str | None:
         """Add the workers' logs, and return a path that is not as it was, if there is one.
@@ -98,6 +109,8 @@ class History:
                 is_as_listed = self._is_as_listed(state, since < mark)
                 if is_as_listed or (is_as_listed is None and latest_meant_by(since) < mark):
                     self._proven.add(state)
+                elif is_as_listed is None and self._is_a_lost_workers_mark(state, since, mark):
+                    doubted.add(state)
                 elif persisted and is_as_listed is None:
                     is_unsure = since < mark or _is_of_its_folder(state)
                     if is_unsure and latest_meant_by(since) - mark >= persisted - self._moment.mark:
@@ -119,6 +132,18 @@ class History:
                 for before, after, opened, skew in each
             ):
                 self.log.changes.setdefault(path, []).extend((a, b, a) for a, b, _, _ in each)
+
+    def _is_a_lost_workers_mark(self, state: State, since: int, mark: int) -> bool:
+        """Whether the function has only asked if a file is there, and a lost worker may have made it.
+
+        It was made while the script waited, so none of the script's lines did that. Its contents
+        get no such excuse, as they may have come from a file that the script has changed.
+        """
+        path, asked, version = state
+        if not (self._lost_in_waits and version and asked == EXISTENCE):
+            return False
+        ahead, born = mark - self._moment.mark, min(since, birth_of(path))
+        return _are_within(self._lost_in_waits, born - ahead, latest_meant_by(since) - ahead)
 
     def _before_own_changes(self, state: State, since: int, mark: int) -> int:
         """Return since when the state has held, if the function's own changes count for nothing."""

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Iterator
 
 from skerry.shipping.checks.files.log import NEVER
+from skerry.shipping.checks.files.moment import mark_now
 
 Span = tuple[int, int]  # its first and last nanosecond
 _MOST_KEPT = 4096
@@ -17,7 +18,16 @@ class Waits:
     """The latest waits of one thread."""
 
     def __init__(self) -> None:
-        self._ended, self._began = deque[Span](maxlen=_MOST_KEPT), 0
+        self._ended, self._began, self._is_marked = deque[Span](maxlen=_MOST_KEPT), 0, False
+
+    def mark(self) -> int:
+        """Return a time that is no later than the ctime of any change from now on.
+
+        Outside a wait it may be a tick later. Within one, only the first call touches a file.
+        """
+        if self._began and not self._is_marked:
+            self._is_marked = bool(mark_now())  # Later ctimes are now past the wait's beginning.
+        return self._began or time.time_ns()
 
     def between(self, first: int, last: int) -> list[Span]:
         """Return the parts of the waits that lie between two times."""
@@ -30,7 +40,7 @@ class Waits:
             yield
             return
         try:
-            self._began = time.time_ns()
+            self._began, self._is_marked = time.time_ns(), False
             yield
         finally:
             began, self._began = self._began, 0
