@@ -120,7 +120,7 @@ def a_spare_and_then_a_survivor_take_ranks():
     slurm = Slurm()
     options = "spares=1, on_failure='recover', memory_limit='200 MiB', job={'mem': '1900M'}"
     own = notebook(slurm, options)
-    own("from skerry.cluster.failover import state_machine as x; x._REPLACEMENT_WAIT = 60")
+    own("from skerry.cluster.failover import state_machine as m; m._REPLACEMENT_WAIT = 60")
     for lost, seats in ("n2", "n1 n1 n3 n3"), ("n3", "n1 n1 n1 n1"):
         signal_all(slurm.processes(lost), signal.SIGKILL)
         assert own(CHECK).endswith("True") and own("machines()").endswith(seats)
