@@ -21,6 +21,7 @@ Only a listing at the opening tells them apart. So a design must list everything
 - An absent chunk in a bucket is the fill value only if the array's metadata is there and is old, and all the chunks that earlier reads had are listed again and are unchanged.
   Everything that was read is then the store as it was at one moment. A lone deletion before the first read gives what a later opening would have given.
 - The same second listing is made if a chunk's date is within 15 minutes of the opening. So a clock that is wrong can hide a change, but cannot mix versions.
+  On a disk of our own, a change that is dated after the opening casts no doubt on other chunks. At first it did, which refused a loop that rewrote each chunk of a new array after reading it.
 - The time of the opening is our own, or the date of the store's metadata if that is later. The opening waits for the store's clock to tick, once for all its variables, or a script could not open what it had just written.
 - Rows are covered by the cheapest set of decimal prefixes, which are listed side by side. Once small reads have cost as much as listing everything would, everything is listed.
 - Before we write to an array, each opening of it is listed in full. The write's own drafts would otherwise change the folder, and a script that updates a sparse array region by region would be refused.

@@ -141,6 +141,16 @@ def test_a_script_may_update_a_sparse_array_region_by_region(mesh, tmp_path, ver
     assert_array_equal(zarr.open_array(tmp_path / "sst")[:5, 0], [7, 7, 7, 7, np.nan])
 
 
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_script_may_rewrite_each_new_chunk_once_it_has_read_it(mesh, tmp_path, version):
+    x = sk.open_zarr(array := create(tmp_path, version))
+    for row in range(ROWS)[FIRST]:
+        array[row] = 2 * x[row].to_numpy()
+    assert_array_equal(array[FIRST], 2)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[FIRST].to_numpy()
+
+
 def test_a_clock_that_is_ahead_of_the_stores_mixes_no_versions(mesh, array, monkeypatch):
     now = listing._Finder.now
     monkeypatch.setattr(listing._Finder, "now", lambda self: now(self) + 600 * versions.SECOND)

@@ -27,7 +27,7 @@ from skerry.io.formats.base import Listing
 from skerry.io.formats.versions import STALE, NoVersion
 from skerry.io.formats.zarr import stores
 from skerry.system import nfs
-from skerry.system.linux import has_lasting_inodes
+from skerry.system.linux import has_lasting_inodes, is_local
 
 PAGE = 1000  # names in one answer to a listing. An array with no more chunks is listed at once.
 _MOST_PAGES = 16  # of one listing, which come one after another
@@ -110,7 +110,9 @@ class Late(Listing):
         is_doubtful |= is_absent & (not finder.dates_absences)
         if is_doubtful.any() and (known := np.flatnonzero(self._is_known)).size:
             known = known[self._stamps[known] != STALE]
-            if not np.array_equal(finder.find(known)[0], self._stamps[known]):
+            versions_now, since = finder.find(known)
+            is_dated_rightly = (since > opened_at) & finder.has_our_clock
+            if np.any((versions_now != self._stamps[known]) & ~is_dated_rightly):
                 dates[is_doubtful] = _NEVER
         stamps[(dates > opened_at) | (finder.identity() != self._identity)] = STALE
         with self._lock:  # A listing that was left behind may end after the one that replaced it.
@@ -122,6 +124,7 @@ class _Finder:
     """It finds chunk files by their numbers in C order."""
 
     dates_absences = False  # whether it can tell since when a chunk has been absent
+    has_our_clock = False  # whether this kernel dates the files
     has_paid_for_all = False  # whether it has cost as much so far as finding every chunk would
 
     def __init__(self, array: Any) -> None:
@@ -181,6 +184,17 @@ class _Folder(_Finder):
         super().__init__(array)
         self._root, self._looks = str(stores.local_root(array.store)), 0
         self._top = os.path.join(self._root, array.path).rstrip("/")
+
+    @property
+    def has_our_clock(self) -> bool:  # type: ignore[override]
+        try:
+            folder = os.open(self._top, os.O_PATH)
+        except OSError:
+            return False
+        try:
+            return is_local(folder)
+        finally:
+            os.close(folder)
 
     def identity(self) -> object:
         try:
