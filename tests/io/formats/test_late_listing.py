@@ -129,6 +129,18 @@ def test_an_append_does_no_harm_to_the_chunks_that_were_there(mesh, array):
     assert_array_equal(x[SECOND], 1)
 
 
+def test_nor_to_the_absent_ones_in_folders_that_it_leaves_alone(mesh, tmp_path):
+    options = {"shape": (200, 100), "chunks": (1, 1), "dtype": "f8", "fill_value": np.nan}
+    array = zarr.create_array(tmp_path, **options)
+    array[:, 0] = 1
+    x, y = sk.open_zarr(array), sk.open_zarr(array)
+    array.append(np.full((1, 100), 2.0))
+    assert np.nansum(x) == 200
+    array[7, 0] = np.nan
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        float(np.nansum(y))
+
+
 @pytest.mark.parametrize("version", [2, 3])
 def test_a_script_may_update_a_sparse_array_region_by_region(mesh, tmp_path, version):
     options = {"zarr_format": version, "consolidated": False}

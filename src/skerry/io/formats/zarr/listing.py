@@ -221,8 +221,14 @@ class _Folder(_Finder):
         if not is_most:
             return _columns(found)
         stamps, since = self._among(numbers, zip(names, found, strict=True))
-        since[stamps == 0] = max(x for _, x in [self._dates_of("", folders), *folders.values()])
-        return stamps, since
+        changed = np.full(self.grid, self._dates_of("", folders)[1])
+        for folder in sorted(folders, key=len):  # The deepest that is there tells of an absence.
+            place = tuple(map(int, re.findall(r"\d+", folder)))
+            first = self.array.metadata.encode_chunk_key((*place, 0))
+            is_inside = len(place) < len(self.grid) and all(map(operator.lt, place, self.grid))
+            if is_inside and first.startswith(f"{folder}/"):
+                changed[place] = folders[folder][1]
+        return stamps, np.where(stamps, since, changed.reshape(-1)[numbers])
 
     def _walk(self, revalidated: set[str]) -> Iterator[str]:
         """Yield the name of every file, which for a sparse array is far fewer than it could have.
