@@ -111,7 +111,7 @@ class Late(Listing):
         if is_doubtful.any() and (known := np.flatnonzero(self._is_known)).size:
             known = known[self._stamps[known] != STALE]
             versions_now, since = finder.find(known)
-            is_dated_rightly = (since > opened_at) & finder.has_our_clock
+            is_dated_rightly = (since > opened_at) & finder.has_our_clock()
             if np.any((versions_now != self._stamps[known]) & ~is_dated_rightly):
                 dates[is_doubtful] = _NEVER
         stamps[(dates > opened_at) | (finder.identity() != self._identity)] = STALE
@@ -124,7 +124,6 @@ class _Finder:
     """It finds chunk files by their numbers in C order."""
 
     dates_absences = False  # whether it can tell since when a chunk has been absent
-    has_our_clock = False  # whether this kernel dates the files
     has_paid_for_all = False  # whether it has cost as much so far as finding every chunk would
 
     def __init__(self, array: Any) -> None:
@@ -160,6 +159,10 @@ class _Finder:
         """Return what would differ if an older array had been moved into this one's place."""
         return None
 
+    def has_our_clock(self) -> bool:
+        """Return whether this machine's own clock dates the files."""
+        return False
+
     def date_of_metadata(self, path: str, names: Sequence[str] = (".zarray",)) -> int:
         names = ["zarr.json"] if self.array.metadata.zarr_format == 3 else names
         found = (self._ask(posixpath.join(path, name)) for name in names)
@@ -185,8 +188,7 @@ class _Folder(_Finder):
         self._root, self._looks = str(stores.local_root(array.store)), 0
         self._top = os.path.join(self._root, array.path).rstrip("/")
 
-    @property
-    def has_our_clock(self) -> bool:  # type: ignore[override]
+    def has_our_clock(self) -> bool:
         try:
             folder = os.open(self._top, os.O_PATH)
         except OSError:
