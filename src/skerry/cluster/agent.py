@@ -16,6 +16,7 @@ import sys
 import time
 import traceback
 from collections import deque
+from collections.abc import Sequence
 from functools import partial
 from importlib import import_module
 
@@ -32,6 +33,7 @@ from skerry.cluster.messages import (
     Failed,
     Fenced,
     Heartbeat,
+    Notice,
     Overdue,
     Paused,
     Promote,
@@ -42,8 +44,9 @@ from skerry.cluster.messages import (
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
-from skerry.cluster.relay import Child, Relay, depth_of
+from skerry.cluster.relay import Child, Relay
 from skerry.cluster.runtime import REAL, Runtime
+from skerry.cluster.tree import depth_of
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
@@ -51,6 +54,7 @@ from skerry.net.logged import IN_FLIGHT
 from skerry.net.transport import Endpoint
 from skerry.net.wire import frame
 from skerry.shipping.environment.surroundings import use_path
+from skerry.system import watchdog
 from skerry.system.linux import (
     ProcessTree,
     adopt_orphans,
@@ -91,6 +95,7 @@ class Agent:
         self._transport, self._keeps_logs = "", False
         # These are for the driver's taking the place of the agent above.
         self._orphaned: Watchdog | None = None
+        self._caller: Channel | None = None  # from the driver, which suspects that agent
         self._former: Channel | None = None  # It stays open, or that agent would report us lost.
         self._passed_on, self._answers = -1, deque[Done](maxlen=IN_FLIGHT)
         self._failures: list[Failed] = []  # Like those answers, they may not have got through.
@@ -98,6 +103,7 @@ class Agent:
         # A second link to each worker, for what cannot wait until its batch has ended.
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
+        self._leaves_at: float | None = None  # once it has had a notice
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         self.info = self._open()
         on_tick = partial(self._beat, Heartbeat(True))
@@ -185,12 +191,13 @@ class Agent:
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():
-                    return self.leave("the process that started its workers has ended")
+                    if stop := self._from_starter(starter):
+                        return stop
                 elif fd == self._acceptor.fileno():
                     self._admit()
                 elif fd in self._asides:
                     self._from_aside(self._asides[fd])
-                elif stop := self._from_above():
+                elif stop := self._from_above(fd):
                     return stop
             if failure := self._memory.look():
                 for monitor in self._monitors.values():
@@ -201,21 +208,47 @@ class Agent:
                 if stop := self._tick():
                     return stop
 
+    def _from_starter(self, starter: Channel) -> Stop | None:
+        try:
+            for notice in starter.receive(Notice):
+                self._leaves_at = watchdog.now() + notice.seconds
+        except OSError:
+            return self.leave("the process that started its workers has ended")
+        return None
+
     def _admit(self) -> None:
         for channel in self._acceptor.admit():
             if self._may_be_adopted and channel.peer == link_name(DRIVER):
-                self._leave_parent()
-                self._former, self._orphaned = self._parent, None
-                self._parent_watchdog.feed()
+                self._drop_caller()
+                self._caller = channel
             elif self._parent:
                 channel.close()
                 continue
-            self._parent = channel
+            else:
+                self._parent = channel
             self._relay.poller.register(channel.sock, select.EPOLLIN)
-            while self._answers:
-                self._tell(self._answers.popleft())
-            while self._failures:
-                self._tell(self._failures.pop(0))
+
+    def _drop_caller(self) -> None:
+        if caller := self._caller:
+            self._relay.poller.unregister(caller.sock)
+            self._caller = None
+            caller.close()
+
+    def _from_caller(self, caller: Channel) -> Stop | None:
+        """Take the driver for our parent at its first word. It hangs up after a false alarm."""
+        try:
+            if not (messages := caller.receive(FROM_ABOVE)):
+                return None
+        except OSError:
+            self._drop_caller()
+            return None
+        self._leave_parent()
+        self._former, self._parent, self._caller, self._orphaned = self._parent, caller, None, None
+        while self._answers:
+            self._tell(self._answers.popleft())
+        while self._failures:
+            self._tell(self._failures.pop(0))
+        return self._obey(messages)
 
     @property
     def _may_be_adopted(self) -> bool:
@@ -232,13 +265,19 @@ class Agent:
         self._leave_parent()
         return None
 
-    def _from_above(self) -> Stop | None:
-        assert self._parent
+    def _from_above(self, fd: int) -> Stop | None:
+        if self._caller and fd == self._caller.sock.fileno():
+            return self._from_caller(self._caller)
+        if not self._parent or fd != self._parent.sock.fileno():
+            return None  # That link has been left since it was polled.
         self._relay.send(self._parent)
         try:
             messages = self._parent.receive(FROM_ABOVE)
         except OSError as error:
             return self._lose_parent(f"its link to the driver broke: {error}")
+        return self._obey(messages)
+
+    def _obey(self, messages: Sequence[object]) -> Stop | None:
         self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
@@ -340,6 +379,9 @@ class Agent:
             self._tell(below)
         reports = [below, *self._look_at_workers()]
         reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
+        if self._leaves_at:
+            notice = self._settings.key, self._leaves_at - watchdog.now()
+            reports.append(Heartbeat(False, leaving=(notice,)))
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
@@ -402,7 +444,8 @@ class Agent:
                 code = end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
                 # MPI ends a process that has lost a peer.
                 secondhand = code == 0 or (code > 0 and self._transport == "mpi")
-                return Failed(f"{monitor.name} {helpers.fate(code)}", site, secondhand)
+                reason = f"{monitor.name} {helpers.fate(code)}"
+                return Failed(reason, site, secondhand, was_killed=code == -signal.SIGKILL)
         return Failed(f"{monitor.name} was lost", site)
 
     def _reap_orphans(self) -> None:

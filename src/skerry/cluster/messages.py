@@ -70,6 +70,12 @@ class AgentInfo(NamedTuple):
         return self.machine, self.generation
 
 
+class Notice(NamedTuple):
+    """From a node to its pilots, and from those to their agents: this machine is about to go."""
+
+    seconds: float
+
+
 class Start(NamedTuple):
     mesh: tuple[int, ...]
     agents: tuple[AgentInfo, ...] = ()
@@ -77,9 +83,9 @@ class Start(NamedTuple):
     transport: str = "tcp"
     encrypt: bool = True  # array bytes between machines
     spill: str | None = None  # a folder, or empty for the default
-    awaits_links: bool = False  # see `cuts`
+    awaits_links: bool = False  # see `failover.partitions`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
-    keeps_logs: bool = False  # see `successions`
+    keeps_logs: bool = False  # see `failover.replacements`
     # These are for a successor.
     disk: str | None = None  # see `Worker.disk`
     number: int = 0  # the batch that its start-up counts as, so that the next is its first
@@ -91,7 +97,7 @@ class Work(NamedTuple):
     number: int
     batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
-    epoch: int = 0  # see `History`. In epoch 0, nothing is logged
+    epoch: int = 0  # see `Epoch`. In epoch 0, nothing is logged
     notes: dict[int, Note] | None = None  # by rank, if every rank has finished it already
     cores: int = 0  # that each worker may borrow for it, since the others are waiting
 
@@ -183,12 +189,14 @@ class Heartbeat(NamedTuple):
     progress: bool  # some rank below it is computing, or has got further
     readings: tuple[Reading, ...] = ()
     quiet: tuple[AgentKey, ...] = ()  # agents below it that have missed some heartbeats
+    leaving: tuple[tuple[AgentKey, float], ...] = ()  # those that have had a `Notice`, as it is now
 
     @classmethod
     def of(cls, heartbeats: Sequence["Heartbeat"]) -> "Heartbeat":
         readings = tuple(reading for beat in heartbeats for reading in beat.readings)
         quiet = tuple(key for beat in heartbeats for key in beat.quiet)
-        return cls(any(beat.progress for beat in heartbeats), readings, quiet)
+        leaving = tuple(notice for beat in heartbeats for notice in beat.leaving)
+        return cls(any(beat.progress for beat in heartbeats), readings, quiet, leaving)
 
 
 class Failed(NamedTuple):
@@ -199,6 +207,7 @@ class Failed(NamedTuple):
     suspect: int | None = None  # a machine that the next generation should do without
     ends: tuple[int, ...] = ()  # if links failed: the machine that says so, then the far ends
     about: AgentKey | None = None  # the agent whose replacement would mend it
+    was_killed: bool = False  # a worker has had SIGKILL, as from a kernel that is short of memory
 
 
 class Overdue(NamedTuple):

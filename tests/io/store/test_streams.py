@@ -21,6 +21,7 @@ from skerry.io.store.format import shards
 from skerry.io.store.format.grids import PEERS
 from skerry.io.store.homes import Homes
 from skerry.layout import Layout, Spec
+from skerry.system.threads import attended, on_a_kept_thread
 from tests.io.store.support import chunk_files, same_bits
 from tests.io.store.test_crashes import PowerCuts, plant, store_at, worker
 from tests.support.stores import begun
@@ -174,7 +175,7 @@ def test_streams_share_a_file_whose_blocks_are_too_large_for_direct_reads(tmp_pa
 def test_a_kept_thread_forgets_who_watched_its_last_piece():
     for _ in range(20):
         stalls.unless_hung(bool, is_one_of_many=True)
-        assert warm.attended(stalls._watchdogs, bool) == ()
+        assert attended(stalls._watchdogs, bool, start=on_a_kept_thread) == ()
 
 
 @pytest.mark.parametrize("change", ["restarted", "replaced", "skipped", "repeated"])
@@ -255,3 +256,25 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
         assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], data)
         opened = xarray.open_zarr(tmp_path / "x", consolidated=False, chunks=None)
         assert np.array_equal(opened["data"][5:9, 300:400], data[5:9, 300:400])
+
+
+def test_a_saves_arrays_share_their_requests(tmp_path, monkeypatch):
+    def call(self, method, *arguments, real=Disk.call, **more):
+        asked[method] += 1
+        return real(self, method, *arguments, **more)
+
+    def write(labels, order):
+        asked["write"] += 1
+        chunks.write(rank := worker(), [arrays[label] for label in labels], *order)
+        return [rank.reply]
+
+    arrays = {f"small {k}": np.arange(k + 1) for k in range(70)} | {
+        "large": DATA,
+        "last": DATA[0, 0],
+    }
+    specs = {k: Spec(Layout.replicated((1,), x.shape), x.dtype) for k, x in arrays.items()}
+    asked, store = collections.Counter(), store_at(tmp_path, "AB")
+    monkeypatch.setattr(Disk, "call", call)
+    store.save("x", specs, {0: "A"}, write)
+    assert (asked["write"], asked["finish_all"], asked["finish"]) == (1, 2, 0)
+    assert health(store) == (0, 0) and list(store.find("x").arrays) == list(arrays)

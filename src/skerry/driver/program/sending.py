@@ -12,7 +12,7 @@ from skerry.cluster.session import Payload
 from skerry.driver.memory import residency
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import interrupts, sites
+from skerry.driver.program import sites
 from skerry.driver.program.graph import Node
 from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange, Offset
@@ -20,6 +20,7 @@ from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Download, Step, checksummed
 from skerry.shipping.capture import Captured
+from skerry.system import signals
 from skerry.units import format_bytes
 from skerry.worker.fault_votes import VOTE, runs_users_code
 
@@ -97,7 +98,7 @@ def send(
 def send_the_rest(program: "Program") -> None:
     """Send what followed a read in its batch. It was held back so that the read need not wait."""
     if program.rest and program.session:
-        with interrupts.held_back():
+        with signals.held_back():
             rest, program.rest = program.rest, None
             _submit(program.session, rest, ())
 
@@ -121,7 +122,7 @@ def _after_the_read(planned: Schedule, batch: Batch) -> int:
 
 
 def may_read_anything(node: Node) -> bool:
-    """Whether it runs a function that is not known to be closed; see `shipping.closed`."""
+    """Whether it runs a function that is not known to be pure; see `Captured.is_pure`."""
     if not runs_users_code(node.step):
         return False
     # A ufunc is part of its kernel. Any other function is within the first argument.
@@ -129,7 +130,7 @@ def may_read_anything(node: Node) -> bool:
     found = ufunc or next(iter(node.arguments), None)
     while not (found is None or isinstance(found, Captured)):
         found = getattr(found, "function", None)
-    return found is None or not found.is_closed
+    return found is None or not found.is_pure
 
 
 def list_files(program: "Program", nodes: list[Node], planned: Schedule) -> None:

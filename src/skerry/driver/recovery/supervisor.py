@@ -15,16 +15,17 @@ from skerry.cluster import pace
 from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import ancestors
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
+from skerry.driver.recovery.ceiling import Ceiling
 from skerry.driver.recovery.intervals import Uptimes
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.instructions import Batch
 from skerry.shipping.checks.files.waits import waiting
+from skerry.system import signals
 
 _T = TypeVar("_T")
 
@@ -43,6 +44,9 @@ class Supervisor:
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._new_session, self.automatic = program, start, automatic
+        self._ceiling = Ceiling(program.ledger)
+        self._replayed = 0.0  # the current session's seconds of work, when it had caught up
+        self._failed_successors = 0  # as of the last restart
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self.last_calls: Sequence[int] = ()
@@ -198,7 +202,7 @@ class Supervisor:
 
     def cancel(self) -> None:
         """Tell the workers to stop. It returns at once, and may be called from any thread."""
-        with interrupts.held_back(), self._cancelling:
+        with signals.held_back(), self._cancelling:
             if not self._program.closed:
                 self._program.settle = self._settle
                 self._newest.cancel()  # which may be in the middle of a replay
@@ -227,7 +231,7 @@ class Supervisor:
             _log.warning("skerry: replacing the workers of cancelled work, after: %s", cause)
             session.dismiss()
         roll_back(self._program, [own for _, own in sorted((left or {}).items())])
-        with interrupts.held_back(), self._cancelling:
+        with signals.held_back(), self._cancelling:
             session.resume()
             self._program.settle = None
         if session.failure is None:
@@ -270,7 +274,18 @@ class Supervisor:
 
         (session := self._new_session()).successions.on_fault = note_fault
         session.successions.needed_calls = self._needed_calls
+        if (ledger := self._program.ledger).limit and ledger.limit > self._ceiling.nbytes:
+            ledger.limit = int(self._ceiling.nbytes)
         return session
+
+    def _heed(self, cause: str | None, worked: float = 0.0) -> bool:
+        """Returns whether the next workers will be given less memory than these had."""
+        counts, before = self.current.successions.counts, self._failed_successors
+        self._failed_successors = counts["failed successors"]
+        rounds = 1 + (self._failed_successors > before)
+        if is_lowered := self._ceiling.note_failure(cause, rounds, worked):
+            counts["lowered limits"] += 1
+        return is_lowered
 
     def _needed_calls(self) -> set[int]:
         """The session's thread asks, while the one that has the program's lock is waiting."""
@@ -324,6 +339,7 @@ class Supervisor:
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
             self.uptimes.note(lost.worked)
+            self._heed(lost.cause, lost.worked - self._replayed)
         else:
             self.uptimes.note_release(lost.worked)
         self._carried = self._counted
@@ -339,6 +355,7 @@ class Supervisor:
                     replay.run(session)
                 leave_out(program, replay.left_out, replay.why_left_out)
                 self._sent.clear()
+                self._replayed = session.worked
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:
                     answer = question()
@@ -355,7 +372,8 @@ class Supervisor:
                     if isinstance(error, MeshError):
                         self.uptimes.note(session.worked)
                     session.give_up()
-                if replay and replay.has_got_further:
+                is_lowered = isinstance(error, MeshError) and self._heed(str(error))
+                if is_lowered or (replay and replay.has_got_further):
                     attempts = 0
                 if isinstance(error, SourceGone):
                     gone[error.source] = error.reason

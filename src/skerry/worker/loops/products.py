@@ -1,7 +1,8 @@
 """Matrix products with few terms, in an order that no choice of blocks can change.
 
-Each element is its rounded products, added one by one from zero. BLAS makes no such promise: its
-last bits depend on where in a block an element falls, so a stage could not cut its result freely.
+Each element is its products, added one by one from zero by fused multiply-add. BLAS makes no such
+promise: its last bits depend on where in a block an element falls, so a stage could not cut its
+result freely.
 """
 
 import itertools
@@ -10,34 +11,47 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.worker.loops import cache
-from skerry.worker.loops.codegen import Writer, register_bytes
+from skerry.layout.tiles import tiles
+from skerry.worker.loops import cache, fma
+from skerry.worker.loops.codegen import Writer, has_fma, register_bytes
+from skerry.worker.loops.formulas import Vector
+from skerry.worker.loops.fused import evaluate, splats
+from skerry.worker.loops.ir import Line, alone
 from skerry.worker.loops.nest import Loops, Stream, plain_table
 from skerry.worker.loops.trees import tidy
 
 # The block of the result that stays in registers. Processors with wider ones have twice as many.
 _ROWS, _VECTORS = (5, 4, 6, 3, 2, 1), {32: 2, 64: 4}
+_TWIN_CALLS, _TWIN_ELEMENT = 4e-5, 1e-8  # seconds that NumPy takes for each term
+_PIECE = 2**13  # elements that it takes at once, so that its many temporaries stay small
 
 
 def multiply(a: np.ndarray, b: np.ndarray, out: np.ndarray) -> None:
     """`out[...] = a @ b`, for stacks of one shape and one real dtype."""
     b = b if b.strides[-1] == b.itemsize else np.ascontiguousarray(b)
     into = out if out.strides[-1] == out.itemsize else np.empty(out.shape, out.dtype)
-    call = _call_for(out.shape, a.shape[-1], out.dtype.char, a.strides, b.strides, into.strides)
-    if not (a.shape[-1] and cache.run(*call, a, b, into)):
-        add_products(a[..., None], b[..., None, :, :], into[..., None, :], -2)
+    terms = a.shape[-1]
+    call = _call_for(out.shape, terms, out.dtype.char, a.strides, b.strides, into.strides)
+    # NumPy is very slow at this, so the loop is awaited for as long as NumPy would take.
+    cache.wait(call[0], terms * (_TWIN_CALLS + _TWIN_ELEMENT * out.size))
+    if not (terms and cache.run(*call, a, b, into)):
+        for *batch, rows, columns in tiles(out.shape, _PIECE):
+            left, right = a[(*batch, rows)], b[(*batch, slice(None), columns)]
+            into[(*batch, rows, columns)] = _through_numpy(left, right)
     if into is not out:
         out[...] = into
 
 
-def add_products(a: np.ndarray, b: np.ndarray, out: np.ndarray, axis: int) -> None:
-    """NumPy's twin of the compiled pass. `out` has length 1 along the axis of the terms."""
-    total = np.zeros(out.shape, out.dtype)
-    into = np.moveaxis(total, axis, 0)
-    for x, y in zip(np.moveaxis(a, axis, 0), np.moveaxis(b, axis, 0), strict=True):
-        into += x * y
+def _through_numpy(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Return the bits of the compiled pass."""
+    is_moderate = fma.is_moderate(a) and fma.is_moderate(b)
+    step = fma.multiply_add_moderate if is_moderate else fma.multiply_add
+    total = np.zeros((*a.shape[:-1], b.shape[-1]), a.dtype)
+    with np.errstate(all="ignore"):
+        for k in range(a.shape[-1]):
+            total = step(a[..., k, None], b[..., k, None, :], total)
     tidy(total)
-    out[...] = total
+    return total
 
 
 def rows_at_once(rows: int) -> int:
@@ -45,26 +59,41 @@ def rows_at_once(rows: int) -> int:
     return min(_ROWS, key=lambda height: -(-rows // height) * max(height, 3.5))
 
 
+def only_total(dtype: str) -> tuple[Line, ...]:
+    """Return the formula that stores a product as it is."""
+    return (*alone(dtype), Line("tidy", dtype, (0,)))
+
+
 class Product(NamedTuple):
     """Its last loops are the rows, the terms and the columns. Its first operand is the same in
     every column, and its second in every row. The columns of that and of the result are dense.
 
-    Any further operands are only prefetched, a little with each term, so that the memory works
-    while the arithmetic does. They are shaped like the second.
+    It stores the last of its `lines`. Their leaf 0 is the total, and their others are the operands
+    between the factors and the result. Any after the result are shaped like the second, and are
+    only prefetched: a little with each term, so that the memory works while the arithmetic does.
     """
 
     nest: Loops
-    dtype: str
+    lines: tuple[Line, ...]
     height: int  # of a block
 
+    @property
+    def dtype(self) -> str:
+        return self.lines[-1].dtype
+
+    @property
+    def _result(self) -> int:
+        return 1 + sum(line.name == "leaf" for line in self.lines)
+
     def assembly(self) -> str:
-        dtype, nest, size = self.dtype, self.nest, np.dtype(self.dtype).itemsize
+        nest, size = self.nest, np.dtype(self.dtype).itemsize
         w = Writer(register_bytes() // size)
         with nest.regions(w) as region, nest.outer_loops(w, region, 3) as streams:
-            (a, b, out, *_), (rows, terms, columns) = streams, region.lengths[-3:]
-            last, fetched = w.integer("sub", rows, 1), [streams[k] for k in nest.fetched if k != 2]
+            (a, b, *_), (rows, terms, columns) = streams, region.lengths[-3:]
+            fetched = [streams[k] for k in nest.fetched if k == 1 or k > self._result]
+            last = w.integer("sub", rows, 1)
             blocks = w.integer("add", w.integer("udiv", last, self.height), 1)
-            for across in w.row(columns, _VECTORS[register_bytes()]):
+            for across in w.row(columns, _VECTORS[register_bytes()] if has_fma() else 1):
                 first, masks = w.integer("mul", across[0][0], size), [mask for _, mask in across]
                 # Each block fetches its share of the width that all of them go through.
                 share = w.integer("udiv", len(across) * register_bytes(), blocks)
@@ -78,12 +107,24 @@ class Product(NamedTuple):
                     ahead = [_moved(w, x, w.integer("add", own, x.entry.ahead)) for x in fetched]
                     walked = [_moved(w, b, first), *ahead]
                     totals = self._block(w, lefts, a.strides[-2], walked, terms, masks)
-                    for row, values in zip(down, totals):
-                        into = [a, b, out._replace(start=w.offset(out.start, row, out.strides[-3]))]
-                        for value, (at, mask) in zip(values, across):
-                            place, _ = nest.place(w, into, 2, at, dtype)
-                            w.store(w.step("tidy", dtype, dtype, value), place, dtype, mask)
+                    self._store(w, streams, dict(zip(down, totals)), across)
         return w.text()
+
+    def _store(
+        self,
+        w: Writer,
+        streams: list[Stream],
+        totals: dict[str, list[str]],
+        across: list[tuple[str, str | None]],
+    ) -> None:
+        """Finish and store a block, given the `totals` of each of its rows."""
+        nest, lines, dtype = self.nest, self.lines, self.dtype
+        for row, values in totals.items():
+            there = [_moved(w, x, w.integer("mul", row, x.strides[-3])) for x in streams]
+            known = splats(w, nest, lines, there, "c") | splats(w, nest, lines, there, "z")
+            for total, (index, mask) in zip(values, across):
+                value = evaluate(w, nest, lines, there, index, mask, known | {0: total})[-1]
+                w.store(value, nest.place(w, there, self._result, index, dtype)[0], dtype, mask)
 
     def _block(
         self,
@@ -109,12 +150,18 @@ class Product(NamedTuple):
             for left, row in zip(lefts, totals):
                 x = w.splat_at(w.offset(left, offset[1]), dtype)
                 for total, y in zip(row, ys):
-                    product = w.step("multiply", dtype, dtype, x, y)
-                    total[1] = w.step("add", dtype, dtype, total[1], product)
+                    total[1] = _multiply_add(w, dtype, x, y, total[1])
             offset[1] = w.integer("add", offset[1], step)
             for cursor, stream in zip(cursors, streams):
                 cursor[1] = w.offset(cursor[1], stream.strides[-2])
         return [[value for _, value in row] for row in totals]
+
+
+def _multiply_add(w: Writer, dtype: str, *operands: str) -> str:
+    if not has_fma():
+        return fma.multiply_add(*(Vector(w, x, dtype) for x in operands)).name
+    kind = w.vector(dtype)
+    return w.call(f"llvm.fma.{w.suffix(dtype)}", kind, *((kind, x) for x in operands))
 
 
 def _moved(w: Writer, stream: Stream, nbytes: str) -> Stream:
@@ -128,4 +175,5 @@ def _call_for(
     a, b, out = strides
     steps = (*a, 0), (*b[:-2], 0, *b[-2:]), (*out[:-1], 0, out[-1])
     table, frame = plain_table((*shape[:-1], terms, shape[-1]), *steps)
-    return Product(Loops("zuu", len(shape) + 1), dtype, rows_at_once(shape[-2])), table, frame
+    request = Product(Loops("zuu", len(shape) + 1), only_total(dtype), rows_at_once(shape[-2]))
+    return request, table, frame

@@ -6,13 +6,12 @@ import logging
 import math
 import pickle
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 import numpy as np
 
 from skerry.driver.data import saving, transfers
-from skerry.driver.program import interrupts
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
 from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.program.sending import may_read_anything
@@ -32,6 +31,7 @@ from skerry.io.store.versions import Label, Version
 from skerry.layout import Spec
 from skerry.layout.defaults import default_layout
 from skerry.plan.steps import Allocate, Step
+from skerry.system import signals
 from skerry.units import KiB, MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
@@ -245,7 +245,7 @@ class Job:
             small = {x.key: copy.shards.tobytes() for x, copy in copies.items()}
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
                 return self._give_up_name()
-            with interrupts.held_back():
+            with signals.held_back():
                 for node, source in (
                     copies | {x: _in_store(pin, x) for x in large if pin.is_held}
                 ).items():
@@ -264,7 +264,7 @@ class Job:
         with program.aside():
             record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
             try:
-                values = _Flattened(program, large | {_RECORD: record.node})
+                values = checkpoints.Flattened(program, large | {_RECORD: record.node})
                 version = saving._commit(program, claim.name, values, claim.stamps)
             finally:
                 del record  # A traceback must not keep it on the workers.
@@ -344,22 +344,6 @@ class Job:
 
 
 _NO_ARGUMENTS = keys.digest(())
-
-
-class _Flattened(Mapping[Label, Value]):
-    """Each is flattened as it is asked for. That may take a copy, so they are not all kept."""
-
-    def __init__(self, program: Program, nodes: dict[Label, Node]) -> None:
-        self._program, self._nodes = program, nodes
-
-    def __getitem__(self, label: Label) -> Value:
-        return checkpoints.flattened(Value(self._program, self._nodes[label]))
-
-    def __iter__(self) -> Iterator[Label]:
-        return iter(self._nodes)
-
-    def __len__(self) -> int:
-        return len(self._nodes)
 
 
 def _in_store(pin: Pin, node: Node) -> Source:
