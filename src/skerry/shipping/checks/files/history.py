@@ -134,7 +134,7 @@ class History:
                 self.log.changes.setdefault(path, []).extend((a, b, a) for a, b, _, _ in each)
 
     def _is_a_lost_workers_mark(self, state: State, since: int, mark: int) -> bool:
-        """Whether the function has only asked if a file is there, and a lost worker may have made it.
+        """Whether the function only asked if a file is there, and a lost worker may have made it.
 
         It was made while the script waited, so none of the script's lines did that. Its contents
         get no such excuse, as they may have come from a file that the script has changed.
