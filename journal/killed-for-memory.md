@@ -16,12 +16,16 @@ Any worker that passed 230 MiB was killed, as on a computer that others share. T
 It halves the most that the workers were planned to hold, and not the limit, which may be many times that. A successor that fails counts as a round. A lowering also renews the five attempts.
 The job above ended after 18 kills, at a limit of 128 MiB, and after 16 in another run. The target is 18, so there is little slack.
 
-The limit never rises again, since nothing shows that the memory is back. Only a restart lowers it: a successor must repeat its batches as they were planned.
+Nothing shows that the memory is back, so the limit rises again only for work that cannot fit under it. Only a restart lowers it: a successor must repeat its batches as they were planned.
 
 ## What went wrong
 
 The campaign's first harm for this killed agents too, as they started. That was five lost machines in a row, so the mesh raised, as it should. The harm now kills only workers.
 It also showed that a worker which is killed before its mesh is ready was not counted. It is now.
+
+At first the limit never rose. A tester killed one worker three times, with 53 GiB of memory for each, and a live result of `map_blocks` that needed 916 MiB. The limit fell to 744 MiB, the replay was refused,
+and so was every later `recover()`. The older code had recovered each time. So a refusal now doubles a lowered limit first, up to what was granted.
+It is never lowered below that again, or a job that really lacks the memory would be lowered and raised for ever, since each lowering renews the attempts.
 
 ## Tests
 

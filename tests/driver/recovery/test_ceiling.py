@@ -55,3 +55,27 @@ def test_only_kills_in_a_row_of_large_workers_lower_the_limit(failures, peak, di
     for failure in failures:
         ceiling.note_failure(*failure)
     assert ceiling.nbytes == wanted
+
+
+def centred(x):
+    """The array is one block, which a worker must hold whole."""
+    return sk.map_blocks(lambda block: block - block.min(), x, dtype=x.dtype)
+
+
+@pytest.mark.parametrize("is_replayed", [True, False], ids=["in the replay", "later"])
+def test_a_lowered_limit_rises_again_for_work_that_needs_it(is_replayed, monkeypatch):
+    monkeypatch.setattr("skerry.driver.recovery.ceiling._LONG_LIFE", math.inf)
+    with sk.Mesh(2, on_failure="recover", memory_limit="1 GiB", audit=0) as mesh:
+        states = [sk.arange(LENGTH) + k for k in range(4)]
+        x = centred(states[0]) if is_replayed else states[0]
+        mesh.wait()
+        for _ in range(7):
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            assert int(x.min()) == 0
+        assert mesh.recovery_counts["lowered limits"]
+        assert int(centred(states[3]).max()) == LENGTH - 1
+        raised = mesh.memory_limit
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert int(x.min()) == 0 and mesh.memory_limit == raised < GiB
+        with pytest.raises(sk.PlanError, match="memory_limit is 1.00 GiB"):
+            centred(sk.arange(40 * LENGTH)).to_numpy()

@@ -72,8 +72,9 @@ def make_room(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
 ) -> tuple[Batch, Schedule, list[Node]] | None:
     """The batch as it will run, its schedule, and the other stored nodes that must go to disk.
-    None if a value has been given up, so that the batch must be made anew. Raises `PlanError` if
-    nothing fits. During a long plan, `look` is called every second, and may raise to end it."""
+    None if a value has been given up or the limit raised, so that the batch must be made anew.
+    Raises `PlanError` if nothing fits. During a long plan, `look` is called every second, and may
+    raise to end it."""
     try:
         planned = _watched(look, schedule, batch)
         fits = graph.nbytes + planned.peak <= batch.limit
@@ -138,6 +139,8 @@ def _fitted(
                 return None
             fitted, planned = _watched(look, fit_keeping_nothing, batch, room, rereadable)
             if planned.peak > room:
+                if ledger.raise_limit():
+                    return None
                 node, held = nodes[best.fullest], held + sum(graph.libraries.values())
                 has_others = _has_others(graph, batch, nodes)
                 error = ledger.refusal(node.step, held + best.peak, held, has_others)

@@ -292,12 +292,14 @@ class Program:
     ) -> list[Value]:
         """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
         nodes = [x.node for x in operands]
-        if (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+        while (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
             # A selection of what comes from a file may need only a little of the result.
             pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
             can_spill = self.ledger.can_spill(step, self.policy.large)
-            if not (can_spill or any(x.step.is_file for x in pending)):
+            if can_spill or any(x.step.is_file for x in pending):
+                break
+            if not self.ledger.raise_limit():
                 self.graph.collect()
                 raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
@@ -317,7 +319,9 @@ class Program:
         later batches are planned under a limit that is smaller by that much."""
         if library in self.graph.libraries:
             return
-        if (limit := self.ledger.limit) is not None and nbytes > limit:
+        while (limit := self.ledger.limit) is not None and nbytes > limit:
+            if self.ledger.raise_limit():
+                continue
             raise PlanError(
                 f"for this, each worker must import {library}, which needs a memory_limit of "
                 f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"

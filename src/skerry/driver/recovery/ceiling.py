@@ -14,7 +14,7 @@ _log = logging.getLogger("skerry")
 
 
 class Ceiling:
-    """The most memory that workers are given from now on, whatever the mesh was told."""
+    """The most memory that workers are given from now on, unless some work cannot do with it."""
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._rounds = ledger, 0
@@ -28,7 +28,7 @@ class Ceiling:
             self._rounds = 0
         self._rounds += rounds * is_kill
         lower = min(ledger.peak, ledger.limit or ledger.peak) // 2
-        if self._rounds < _ROUNDS or lower < _LOWEST or ledger.disk is None:
+        if self._rounds < _ROUNDS or lower < max(_LOWEST, ledger.needed) or ledger.disk is None:
             return False
         self.nbytes, self._rounds = lower, _ROUNDS - 1  # One more round will lower it again.
         _log.warning(

@@ -78,17 +78,21 @@ class Replay:
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         main.renew_loads(program)
         try:
-            try:
-                in_steps = main.checkpoints and main.checkpoints.keeps_progress
-                twins = self._repeat(program, self._jobs_batches() if in_steps else [self._wanted])
-                _compute(program, list(twins.values()))
-            except PlanError:  # It has taken another course than the job's, which is known to fit.
+            in_steps = main.checkpoints and main.checkpoints.keeps_progress
+            batches, is_first = self._jobs_batches() if in_steps else [self._wanted], True
+            while True:
+                try:
+                    twins = self._repeat(program, batches)
+                    _compute(program, list(twins.values()))
+                    break
+                except PlanError:  # The job's own course is known to fit, under the job's limit.
+                    if not (is_first or main.ledger.raise_limit()):
+                        raise
                 left = [*program.graph.drops, *(node.name for node in program.graph.stored)]
+                # Its early batches had the room that later imports took, so those are not counted.
                 program = self._blank(session, program.next_name)
                 program.graph.drops = [name for name in left if name is not None]
-                # Its early batches had the room that later imports took, so those are not counted.
-                twins = self._repeat(program, self._jobs_batches())
-                _compute(program, list(twins.values()))
+                batches, is_first = self._jobs_batches(), False
             _check_files(program, list(twins.values()))
         except PlanError as error:
             raise misuse(

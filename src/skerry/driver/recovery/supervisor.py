@@ -274,8 +274,7 @@ class Supervisor:
 
         (session := self._new_session()).successions.on_fault = note_fault
         session.successions.needed_calls = self._needed_calls
-        if (ledger := self._program.ledger).limit and ledger.limit > self._ceiling.nbytes:
-            ledger.limit = int(self._ceiling.nbytes)
+        self._program.ledger.lower_limit(self._ceiling.nbytes)
         return session
 
     def _heed(self, cause: str | None, worked: float = 0.0) -> bool:
