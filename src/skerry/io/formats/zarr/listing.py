@@ -27,7 +27,7 @@ from skerry.io.formats.base import Listing
 from skerry.io.formats.versions import STALE, NoVersion
 from skerry.io.formats.zarr import stores
 from skerry.system import nfs
-from skerry.system.linux import has_lasting_inodes
+from skerry.system.linux import has_lasting_inodes, is_local
 
 PAGE = 1000  # names in one answer to a listing. An array with no more chunks is listed at once.
 _MOST_PAGES = 16  # of one listing, which come one after another
@@ -110,7 +110,9 @@ class Late(Listing):
         is_doubtful |= is_absent & (not finder.dates_absences)
         if is_doubtful.any() and (known := np.flatnonzero(self._is_known)).size:
             known = known[self._stamps[known] != STALE]
-            if not np.array_equal(finder.find(known)[0], self._stamps[known]):
+            versions_now, since = finder.find(known)
+            is_dated_rightly = (since > opened_at) & finder.has_our_clock()
+            if np.any((versions_now != self._stamps[known]) & ~is_dated_rightly):
                 dates[is_doubtful] = _NEVER
         stamps[(dates > opened_at) | (finder.identity() != self._identity)] = STALE
         with self._lock:  # A listing that was left behind may end after the one that replaced it.
@@ -157,6 +159,10 @@ class _Finder:
         """Return what would differ if an older array had been moved into this one's place."""
         return None
 
+    def has_our_clock(self) -> bool:
+        """Return whether this machine's own clock dates the files."""
+        return False
+
     def date_of_metadata(self, path: str, names: Sequence[str] = (".zarray",)) -> int:
         names = ["zarr.json"] if self.array.metadata.zarr_format == 3 else names
         found = (self._ask(posixpath.join(path, name)) for name in names)
@@ -181,6 +187,16 @@ class _Folder(_Finder):
         super().__init__(array)
         self._root, self._looks = str(stores.local_root(array.store)), 0
         self._top = os.path.join(self._root, array.path).rstrip("/")
+
+    def has_our_clock(self) -> bool:
+        try:
+            folder = os.open(self._top, os.O_PATH)
+        except OSError:
+            return False
+        try:
+            return is_local(folder)
+        finally:
+            os.close(folder)
 
     def identity(self) -> object:
         try:
@@ -207,8 +223,14 @@ class _Folder(_Finder):
         if not is_most:
             return _columns(found)
         stamps, since = self._among(numbers, zip(names, found, strict=True))
-        since[stamps == 0] = max(x for _, x in [self._dates_of("", folders), *folders.values()])
-        return stamps, since
+        changed = np.full(self.grid, self._dates_of("", folders)[1])
+        for folder in sorted(folders, key=len):  # The deepest that is there tells of an absence.
+            place = tuple(map(int, re.findall(r"\d+", folder)))
+            first = self.array.metadata.encode_chunk_key((*place, 0))
+            is_inside = len(place) < len(self.grid) and all(map(operator.lt, place, self.grid))
+            if is_inside and first.startswith(f"{folder}/"):
+                changed[place] = folders[folder][1]
+        return stamps, np.where(stamps, since, changed.reshape(-1)[numbers])
 
     def _walk(self, revalidated: set[str]) -> Iterator[str]:
         """Yield the name of every file, which for a sparse array is far fewer than it could have.
