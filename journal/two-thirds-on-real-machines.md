@@ -21,3 +21,8 @@ Two machines were sampled by `perf` throughout. The figures are seconds of their
 
 **The loops are three quarters of `run`'s work, and the slow machine's are hardly slower.** It loses its time in the kernel and the tunnels, where the host is involved. So only faster loops can shorten `run` by much.
 In the save, no machine's cores were full, and the slowest link set the pace.
+
+## The second question
+
+The stages are now 1.2 times as fast, and a save does less for each file. Does the whole job gain as much on 16 machines, where the slowest link and the slowest host set the pace, and are its answers right?
+What does a machine's loss cost there, with the new failover? Sixteen is the size that the target and the earlier figures have.
