@@ -77,5 +77,5 @@ def test_a_lowered_limit_rises_again_for_work_that_needs_it(is_replayed, monkeyp
         raised = mesh.memory_limit
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert int(x.min()) == 0 and mesh.memory_limit == raised < GiB
-        with pytest.raises(sk.PlanError, match="memory_limit is 1.00 GiB"):
+        with pytest.raises(sk.PlanError, match=r"memory_limit is 1\.00 GiB"):
             centred(sk.arange(40 * LENGTH)).to_numpy()
