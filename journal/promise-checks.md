@@ -1267,3 +1267,46 @@ Two changes to the simulator's model were checked too:
 
 `tests/history` ran eight worlds for three minutes, with seed 90113: `models`, `heads`, `cluster`, `standins`, `servers`, `folder`, `bucket` and `reruns`.
 No promise was broken in 6,302 calls under 428 faults. Reserves and kept copies were both used. **The run still counts as failed,** since `heads` never reached its path "outlived a lost head". It was not run for longer.
+
+### Failover's state machine, second losses and byte planes, on 0c6bdf93
+
+A model tester that wrote none of it ran these on three busy cores, several at a time. No confirmed save was lost, and no answer was wrong.
+**One fault lost a mesh's arrays:** [a lowered memory limit refused the replay](killed-for-memory.md). The runs marked * had its fix.
+
+| Run | Outcome |
+|---|---|
+| `tests/history`, `models`, seed 110201, 3 minutes | No violation in 1,038 calls under 128 faults |
+| The same, `heads`, seed 110202 | No violation in 585 calls under 31 faults |
+| * The same, `cluster`, seed 110203, upgraded from the last round's code | No violation in 378 calls under 38 faults |
+| * The same, `standins`, seed 110204, 2.5 minutes | **Failed, with one alarm** (P20) in 480 calls under 43 faults. It is open; see below |
+| * `tests/chaos`, lane `pure`, seed 110211, 4 minutes | **Failed as too short:** 8 jobs were never reached. No promise was broken in 223 calls under 9 faults |
+| * The same with only `starve`, `kill_beside_a_function` and `kill_successors_agent`, seed 110212 | **Failed likewise,** with 5 jobs and the path "lowered limits". None was broken in 150 calls under 5 faults |
+| * `cluster-spares` with only `give_notice` and `sicken_machine`, seed 110213 | **Failed likewise,** with 2 jobs. None was broken in 250 calls under 6 faults |
+| 57 arrays of 19 dtypes and odd shapes, in three saves | The same bits by this code, zarr-python and the older code. So had the older code's saves, read by this |
+| * Each code's store, repaired by the other, and then read in slices without another disk, also under 12 MiB | Right |
+| `strace` of saves of 1, 2 and 72 arrays, in a folder and on three disks | Every file and name was synced before the commit, and before the return |
+| Shared checkpoints whose arrays are dropped one by one, with releases and 16 losses | Right. So was a loss after one array's chunks had been deleted* |
+| Two meshes on one name in an imitation of S3: six orders and seven races | Each loser was refused and kept |
+| `resume=` with `pure=True`, and 44 functions. All but one then had their code, globals, closures, classes or modules edited | 42 were reused before the edit, and only that one after it |
+| Both machines of a mesh get notice at once, and then lose their disks | Right |
+| Notices during saves, to two of five nodes 16 s apart | The first cost nothing. After the second, **saves raised** for want of voters. The manual now says so |
+| Three kills in a row, with a live result of `map_blocks` | **Every recovery was refused.** Fixed |
+
+The alarm was a refusal, in the episode `function_that_catches_everything`. Its function makes one file, and asks for another in that folder, which never exists.
+The worker was killed, and its log with it. So the replay found that the folder had changed, and could not show that the second file had been absent at the call.
+A short script shows it on one machine and on two, where the last round's code answers. It follows from refusing what a lost worker has left. 84cdfb01 excuses only files that exist.
+To excuse absence too would hide a file that the script had deleted after the call. **The episode will raise this alarm again** until the system or the episode is changed.
+
+`starve` lowered no limit in either of its turns. A successor whose worker is killed as it starts is reported as a lost machine, which is no kill to the ceiling.
+On busy cores, three of those took 15 of the harm's 20 s. That costs only time, and is not mended.
+
+The round's changes to tests of faults were read too.
+
+| Change | Verdict |
+|---|---|
+| Five cases of lost writers accept a refusal (ed0c24d0) | Less strict, and justified: the answer was had by a rule that gave three wrong ones, which are now cases. The older code gave 2 for 1 in each. A calm run must still answer |
+| Writes through a cache, or delayed under an old Dask, and another engine's changed file, expect a refusal | Justified. The refused writes must leave the old data |
+| The checker's fault between two calls (a1b5af3e) | Approved. The fault must precede the first notice, and the call must have succeeded |
+| The simulator's `losses` draws cuts from a parent | Stricter |
+| Renamed parts, faults that count by `mkdir`, a disk that is taken away in one step, and a longer `HUNG_AFTER` | As strict |
+| Damage before a tile is overwritten is tried on a stage with no batches | As strict for that path. `test_batches.py` harms the other |
