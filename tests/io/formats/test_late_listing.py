@@ -204,6 +204,15 @@ def test_joins_selections_and_pickles_are_listed_late_too(mesh, tmp_path, looked
             stale.to_numpy()
 
 
+def test_an_unpickled_copy_sees_that_we_have_since_deleted_its_chunks(mesh, array):
+    copy = pickle.loads(pickle.dumps(xr.DataArray(sk.open_zarr(array))))
+    xr.namedarray.parallelcompat.guess_chunkmanager("skerry").store(
+        [sk.full((10, 4), np.nan)], [array], regions=[(FIRST, slice(None))]
+    )
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        copy[FIRST].to_numpy()
+
+
 def test_a_listing_that_fails_harms_only_that_read(mesh, tmp_path, monkeypatch):
     def fail(*_):
         raise OSError("the disk is away")

@@ -86,6 +86,10 @@ class Late(Listing):
         self.grid, self.location = finder.grid, stores.location(finder.array.store_path)
         _unfinished.add(self)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        _unfinished.add(self)
+
     def stamps(self, parts: Sequence[np.ndarray]) -> np.ndarray:
         finder = self._finder
         wanted = np.ravel_multi_index(np.ix_(*parts), finder.grid)
