@@ -11,6 +11,7 @@ import numpy as np
 import xarray as xr
 
 import skerry as sk
+from skerry.api.functions.taking import take_rows
 from skerry.api.grouping import reduce_groups
 from skerry.plan.steps import Task
 from skerry.worker.spill import Spill
@@ -83,6 +84,7 @@ series[mask]
 series[places]
 square[np.r_[100:700, 0:50]]
 square[:, np.arange(4096)[::-1] * 7 % 4096]
+take_rows(cube, np.arange(640) * 2 // 5, 0)
 sk.take_along_axis(square, (square * 4096).astype("i8"), 1)
 sk.take_along_axis(rows, (rows * (N // 4)).astype("i8"), 1)
 sk.nonzero(mask)
@@ -219,4 +221,5 @@ def scope_for(workload: str) -> dict[str, Any]:
     """The names that a workload uses. Its arrays are new, and have not been computed."""
     arrays = {x: ARRAYS[x]() for x in ARRAYS.keys() & set(re.findall(r"\w+", workload))}
     windows = np.lib.stride_tricks.sliding_window_view
-    return globals() | {"windows": windows, "reduce_groups": reduce_groups} | arrays
+    inner = {"reduce_groups": reduce_groups, "take_rows": take_rows}
+    return globals() | {"windows": windows} | inner | arrays
