@@ -513,6 +513,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
+- [A chunk that is deleted from a bucket before its first read gives the fill value](bugs/chunk-deleted-before-its-first-read.md). **Open.**
 - [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md)
 - [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md)
 - [A second write through the script's map went unnoticed](bugs/second-write-through-a-map.md)
@@ -892,6 +893,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
+- [A replay that asks for an absent file beside a lost worker's is refused](bugs/absent-file-beside-a-lost-workers.md). **Open.**
 - [A log that kept its records kept arrays too](bugs/log-records-kept-arrays.md)
 - [With half a shard, the main job spilled its input and computed its forecast five times](bugs/turn-cut-in-the-wrong-place.md)
 - [Each round of a halo decoded a file again, and a dry run did not count it](bugs/halo-rounds-decode-again.md)

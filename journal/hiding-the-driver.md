@@ -41,3 +41,22 @@ Between machines it would cost one more round of the whole mesh, and the driver'
 
 They were not built. On [nine real machines](two-thirds-on-real-machines.md) the same ranks were the slowest throughout: they computed for 70 s of an 82 s `run`, and waited for 13 s in the whole job, its load and save included.
 Work during a reduction helps only a rank that waits, so it could gain a few seconds at most.
+
+## Where that leaves one machine
+
+This is "medium" on 4x8, on 32 quiet cores of a Zen 3. Each pair had a new seed and ran in turn, and every answer was checked.
+
+| Seconds from start to save | 12385896 | d89dc421 | Ratio of medians | Target |
+|---|---|---|---|---|
+| With an earlier run's caches | 5.10, 5.13, 4.94 | 4.04, 4.03, 4.05 | **0.79** | 0.6 |
+| With empty caches | 5.61, 5.06, 5.05 | 4.42, 4.45, 4.35 | **0.87** | 0.8 |
+
+Both targets are missed. The start fell from 0.55 s to 0.20, and `run` from 3.15 to 2.58. The load (0.38) and the save (0.87) have hardly moved.
+
+| What is left | Now | Its floor |
+|---|---|---|
+| The save | 0.80 to 0.87 s, of which the workers have 0.69 to 0.86 | A bare write of its 1.75 GB took 0.42 to 0.47 s |
+| A steady cycle | 145 ms: 41 in the forecast, 44 in the analysis, 11 in the halo and 28 in two waits | One pass in place of two |
+| The first two cycles | 120 and 60 ms of workers' preparation | Nothing, if lowered stages were kept |
+
+Direct writes made the save slower, at 1.00 to 1.12 s, as they did the bare write, at 0.67 to 0.73. They were not kept.

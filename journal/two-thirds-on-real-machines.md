@@ -26,3 +26,19 @@ In the save, no machine's cores were full, and the slowest link set the pace.
 
 The stages are now 1.2 times as fast, and a save does less for each file. Does the whole job gain as much on 16 machines, where the slowest link and the slowest host set the pace, and are its answers right?
 What does a machine's loss cost there, with the new failover? Sixteen is the size that the target and the earlier figures have.
+
+These were Zen 4 machines again, on 4x4 with one spare. From eight peers the bare links gave 158 to 361 MB/s, so the slowest needs 37 s for the save's second copies, and the median 23.
+
+| Seconds | Start | Load | `run` | Save | In all |
+|---|---|---|---|---|---|
+| Calm | 2.4 | 16.8 | 73.4 | 37.3 | **129.8** |
+| Calm again | 2.8 | 19.5 | 68.3 | 38.2 | **128.7** |
+| A machine destroyed 59 s in | 3.0 | 22.7 | 119.8 | 38.6 | **184.1**, or 1.43 times |
+
+The heat and four patches were within 3.7e-15 of the reference, and all three runs had the same checksums.
+**The target of 85 s is missed by half, and a loss misses its 1.25.** The older code was not run on these machines, so nothing here shows a gain. It took 126 and 132 s on Zen 5 machines, which compute faster.
+
+- The save is at its slowest link's floor. Only sending less, or sending before the job ends, could shorten it.
+- A cycle takes 4.3 to 6 s. The median rank computed for 51 s, the quickest for 34 and the slowest for 58 to 64, on the same work. So the hosts' other tenants set much of the pace.
+- The load takes 17 to 19 s where the bare disks need 2. Its worker uses 12 to 14 s of processor time, which is the next thing to profile.
+- The loss cost 55 s. A successor began 2 to 3 s after it and was level 41 s later. The repair of the inputs' 72 copies then held up one cycle by 8 s, which is new: it should yield to the job. The load was 4 s slower before any fault.

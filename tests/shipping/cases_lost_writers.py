@@ -11,7 +11,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 
 def dying_once(use_files):
@@ -85,6 +85,21 @@ def mark_as_done(number):
 @case("promise")
 def function_that_marks_its_blocks_as_done_outlives_a_worker():
     assert_outlives_a_worker(mark_as_done)
+
+
+@known_bug
+@case("promise")
+def function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker():
+    """P20. Cause: only its folder dates an absence, and the lost worker's file has changed that."""
+
+    def note_unless_stopped(number):
+        open(f"notes/{number}", "a").close()
+        return not os.path.exists("notes/stop")
+
+    os.mkdir("notes")
+    with sk.Mesh(1, on_failure="recover") as mesh:
+        mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
+        assert dying_once(note_unless_stopped).mean() == 1
 
 
 def weights(_):

@@ -25,7 +25,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 from tests.support.scenes.remote_files import DIMS, SKERRY, noise, web_server
 
 warnings.simplefilter("ignore")
@@ -836,6 +836,22 @@ def a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so():
                 other.wait()
             with contextlib.suppress(sk.StoreError):
                 ours.to_zarr("s3://ocean/a.zarr", group="run", mode="r+")
+
+
+@known_bug
+@case("wrong", seconds=90)
+def chunk_that_is_deleted_from_a_bucket_before_its_first_read_raises():
+    """P53. Another program writes NaN over part of a large array, so zarr deletes those chunks.
+    Cause: the array is listed only as it is read, and a bucket keeps no trace of a deletion."""
+    with s3_server(), sk.Mesh(2):
+        options = {"shape": (2000, 4), "chunks": (1, 4), "dtype": "f8", "fill_value": np.nan}
+        array = zarr.create_array("s3://ocean/a.zarr", **options)
+        array[:10] = 1
+        x = sk.open_zarr("s3://ocean/a.zarr")
+        if TRIGGER:
+            array[:5] = np.nan
+        with contextlib.suppress(sk.StoreError):
+            assert x[:10].sum() == 40, "the deleted chunks were read as the fill value"
 
 
 if __name__ == "__main__":
