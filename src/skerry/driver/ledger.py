@@ -18,7 +18,8 @@ class Ledger:
         self, limit: int | None, disk: int | None = None, is_one_machine: bool = False
     ) -> None:
         self.limit, self.is_one_machine = limit, is_one_machine
-        self._granted = self.needed = 0  # the limit before `lower_limit`, and after `raise_limit`
+        self._withheld = 0  # what `lower_limit` has taken from the limit
+        self.needed = 0  # the limit after `raise_limit`
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
@@ -46,13 +47,16 @@ class Ledger:
     def lower_limit(self, most: float) -> None:
         """Plan for less than new workers were granted, but not for less than work has needed."""
         if self.limit:
-            self._granted, self.limit = self.limit, int(min(self.limit, max(most, self.needed)))
+            lowered = int(min(self.limit, max(most, self.needed)))
+            self.limit, self._withheld = lowered, self.limit - lowered
 
     def raise_limit(self) -> bool:
         """Double a lowered limit, for work that does not fit. Return False if it is not lowered."""
-        if not self.limit or self.limit >= self._granted:
+        if not self.limit or not self._withheld:
             return False
-        self.limit = self.needed = min(2 * self.limit, self._granted)
+        more = min(self.limit, self._withheld)
+        self.limit = self.needed = self.limit + more
+        self._withheld -= more
         return True
 
     def blank(self) -> "Ledger":
