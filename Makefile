@@ -90,6 +90,11 @@ admit: setup tools
 newest oldest: setup
 	$(BIN)/python -m tests.release.installed $@ $(TESTS)
 
+# Earlier releases' stores and examples, the wheel with no pins, and `make demo` in a fresh clone.
+.PHONY: upgrading
+upgrading: setup
+	$(BIN)/python -m tests.release.upgrading
+
 .PHONY: hooks
 hooks: .venv/.extra-release
 	$(BIN)/pre-commit install
@@ -104,7 +109,7 @@ coverage: .venv/.extra-release tools
 	$(BIN)/coverage report
 
 .PHONY: release
-release: test site oldest coverage
+release: test site oldest upgrading coverage
 	rm -rf dist
 	$(BIN)/python -m build
 
@@ -140,10 +145,11 @@ tools:
 recovery: setup
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/driver/recovery tests/cluster/test_finishing.py
 
-# Failover in the simulator, on many more seeds and on large meshes. See docs/simulator.md.
+# Failover in the simulator, on many more seeds and on large meshes. See tests/cluster/simulator/README.md.
 .PHONY: failover
 failover: setup
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=-2000 --seeds 12000
+	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=1000000 --seeds 2000
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 24 --machines 1000
 
 # The rule checker's long form.
@@ -156,10 +162,12 @@ fuzz: setup
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/fuzzing
 
 # Random programs against NumPy, each also rerun for the same bits.
+# FIRST is the first seed.
 PROGRAMS ?= 10000
+FIRST ?= 0
 .PHONY: programs
 programs: setup
-	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)
+	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS) --first $(FIRST)
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup
@@ -180,7 +188,7 @@ store: setup
 faults: setup
 	$(PYTEST) -n 4 --thorough --timeout 900 tests/cluster tests/net
 
-# The standard's own suite, on a mesh. SUITE is a checkout; see docs/array-api.md.
+# The standard's own suite, on a mesh. SUITE is a checkout; see tests/api/array_api/README.md.
 .PHONY: array-api
 array-api: setup
 	@[ -d "$(SUITE)/array_api_tests" ] || { echo "Give SUITE=<a checkout of array-api-tests>"; exit 1; }
@@ -211,13 +219,13 @@ bench-main-job: setup .venv-peers/.installed
 bench-analyses: setup
 	$(BIN)/python benchmarks/archive.py --gib $(GIB)
 
-# Every promise under faults. It needs two cores for each of its 21 lanes; see docs/reliability.md.
+# Every promise under faults. It needs two cores for each of its 21 lanes; see tests/chaos/README.md.
 .PHONY: chaos
 chaos: setup
 	$(BIN)/python -m tests.chaos.campaign
 
 # A second check of the promises, which shares no code with that one. It needs root, and about
-# 60 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
+# 75 cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
 .PHONY: history
 history: setup tools
 	$(BIN)/python -m tests.history.run $(HISTORY)

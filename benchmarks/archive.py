@@ -5,7 +5,10 @@
 Each run is a fresh process on the same cores, and is timed from its start to its exit. Both sides
 run the same lines of xarray. Dask is tried with each of its settings, and the fastest is compared.
 Install zarrs and bottleneck, which speed Dask up. Every result is checked: a sample of it against
-xarray on NumPy, and all of it against Dask's.
+xarray on NumPy, and all of it against Dask's. `--lanes 4` runs four analyses at once, each on cores
+of its own, though they then share the disk and the memory's bandwidth.
+
+*Speed* is Dask's time over ours. Its *ceiling* is Dask's over that of xarray's imports and zstd.
 """
 
 import argparse
@@ -13,6 +16,7 @@ import contextlib
 import importlib.util
 import json
 import math
+import multiprocessing
 import os
 import shutil
 import statistics
@@ -22,7 +26,8 @@ import tempfile
 import time
 import warnings
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,6 +35,7 @@ import numpy as np
 import xarray as xr
 
 DAYS, CHUNK = 7305, 10
+TIMED_OUT = 124  # the status that `timeout` gives
 DIMENSIONS = "time", "lat", "lon"
 # Threads in each of Dask's processes (0: its threaded scheduler), days in a chunk, and flox.
 SETTINGS = [(0, 120, True), (1, 120, True), (0, 370, False)]
@@ -137,9 +143,10 @@ def generate(path, archive, gib):
     zarr.consolidate_metadata(path)
 
 
-def opened(source, **options):
+def opened(source, first_only=False, **options):
     if source.endswith("packed"):
-        return xr.open_mfdataset(f"{source}/*.nc", engine="netcdf4", **options)
+        files = f"{source}/{'0000' if first_only else '*'}.nc"
+        return xr.open_mfdataset(files, engine="netcdf4", **options)
     return xr.open_zarr(source, **options)
 
 
@@ -189,16 +196,26 @@ def with_dask(name, source, target, cores, threads, days, with_flox):
         return time.perf_counter() - start
 
 
+def with_no_data(name, source, *_):
+    """Only what xarray imports for an analysis, which any engine beneath it must pay."""
+    with xr.set_options(use_numbagg=False):
+        ds = opened(source, chunks={}, first_only=True)
+        ANALYSES[name].work(ds.isel(time=slice(40), lat=slice(4), lon=slice(4)).chunk(-1))
+    return 0
+
+
 def measured(side, name, source, target, *arguments, patience):
-    """The seconds of a whole process, and of its work alone. They are infinite if it fails."""
+    """The seconds of a whole process, and of its work alone. They are infinite if it fails,
+    or takes over `patience` seconds."""
     shutil.rmtree(target, ignore_errors=True)
     child = json.dumps([side, name, source, target, *arguments])
     command = ["timeout", str(patience), sys.executable, __file__, "--child", child]
     one_thread = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
     start = time.perf_counter()
     done = subprocess.run(command, capture_output=True, text=True, env=one_thread, check=False)
-    if done.returncode:
+    if done.returncode not in (0, TIMED_OUT):
         print(f"{name} failed on {side} {arguments}: {done.stderr.strip()[-300:]}", file=sys.stderr)
+    if done.returncode:
         return math.inf, math.inf
     return time.perf_counter() - start, float(done.stdout.splitlines()[-1])
 
@@ -234,26 +251,48 @@ def floor(source, result, cores):
     return total / cores
 
 
-def compare(name, folder, options):
-    """Print one analysis's times, and return Dask's over ours."""
-    source = f"{options.input or folder}/{ANALYSES[name].archive}"
-    if not os.path.exists(source):
-        os.makedirs(os.path.dirname(source), exist_ok=True)
-        generate(source, ANALYSES[name].archive, options.gib)
-    ours, theirs, limit = f"{folder}/a", f"{folder}/b", {"patience": options.patience}
-    own, others = [], []
+def prepare(options, archive):
+    if not os.path.exists(path := f"{options.input}/{archive}"):
+        generate(f"{path}.partial", archive, options.gib)
+        os.rename(f"{path}.partial", path)
+
+
+def compare(options, name):
+    with tempfile.TemporaryDirectory() as folder:
+        return compare_in(folder, options, name)
+
+
+def compare_in(folder, options, name):
+    """Print one analysis's times, and return our speed and its ceiling."""
+    source, cores = f"{options.input}/{ANALYSES[name].archive}", options.cores
+    ours, theirs, trial = (f"{folder}/{x}" for x in "abc")
+    own, best = [], (options.patience, math.nan)
     for _ in range(options.repeats):
-        own.append(measured("Skerry", name, source, ours, options.cores, options.gib, **limit))
-        for setting in SETTINGS[: options.settings]:
-            others.append(measured("Dask", name, source, theirs, options.cores, *setting, **limit))
+        run = measured("Skerry", name, source, ours, cores, options.gib, patience=options.patience)
+        own.append(run)
+        for setting in SETTINGS[: options.settings]:  # One that cannot win is stopped.
+            if (
+                run := measured("Dask", name, source, trial, cores, *setting, patience=best[0])
+            ) < best:
+                best = run
+                shutil.rmtree(theirs, ignore_errors=True)
+                os.rename(trial, theirs)
     if math.inf in max(own):
         sys.exit(f"{name} did not finish")
-    check(name, source, ours, theirs if others and others[-1][0] < math.inf else None)
-    (whole, work), (peer, peers_work) = min(own), min(others, default=(math.nan, math.nan))
+    has_peer = os.path.exists(theirs)
+    check(name, source, ours, theirs if has_peer else None)
+    (whole, work), (peer, peers_work) = min(own), best if has_peer else (math.nan, math.nan)
     line = f"{name:17} Skerry {whole:5.1f} s (work {work:4.1f})"
     line += f"  Dask {peer:5.1f} s (work {peers_work:4.1f})  speed {peer / whole:4.2f}"
-    print(f"{line}  zstd {floor(source, ours, options.cores):.1f} s", flush=True)
-    return peer / whole
+    bare = measured("none", name, source, trial, patience=options.patience)[0]
+    most = peer / (bare + (zstd := floor(source, ours, cores)))
+    print(f"{line}  imports {bare:.1f} s  zstd {zstd:.1f} s  ceiling {most:4.2f}", flush=True)
+    return peer / whole, most
+
+
+def enter_lane(lanes):
+    warnings.simplefilter("ignore")
+    os.sched_setaffinity(0, lanes.get())
 
 
 def main():
@@ -261,6 +300,7 @@ def main():
     parser.add_argument("names", nargs="*", default=list(ANALYSES))
     parser.add_argument("--gib", type=float, default=2, help="of each archive, once decoded")
     parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--lanes", type=int, default=1, help="analyses that run at once")
     parser.add_argument("--input", help="a folder that keeps the archives, for later runs")
     parser.add_argument("--settings", type=int, help="try only this many of Dask's")
     parser.add_argument("--repeats", type=int, default=1, help="of each run; the best counts")
@@ -270,16 +310,24 @@ def main():
     warnings.simplefilter("ignore")
     if options.child:
         side, *arguments = options.child
-        print((with_dask if side == "Dask" else with_skerry)(*arguments))
+        print({"Dask": with_dask, "Skerry": with_skerry, "none": with_no_data}[side](*arguments))
         return
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
-    with tempfile.TemporaryDirectory() as folder:
-        speeds = [compare(name, folder, options) for name in options.names]
-    if speeds := [x for x in speeds if math.isfinite(x)]:
-        mean = statistics.geometric_mean(speeds)
-        print(
-            f"Of {len(speeds)}, the geometric mean is {mean:.2f}, and the least {min(speeds):.2f}"
-        )
+    cores, lanes = sorted(os.sched_getaffinity(0), reverse=True), multiprocessing.SimpleQueue()
+    if options.lanes * options.cores > len(cores):
+        parser.error(f"the lanes need {options.lanes * options.cores} cores, of {len(cores)}")
+    for k in range(options.lanes):
+        lanes.put(cores[k * options.cores :][: options.cores])
+    pool = ProcessPoolExecutor(options.lanes, initializer=enter_lane, initargs=(lanes,))
+    with tempfile.TemporaryDirectory() as folder, pool:
+        options.input = options.input or folder
+        os.makedirs(options.input, exist_ok=True)
+        list(pool.map(partial(prepare, options), {ANALYSES[x].archive for x in options.names}))
+        os.sync()
+        speeds = list(pool.map(partial(compare, options), options.names))
+    if pairs := [x for x in speeds if math.isfinite(x[0])]:
+        mean, most = map(statistics.geometric_mean, zip(*pairs))
+        line = f"Of {len(pairs)}, the geometric mean is {mean:.2f}, under a ceiling of {most:.2f}"
+        print(f"{line}, and the least {min(pairs)[0]:.2f}")
 
 
 if __name__ == "__main__":

@@ -71,7 +71,7 @@ def medians(report: dict) -> Figures:
 
 
 def skerry_latency(seed: int) -> Figures:
-    return medians(json.loads(output_of(sys.executable, HERE / "latency.py", seed=seed)))
+    return medians(json.loads(output_of(sys.executable, HERE / "micro/latency.py", seed=seed)))
 
 
 def bare_start(seed: int) -> Figures:

@@ -22,7 +22,6 @@ import contextlib
 import json
 import logging
 import math
-import os
 import shlex
 import shutil
 import subprocess
@@ -38,6 +37,7 @@ import floors
 import numpy as np
 import reanalysis
 import reference_weights
+import timelines
 from main_job import shape_of
 from scale_common import addresses, on_each_rank
 
@@ -73,6 +73,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--destroy", help="a command that destroys the machine called {machine}")
     add("--notice", type=float, default=30, help="seconds of warning, if there is no such command")
     add("--record", type=Path, default="full-size.json", help="keeps the calm run's figures")
+    add("--timeline", type=Path, help="a folder, for each calm run's input to where_time_goes.py")
+    add("--machine-log", default="", help="the file that machine_log.py writes on every machine")
     add("--log", default="full-size.log")
     options = parser.parse_args(argv)
     members, depths, ny, nx = options.shard
@@ -162,34 +164,21 @@ def make_inputs(options: argparse.Namespace) -> None:
     report("inputs", seconds=round(time.perf_counter() - began, 1))
 
 
-def processor_seconds(_: object) -> complex:
-    """Of this whole machine, with its disk's server and its network, and of this worker alone."""
-    with open("/proc/stat") as file:
-        user, nice, system, _, _, hard, soft = map(int, file.readline().split()[1:8])
-    ticks = user + nice + system + hard + soft
-    return complex(ticks / os.sysconf("SC_CLK_TCK"), time.process_time())
-
-
 class Phases:
-    """Each phase's seconds. The workers are asked for their processors' while the clock stands."""
+    """When each phase began and ended."""
 
-    def __init__(self, asks: bool) -> None:
-        self.seconds: dict[str, float] = {}
-        self.processor: dict[str, dict[str, list[float]]] = {}
-        self._asks, self._began, self._before = asks, time.perf_counter(), dict[Any, complex]()
+    def __init__(self) -> None:
+        self.bounds: dict[str, tuple[float, float]] = {}
+        self._began = time.time()
 
-    def end(self, phase: str, mesh: sk.Mesh) -> None:
+    def end(self, phase: str, mesh: sk.Mesh, waited: float = 0.0) -> None:
         mesh.wait()
-        self.seconds[phase] = round(time.perf_counter() - self._began, 2)
-        if self._asks:
-            workers = [(worker.machine, worker.pid) for worker in mesh.workers]
-            now = dict(zip(workers, on_each_rank(mesh, processor_seconds), strict=True))
-            # There are none if the ranks have been moved meanwhile.
-            if used := [now[key] - self._before[key] for key in now.keys() & self._before.keys()]:
-                machine, worker = spread(np.real(used)), spread(np.imag(used))
-                self.processor[phase] = {"machine": machine, "worker": worker}
-            self._before = now
-        self._began = time.perf_counter()
+        self.bounds[phase] = self._began + waited, time.time()
+        self._began = time.time()
+
+    @property
+    def seconds(self) -> dict[str, float]:
+        return {phase: round(ended - began, 2) for phase, (began, ended) in self.bounds.items()}
 
 
 def time_patch(options: argparse.Namespace) -> float:
@@ -204,14 +193,15 @@ def run_job(
     options: argparse.Namespace, name: str, strike_at: float | None, into_save: float | None = None
 ) -> dict[str, Any]:
     """A machine may be destroyed so many seconds into the job, or into its save."""
-    phases = Phases(asks=name == "calm")
+    phases, is_traced = Phases(), options.timeline and name == "calm"
     with open_mesh(options) as mesh, following(mesh):
+        if is_traced:
+            timelines.begin(mesh)
         phases.end("start", mesh)
         seats = [worker.machine for worker in mesh.workers]
         with destroying(options, mesh, strike_at and strike_at - phases.seconds["start"]) as waited:
             inputs = sk.load(INPUTS)
-            phases.end("load", mesh)
-            phases.seconds["load"] = round(phases.seconds["load"] - waited, 2)
+            phases.end("load", mesh, waited)
             results = reanalysis.run(sk, **inputs)
             del inputs
             phases.end("run", mesh)
@@ -224,7 +214,6 @@ def run_job(
         figures = {
             "seconds": round(sum(phases.seconds.values()), 1),
             **phases.seconds,
-            "processor": phases.processor,
             "moved_ranks": sum(x.machine != seats[x.rank] for x in mesh.workers),
             "recoveries": mesh.recoveries,
             "paths": mesh.recovery_counts,
@@ -245,6 +234,9 @@ def run_job(
             seconds = [(x.read, x.busy - x.read - x.wrote, x.waited, x.wrote) for x in new]
             activities = "reading", "computing", "waiting", "writing"
             report("successors", **dict(zip(activities, map(spread, zip(*seconds)), strict=True)))
+        if is_traced:
+            path = options.timeline / f"timeline-{time.time():.0f}.npz"
+            timelines.write(mesh, path, phases.bounds, options.machine_log)
         report("patch", seconds=time_patch(options))
         sums = {label: checksum(sk, x) for label, x in sorted(sk.load(RESULTS).items())}
     report("checksums", **{label: f"{total:016x}" for label, total in sums.items()})
@@ -263,6 +255,9 @@ def following(mesh: sk.Mesh) -> Iterator[None]:
             shares = ", ".join(f"{names[x.rank]} {x.busy_now:.0%}" for x in busy[:3])
             count = sum(x.busy_now > 0.5 for x in busy)
             _log.info("batch %d of %d; %d ranks at work: %s", now.finished, now.sent, count, shares)
+            for x in now.replacement_readings:
+                form = "rank %d is catching up: batch %.1f, filed %d MB, read %.1f, waited %.1f"
+                _log.info(form, x.rank, x.position, x.filed / 1e6, x.read, x.waited)
 
     ended = threading.Event()
     threading.Thread(target=follow, daemon=True).start()
@@ -363,6 +358,6 @@ def main(options: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    session.HAS_SUCCESSORS = not (given := parse(sys.argv[1:])).restarts
+    session.HAS_REPLACEMENTS = not (given := parse(sys.argv[1:])).restarts
     logging.getLogger("skerry").addHandler(Warnings(logging.WARNING))
     main(given)

@@ -176,11 +176,11 @@ def reference(shape: tuple[int, ...], seed: int) -> tuple[str, dict[str, np.ndar
         state = {k: np.ascontiguousarray(x) for k, x in reanalysis.inputs(np, shape, seed).items()}
         results = run_by_hand(state) if by_hand else reanalysis.run(np, **state)
         cache.mkdir(mode=0o700, exist_ok=True)
-        draft = Path(tempfile.mkdtemp(dir=cache))
+        staged_write = Path(tempfile.mkdtemp(dir=cache))
         for name, array in results.items():
-            np.save(draft / name, array)
+            np.save(staged_write / name, array)
         with contextlib.suppress(OSError):  # another run got there first
-            draft.rename(folder)
+            staged_write.rename(folder)
     arrays = {path.stem: np.load(path, mmap_mode="r") for path in sorted(folder.iterdir())}
     return "the job fused by hand" if by_hand else "NumPy", arrays
 

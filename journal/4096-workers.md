@@ -2,7 +2,7 @@
 
 ## 1,024, on six cores
 
-`benchmarks/scale_mesh.py --machines 8 --each 128` opens 32x32 on eight stand-in machines. So 128 workers had three quarters of a core. There was no false alarm.
+`benchmarks/cluster/scale_mesh.py --machines 8 --each 128` opens 32x32 on eight stand-in machines. So 128 workers had three quarters of a core. There was no false alarm.
 The job and the transpositions had a mesh each, for want of memory.
 
 | | Seconds | A worker afterwards: private MiB | Threads | Descriptors, median and most |
@@ -28,7 +28,7 @@ One computer cannot say. They need 130 GiB or more before any array, and loopbac
 
 Yes. One sitting, at cb7ee8f1, on 32 virtual machines of eight cores, with the head and the driver on another:
 
-    python benchmarks/scale_mesh.py --cluster HEAD --machines 32 --each 128 --workers-per-core 16 --job medium --transpose 64x64x64x64 64x64x512x1024 --signals KILL STOP
+    python benchmarks/cluster/scale_mesh.py --cluster HEAD --machines 32 --each 128 --workers-per-core 16 --job medium --transpose 64x64x64x64 64x64x512x1024 --signals KILL STOP
 
 | | Seconds | A worker afterwards: private MiB | Descriptors, median and most |
 |---|---|---|---|

@@ -4,6 +4,8 @@ One entry for each design decision: the problem, the options and their figures, 
 An entry is not rewritten when the design moves on, so this page marks what no longer holds. Add a line for each new one.
 The developers, readers and testers in these entries are models. None of their reviews is a person's.
 
+Start with [the targets that were met and missed](targets-met-and-missed.md).
+
 ## Layouts, rules and movement
 
 - [One driver, and workers that all run one stream](one-driver.md)
@@ -21,7 +23,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [An operation with no other plan may hold 1 GiB](last-resort.md)
 - [Shapes that are alike lie alike](default-layouts.md)
 - [Reducing before moving](reducing-before-moving.md)
-- [Moving only what is needed, and only once](moving-less.md)
+- [Moving only what is needed, and only once](moving-less.md). **Partly superseded** by the next.
+- [Products at many lags move their array once](lags.md)
 - [Halos travel while the tiles run](hiding-halos.md)
 - [Small collectives: together, by a wider tree, and along the axes](small-collectives.md)
 - [Moving an array, and not its repeats](moving-the-source.md)
@@ -54,6 +57,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [Spill is a mapped file](spill.md). **Partly superseded** by the next.
 - [Stages take spill through buffers](spill-through-buffers.md)
 - [A write streams though there is room](streaming-by-default.md)
+- [A gufunc of an archive streams in blocks that its layout fixes](gufuncs-of-archives.md)
+- [Windows, anomalies and model states that stream](what-can-stream.md)
 - [Fusion: who decides, and what is never stored](fusion.md). **Superseded** by [pending-graph](pending-graph.md) and [stages](stages.md).
 - [Temporaries in operations built from others](temporaries.md). **Superseded** by [pending-graph](pending-graph.md).
 - [Files are deferred values](deferred-values.md)
@@ -128,6 +133,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [A large Zarr array is listed where it is read, and not as it is opened](late-listing.md)
 - [A writer chooses zstd's level by trying whole chunks](zstd-levels.md)
 - [Coding a chunk in one pass, and sharing a save's syncs](byte-planes.md)
+- [The bytes of a save and a load, on slow machines](bytes-of-a-save.md)
+- [The manifest names the disks that have each file](homes-on-record.md)
 - [Opening a bucket by its listings](listing-a-bucket.md)
 
 ## Clusters and links
@@ -163,10 +170,14 @@ The developers, readers and testers in these entries are models. None of their r
 - [A simulator of failover, and the faults that it found](failover-simulator.md)
 - [Cutting a successor's fixed costs](quicker-successors.md)
 - [Failover as a pure state machine](failover-states.md)
-- [A second loss after a full recovery](second-loss.md)
+- [An elastic mesh: its shape stays, and its ranks move](elastic-mesh.md)
+- [A second loss after a full recovery](second-loss.md). **Partly superseded** by [floors-of-a-loss](floors-of-a-loss.md).
 - [One save for a checkpoint's arrays](shared-checkpoints.md)
 - [Workers that are killed for memory](killed-for-memory.md)
 - [Functions that the user vouches for](pure-functions.md)
+- [What a lost machine must cost, and what it cost beyond that](floors-of-a-loss.md)
+- [What a loss costs above its floor](above-the-floor-of-a-loss.md)
+- [A killed write carries on from its receipts](resumed-writes.md)
 
 ## Tools and documentation
 
@@ -178,6 +189,7 @@ The developers, readers and testers in these entries are models. None of their r
 - [Explaining a job in the kernel's sandbox](sandbox.md)
 - [A bare dry run must be asked for](bare-dry-runs.md)
 - [One mechanism for each job, and two corners that became refusals](one-mechanism-each.md)
+- [Looking for 5,000 lines to delete, and finding under 200](superseded-fallbacks.md)
 
 ## Measurements
 
@@ -200,6 +212,8 @@ The developers, readers and testers in these entries are models. None of their r
 - [Keeping schedules on disk](plans-on-disk.md)
 - [Between the main job's two stages, on one machine](hiding-the-driver.md)
 - [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
+- [Where the main job's time goes](where-the-time-goes.md)
+- [Renaming the private words](usual-words.md)
 - [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
 - [What a whole script spends, beside Dask](whole-scripts.md)
@@ -251,6 +265,9 @@ The developers, readers and testers in these entries are models. None of their r
 One entry for each cause, from the outside check of 212931b onwards. Each is fixed unless it says otherwise.
 
 - [The runs of the check of promises](promise-checks.md)
+- [The outside check of elastic meshes, reused work and late listing](final-checks-history.md)
+- [The last checks of the release: a first reader, old stores, old examples and random programs](final-checks-release.md)
+- [The last checks of failover and the elastic mesh](final-checks-faults.md)
 - [The long forms of the tests, after the fixes](long-forms-after-the-fixes.md)
 - [Reading the fixes of the readings of writers and of waiting](readings/claim-fixes.md)
 - [A reading of the places where the fixes cross](readings/crossings-design.md)
@@ -297,6 +314,8 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The suspects and loosened promises about writing](suspects-writers.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What changed before 1df7273, and what each fix cost](earlier-changes.md)
+- [Each upgrade in full](upgrade-details.md)
+- [A manual of half the length](manual.md)
 - [Trying to break the fixes to constants, singletons, overlays and a colleague's folder](readings/constants-and-singletons.md)
 - [Testing the fixes to NetCDF and delayed writes](readings/netcdf-fixes.md)
 - [What four testers found at e6a87bc](testers.md)
@@ -513,7 +532,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### An answer was wrong
 
-- [A chunk that is deleted from a bucket before its first read gives the fill value](bugs/chunk-deleted-before-its-first-read.md). **Open.**
+- [A chunk that is deleted from a bucket before its first read gives the fill value](bugs/chunk-deleted-before-its-first-read.md)
 - [A table that a later call has cached is given to an earlier one](bugs/table-cached-by-a-later-call.md)
 - [A write in strips wrapped values that did not fit](bugs/strips-wrapped-values.md)
 - [A second write through the script's map went unnoticed](bugs/second-write-through-a-map.md)
@@ -642,6 +661,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A worker that loads a package's own file undoes the script's option](bugs/packaged-file-undoes-an-option.md)
 - [A package's constant that is replaced after Numba froze it](bugs/packages-numba-constant.md)
 - [pandas misses gaps in a column made of our scalars](bugs/pandas-misses-gaps-among-scalars.md)
+- [A script that only unpickled an array had none of our wrappers](bugs/unpickled-array-had-no-wrappers.md)
 - [A package's list of objects keeps its old order on the workers](bugs/reordered-list-not-sent.md)
 - [A file that was replaced while it was being opened gave new values with the old scale](bugs/replaced-while-opening.md)
 - [A dataset's scalars were read later, with no check](bugs/scalars-read-unchecked.md)
@@ -893,7 +913,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 
 ### Other broken promises
 
-- [A replay that asks for an absent file beside a lost worker's is refused](bugs/absent-file-beside-a-lost-workers.md). **Open.**
+- [A replay that asks for an absent file beside a lost worker's is refused](bugs/absent-file-beside-a-lost-workers.md)
 - [A log that kept its records kept arrays too](bugs/log-records-kept-arrays.md)
 - [With half a shard, the main job spilled its input and computed its forecast five times](bugs/turn-cut-in-the-wrong-place.md)
 - [Each round of a halo decoded a file again, and a dry run did not count it](bugs/halo-rounds-decode-again.md)
@@ -905,6 +925,10 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Beginning a store raced with its change into stand-in disks](bugs/beginning-raced-with-stand-in-disks.md)
 - [A pin that was copied failed a backup's check](bugs/copied-pin-failed-a-backups-check.md)
 - [A function's result that was kept unasked crowds out later work](bugs/kept-result-crowds-out-later-work.md). **Open.**
+- [What was computed from a NumPy array, and kept unasked, crowds out later work](bugs/kept-upload-crowds-out-later-work.md). **Open.**
+- [`verify` passes a voter that has lost its manifests](bugs/verify-passes-missing-manifests.md). **Open.**
+- [A gather can spill more than a dry run's upper bound](bugs/gather-spills-more-than-predicted.md). **Open.**
+- [After a cancellation, disks that are only away pass for a lost array](bugs/absent-disks-after-a-cancellation.md). **Open.**
 - [Stale pins on two disks pass for a reader](bugs/stale-pins-pass-for-a-reader.md). **Open.**
 - [A function that writes its scratch file on a thread is refused](bugs/scratch-written-on-a-thread-is-refused.md)
 - [A folder that was declared new was taken for a copy](bugs/new-drive-taken-for-a-copy.md)

@@ -44,3 +44,27 @@ against 0.52 to 0.84. The peak rose from 1.03 shards to 1.07, and to 1.16 for co
 **Small shards were cut into crumbs.** Past 170 workers the buffers were a sixteenth of a shard, with no floor. So 8 MB on 16x16 went in 45 rounds, and each piece of
 128 bytes in 15 messages: 13 to 17 s on four cores, where 8x16 took 0.2. A shard under 1 MiB now goes in one round, which took 0.5 to 0.6 s. A floor of 256 KiB under the buffers
 did that too, but quadrupled them for shards of 1 MiB. One of 64 KiB left up to six messages for each piece.
+
+## Among few machines, nothing went ahead
+
+Sixteen real machines transposed 86 GB at 170 MB/s each, where the slowest bare link gave 234. Under 64 ranks a move has no phases, and only phases sent ahead.
+So each link stood idle from a round's last byte until that round was unpacked, its pages released, and the next one packed.
+
+To see that on one computer, stand-in machines shared three cores in a network namespace. HTB capped each machine both ways, and each path at 35% of that, or at 50% among four.
+The sockets were told apart by `SO_PRIORITY`. The kernel's shaping runs on those same cores, as the real machines' tunnels do. These are MB/s, there and back, on a busy computer.
+
+| Machines, and their cap | Before | Every round goes ahead | And chunks of 1 MiB | Bare TCP |
+|---|---|---|---|---|
+| 4, at 160 | 130, 135; 136, 140 | 134, 139 | 156, 156 | 158 |
+| 8, at 60 | 42, 51; 51, 54 | 55, 55 | 55, 55 | 58, 59 |
+| 8, at 40, beside a full CI | 29, 35 | 37, 38 | not run | 39 |
+| 16, at 30, with short queues | 22, 24 | 28, 28 | They are that short already | 29 |
+
+- **One `Outbox` for each peer** now serves phases, plain rounds and halos. An offer that the socket cut short is resumed at the next round. Without that, a full socket would lose its lead for good.
+- **A socket holds 4 MiB,** so a chunk of 7 MB left no room for the next. Between machines, a pass now cuts a move into chunks of about 1 MiB. Among four, that took the peak from 1.07 shards to 1.01.
+- **Short rounds were first put in the plan.** On one machine that made a donated move of 1.8 GB slower, at 0.56 to 0.93 s against 0.46 to 0.69, and it would have changed prices.
+- **A wrong guess** was that fresh pages were the cause: clearing them is 19 to 35% of a worker's time. Moving the source's pages to the result with `mremap` was not built, as overlap hides that time wherever a core is free.
+
+**Sixteen real machines then moved 139 and 117 MB/s each,** there and back, where the slowest bare link gave 165 and 164 at the time. That is 0.85 and 0.71 of it, against 0.73 before and a target of 0.9. The peak was 1.01 shards. Each is one run.
+
+A source that is spilled, or computed as it is sent, still goes ahead only in phases.

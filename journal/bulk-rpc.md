@@ -23,7 +23,7 @@ So a room goes back when its last view dies. `weakref.finalize` would run Python
 
 ## Figures
 
-`benchmarks/bulk_rpc.py`, with calls of 4 MiB: processor seconds a GB, both ends together, on four cores of a busy computer. Each is the range of gets and puts.
+`benchmarks/micro/bulk_rpc.py`, with calls of 4 MiB: processor seconds a GB, both ends together, on four cores of a busy computer. Each is the range of gets and puts.
 The first two rows took turns, twice. The second was run three times more, and then the third three times.
 
 | | One link, loopback | Eight links, each paced at 30 MB/s |

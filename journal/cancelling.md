@@ -42,7 +42,7 @@ The lineage is kept whatever `on_failure` is, so that setting makes no differenc
 One computer of 32 cores, with a load average of 50 to 100 from other work, so the times are noisy.
 Nothing was measured on real machines, or under Ray or Slurm. Seconds from Ctrl-C to the answer of a small read:
 
-    python benchmarks/cancelling.py --size medium --mesh 2x4
+    python benchmarks/cluster/cancelling.py --size medium --mesh 2x4
 
 | 2.1 GB, 8 workers | Undisturbed | Median | Longest | Trials |
 |---|---|---|---|---|

@@ -20,6 +20,12 @@ So the ratio is still 1.3 to 1.5, and it was 1.6 to 2.1 with the cache of plans 
 If either would, or the sources interleave along many rows, they are still sliced. That cost is linear too, but the rounds grow with the shard until there are about 32.
 So a stack along the last axis, or a flat `concat`, takes two to three times as long for each of 2,000 arrays as for each of 200.
 
+**Later,** on a slower processor and with an empty cache of plans, 2,000 arrays took 0.9 to 1.3 ms each. Finding the donated operands searched a list for each, every source was counted twice,
+`selections` made maps that it had no use for, and the batch's digest cost half as much as its schedule. Without the first three they took 0.8 to 1.0 ms, and without the digest too, 0.7 to 0.8.
+The ratio was then 1.03, 1.28, 1.35 and 1.69, so it still passes 1.5 now and then. A first run of 200 takes as long for each array as the 2,000 do.
+
+Keeping the boxes of a sliced join's chunks gained little: ratios of 2.7 and 2.3 became 2.5 and 2.3. Fewer rounds would mend those, but would add a fifth of a shard to the peak, so they were not built.
+
 ## A loop over the days of a file
 
 Work on unread files waits, so that several results can share one pass. The waiting chain was planned again with every batch, and each of its terms had a set of all the files beneath it.
@@ -30,7 +36,8 @@ Work on unread files waits, so that several results can share one pass. The wait
 | A chain of over 256 steps is started, and the sets are bits | 1.3 to 1.8 | 2.0 to 2.3 | 120 MiB |
 | So is a chain of over 64 steps and 64 reads, which is then planned only once | 1.1 to 1.5 | 1.3 to 2.0 | not run |
 
-The last row's ratio was 1.23, 1.24 and 1.44 in three runs. What is left of it was not traced.
+The last row's ratio was 1.23, 1.24 and 1.44 in three runs. Ten years of chunks are listed late, and each day's look started a thread, which one year never does.
+With one thread for all of a batch's reads, the ratio was 0.98, 1.11 and 1.09, against 1.75, 1.16 and 1.37 in turn with it. Most of the rest is Python's full collections.
 
 We weighed two other rules, and built neither. To start once a result waits on many files would read a concatenated archive unasked, and then again for the next result.
 To hide the chain from later batches would leave the driver's graph and the last batch as long as the loop.
@@ -91,8 +98,26 @@ Times that do not rise, or of which one interval has over three times its share,
 
 SciPy holds 16 bytes for every pair of a line's elements, as measured. They are now counted, so a line that does not fit is refused before it runs.
 
-## Not reached
+## A serial Kalman filter
 
-Products at many lags still send each lag's shift. A worker's layout would have to depend on the calls before it; see [moving less](moving-less.md#not-reached).
+Each turn takes another column of the pending state, so no batch was like an earlier one, and planning took two thirds of the driver's time. [A first try](plans-on-disk.md#not-built) failed
+because the column's layout names its worker. `program.windows` now finds such wandering windows of a small state. Each reaches the passes as a placeholder with a layout that names nobody, and so does the move that spreads it.
 
-`benchmarks/growth.py` times 32 calls at two sizes. Besides the sliced joins above, none was found to grow faster than its work.
+| 40 members on 2 workers, ms for each observation | 500 points | 2,000 | 5,000 |
+|---|---|---|---|
+| NumPy | 0.1 to 0.2 | 0.8 to 1.6 | 2.4 to 4.8 |
+| Before | 8.1 to 9.4 | 11.8 to 12.5 | 10.4 to 13.1 |
+| After | 2.2 to 2.8 | 3.1 to 4.0 | 3.8 to 5.0 |
+| After, as a ratio | **15 to 18** | 2.8 to 4.1 | 0.8 to 1.6 |
+
+The placeholders alone took the driver from 10.7 ms to 4.2, and seemed to leave three plans. But the cache on disk was hiding a miss in every batch: each worker's plan had its own, equal reshape.
+Sharing that step, and sparing a known batch its thread and the copying of its instructions, gave 3.3. What is left is about 90 µs for each of a turn's 23 calls, so a state of under about 1,500 points still takes over five times NumPy's time.
+On more than 64 workers the move is left to the passes, which may forward it, so such a loop is still planned afresh.
+
+We weighed ending a batch at each turn, which would plan once for each worker. We also weighed one exchange for the slice and its move, which would lose the bundling of `[x[i].sum() for i in ...]`.
+
+## The rest
+
+Products at many lags have [an entry of their own](lags.md). `x @ x.T` stays at 37 TiB: to move `x` once would send 14, but would hold 2.4 shards.
+
+`benchmarks/analyses/growth.py` times 32 calls at two sizes. Besides the sliced joins above, none was found to grow faster than its work.

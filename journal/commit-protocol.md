@@ -38,7 +38,7 @@ now rules that out, and the fixes were kept.
 save. Random shapes on four meshes at once found a bug that no model would: a mesh served only the
 stand-in disks that existed when it opened.
 
-**On real machines** (four 2-core VMs and a driver, `benchmarks/store_faults.py`, 93 MiB a save,
+**On real machines** (four 2-core VMs and a driver, `benchmarks/cluster/store_faults.py`, 93 MiB a save,
 `--repair-after 5`; each fault once, in this order). Every load was right, bit for bit.
 
 | Fault | Then |

@@ -51,7 +51,7 @@ Scattering on arrival gained a fifth at best. Packing is 2-12% of these rows, so
 
 ## The table
 
-Warm milliseconds from one run of `benchmarks/everyday.py --sizes large` at 95b82ad5, on that machine. No answer was wrong. Four parts of the script ran at once, on eight cores
+Warm milliseconds from one run of `benchmarks/analyses/everyday.py --sizes large` at 95b82ad5, on that machine. No answer was wrong. Four parts of the script ran at once, on eight cores
 each, so rows that wait for memory are slow and vary by up to twice, for peers too. `arithmetic` has not changed, and had 1.10 before. `take_points` owes most of its rise to a slow run of JAX's.
 
 | | Skerry | Best peer | Speed |

@@ -1,6 +1,6 @@
 # A plan is priced by its busiest link
 
-**The problem.** `benchmarks/cheapest.py` sets 97 plans at real size beside a known algorithm. Only 49 came within 1.25 times of it
+**The problem.** `benchmarks/analyses/cheapest.py` sets 97 plans at real size beside a known algorithm. Only 49 came within 1.25 times of it
 (48 when one plan's time passes 2 s). The price read what a worker receives and never what it sends, a product kept its largest array still
 whatever that cost, and a band of sizes had no good plan at all.
 

@@ -14,7 +14,7 @@ hosts beat up and down the control tree. docs/failures.md has the table.
 Eight virtual machines of four cores (AMD EPYC, about 1 ms apart, through tunnels), and the driver on
 a ninth. Default settings, 24 workers over all eight, running the main job in a loop:
 
-    python benchmarks/faults.py --cluster HEADS --mesh 4x6 --machines 8 --size 16x4x128x256
+    python benchmarks/cluster/faults.py --cluster HEADS --mesh 4x6 --machines 8 --size 16x4x128x256
 
 Seconds from the order to inject the fault, which took up to 0.5 s to carry out. "Workers gone" is
 when the last worker had ended on any machine that was running, cut off or not, looked at twice a

@@ -6,7 +6,7 @@ and this entry keeps each case under the commit that had it. The costs and refus
 ## If you used 212931b or an earlier commit
 
 An outside check of that commit found ways to lose data and to get a wrong answer with no error. [The journal](README.md#bugs) has each,
-and [the open bugs](../README.md#known-issues) those that remain. Upgrade the nodes together with the scripts.
+and [the open bugs](../docs/known-issues.md) those that remain. Upgrade the nodes together with the scripts.
 
 **Check these files, and write them again if in doubt.**
 

@@ -46,7 +46,7 @@ moment. The driver had a machine to itself. All that follows was before [stages]
 
 64 four-core machines, a 16x32 mesh (two workers to a core), and an ensemble of 128 GiB:
 
-    python benchmarks/scale_job.py --cluster HEAD --workers-per-core 2 --size 32x16x4096x8192 --again 32x16
+    python benchmarks/cluster/scale_job.py --cluster HEAD --workers-per-core 2 --size 32x16x4096x8192 --again 32x16
 
 | Start-up | Load | `run` | Save | Peak on a worker |
 |---|---|---|---|---|
@@ -70,7 +70,7 @@ a median of 19, `run` took 46.4 s; four machines were not timed there, and it ma
 
 ## A full transposition
 
-Every pair of workers trades. `benchmarks/scale_transpose.py` checks each element, and after each
+Every pair of workers trades. `benchmarks/cluster/scale_transpose.py` checks each element, and after each
 run streams the same bytes over bare TCP. This is the 128 GiB, on the same 512 workers and 64 machines.
 
 | Run | Seconds | MB/s out of a machine | Bare TCP's | Share | Peak, in shards |
@@ -98,7 +98,7 @@ it, use `benchmarks/main_job.py --cluster`, and `benchmarks/peers/run.py dask --
 ## Losing a machine
 
 16 four-core machines and a spare, the size "large" (17 GB), from load to save, with
-`on_failure="recover"` and a machine lost halfway (`benchmarks/lost_machine.py --times`).
+`on_failure="recover"` and a machine lost halfway (`benchmarks/cluster/lost_machine.py --times`).
 
 | Fault | Undisturbed | Disturbed | Of which, to detect it | Ratio without that | Bits |
 |---|---|---|---|---|---|
@@ -116,7 +116,7 @@ eight, gave the mesh one, and ran the driver. All had joined about 22 s after th
 start. The nodes were given `--patience 90` for safety. It was not needed: up to the second job
 below, none but the one that was cut off had gone 5 s without an answer from the head.
 
-    python benchmarks/scale_mesh.py --cluster HEAD --machines 64 256 1000 --job 16x4x400x800 --faults 3
+    python benchmarks/cluster/scale_mesh.py --cluster HEAD --machines 64 256 1000 --job 16x4x400x800 --faults 3
 
 | Machines | Start-up | A sum and a read, median of 200 | | 95th percentile | Most on a worker | On the driver |
 |---|---|---|---|---|---|---|

@@ -106,7 +106,7 @@ groups. The network is slower than a real one, the processors vary, and each fig
 
 *Wrong guess:* that Slurm would be the slow one. It is Ray that lost most of a second, in [starting the pilots as actors](starting.md).
 
-**Forty drivers,** by `benchmarks/forty_drivers.py CLUSTER --seconds 120 --seed 1`. On Slurm each was its own Unix user (`--users`), and checkpoints went to disk servers on the nodes.
+**Forty drivers,** by `benchmarks/cluster/forty_drivers.py CLUSTER --seconds 120 --seed 1`. On Slurm each was its own Unix user (`--users`), and checkpoints went to disk servers on the nodes.
 
 | | Old | Ray | Slurm |
 |---|---|---|---|
@@ -120,7 +120,7 @@ groups. The network is slower than a real one, the processors vary, and each fig
 In all three, the killed, the runaway, the idle and the suspended driver harmed nobody, and no checkpoint was left. Slurm serves in order, so large jobs wait less and small ones more.
 The new columns also have a new way of computing, so jobs an hour do not measure the launcher alone.
 
-**Faults.** Three copies of `benchmarks/faults.py --size 6x3x150x310` ran side by side, one on each engine, and met the same faults. On Ray the mesh had a worker on each machine. On Slurm
+**Faults.** Three copies of `benchmarks/cluster/faults.py --size 6x3x150x310` ran side by side, one on each engine, and met the same faults. On Ray the mesh had a worker on each machine. On Slurm
 it had seven, and a spare. Seconds from the fault to the `MeshError`, and then to the end of `recover()`:
 
 | | Old | Ray | Slurm |
@@ -171,7 +171,7 @@ different again, so the cause is not known.
 
 All four misdeeds were contained, no checkpoint was left, and no mesh had to recover.
 
-**The four faults that had not been run.** Four copies of `benchmarks/faults.py --mesh 2x4 --machines 8 --size 6x3x150x310 --deadlock` ran side by side, and
+**The four faults that had not been run.** Four copies of `benchmarks/cluster/faults.py --mesh 2x4 --machines 8 --size 6x3x150x310 --deadlock` ran side by side, and
 `tests/chaos/real/links.py` harmed one machine's links. Seconds to the `MeshError`, and then to the end of `recover()`:
 
 | | Ray, TCP | Ray, MPI | Slurm, TCP | Slurm, MPI |

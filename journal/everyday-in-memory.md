@@ -1,6 +1,6 @@
 # Everyday operations in memory, beside the best peer
 
-The aim was a geometric mean of twice the best peer's speed over the 48 rows of `benchmarks/everyday.py` that are large and in memory,
+The aim was a geometric mean of twice the best peer's speed over the 48 rows of `benchmarks/analyses/everyday.py` that are large and in memory,
 and no row under 0.7. **It was missed.** No answer was wrong. Old is 1df7273, and new is 852ac33.
 
 | | Old | New | New rows under 0.7 |

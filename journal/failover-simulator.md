@@ -4,7 +4,7 @@
 Its tests used real processes, so each took seconds, had a handful of machines, and met a race only by luck. A trial simulator had
 found two faults, but it patched about twenty names, caught two of four planted bugs, and had no cancellation, cut links or spares.
 
-**Outcome.** [The simulator](../docs/simulator.md) takes about 45 ms for a seed of 2 to 12 machines, and 14 to 27 s for 31 losses or fewer among 1,000.
+**Outcome.** [The simulator](../tests/cluster/simulator/README.md) takes about 45 ms for a seed of 2 to 12 machines, and 14 to 27 s for 31 losses or fewer among 1,000.
 It catches 18 planted bugs. Six faults were mended. Each cost time or a restart, and none gave a wrong answer.
 
 ## How it runs the real code

@@ -34,7 +34,7 @@ The host was crowded in the last round, which gave most of our highest figures. 
 
 ## First calls
 
-`python benchmarks/first_calls.py`, at 2db8bb8, in seconds. They are medians of three, and of two for a94d961.
+`python benchmarks/analyses/first_calls.py`, at 2db8bb8, in seconds. They are medians of three, and of two for a94d961.
 Each round began with an empty cache of compiled loops.
 
 | | First: a94d961 | b86cd0c | Now | Over a94d961 | Later: b86cd0c | Now |
@@ -74,7 +74,7 @@ No plan is reused when only sizes change. The rest of the driver's profile is fl
 
 ## Whole analyses
 
-`python benchmarks/whole_analyses.py`, in the same sitting. Each cell is a first run and a warm one. Dask and `fuse=False` are single runs.
+`python benchmarks/analyses/whole_analyses.py`, in the same sitting. Each cell is a first run and a warm one. Dask and `fuse=False` are single runs.
 
 | | Dask | b86cd0c | Now | `fuse=False` | Dask over now |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`benchmarks/everyday.py` showed a cube at 0.04 of the best peer's speed, `hypot` at 0.13 and a histogram at 0.24. Timing every
+`benchmarks/analyses/everyday.py` showed a cube at 0.04 of the best peer's speed, `hypot` at 0.13 and a histogram at 0.24. Timing every
 ufunc on a tile showed which ones NumPy works out one element at a time, even with AVX-512. In nanoseconds for each element:
 `sin` and `cos` of doubles 21, `hypot` 6 (singles) and 18, `%` 17, `//` 24, a power of a negative number 12, and `deg2rad` 2.
 

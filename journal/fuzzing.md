@@ -4,7 +4,7 @@
 the secret can run any code anyway. That is true of malice, but not of accidents: a driver of another
 release, a bit that TCP's 16-bit sum misses, a copy of a file that stopped halfway. We listed every
 `recv`, `read` and `loads`, and gave each a fuzzer that spoils real messages and files.
-[The table](../docs/reliability.md#fuzzing) has them.
+[The table](../tests/chaos/README.md#fuzzing) has them.
 
 ## What was found
 

@@ -2,7 +2,7 @@
 
 > [Later figures](first-calls-and-single-lines.md) supersede those in memory, and those of transfers.
 
-**Problem.** The twelve programs of `benchmarks/programs.py` are too short to show whether gains are general. So we wrote six
+**Problem.** The twelve programs of `benchmarks/analyses/programs.py` are too short to show whether gains are general. So we wrote six
 whole analyses, and timed them and the analyses of files beside b86cd0c. **In memory most are faster. From files several are
 much slower.** No answer was wrong.
 
@@ -11,7 +11,7 @@ took turns, with the same scripts. **Dask's figures are single runs.** Nothing w
 
 ## In memory
 
-`OPENBLAS_NUM_THREADS=1 python benchmarks/whole_analyses.py`, on 4x8, at 06aa979. Each cell is a first run and a warm one.
+`OPENBLAS_NUM_THREADS=1 python benchmarks/analyses/whole_analyses.py`, on 4x8, at 06aa979. Each cell is a first run and a warm one.
 Dask has 32 threads and chunks of about 16 MiB, which were not tuned.
 
 | | Dask | b86cd0c | Fused | `fuse=False` | Dask over fused, warm |
@@ -93,7 +93,7 @@ So those three are level with b86cd0c, and no better. The other rows were not me
 
 ## Transfers
 
-`python benchmarks/transfers.py`, at 06aa979, as shares of a plain copy's 7,600 MB/s. The aim was a half.
+`python benchmarks/micro/transfers.py`, at 06aa979, as shares of a plain copy's 7,600 MB/s. The aim was a half.
 
 | | b86cd0c | Now |
 |---|---|---|

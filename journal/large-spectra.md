@@ -29,7 +29,7 @@ Hilbert's, and scales of 1e300 and 1e-300. The figures are the worst entry of an
 
 ## Figures
 
-`benchmarks/dense.py` and `benchmarks/peers/peer_scalapack.py` at 4,000 square, in turns on the same three cores of a busy machine.
+`benchmarks/analyses/dense.py` and `benchmarks/peers/peer_scalapack.py` at 4,000 square, in turns on the same three cores of a busy machine.
 
 | Seconds | Ours | Threaded LAPACK | ScaLAPACK, 1x3 |
 |---|---|---|---|

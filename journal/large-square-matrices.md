@@ -25,7 +25,7 @@ The choice is from shapes alone: one matrix of over 64 MiB, on more than one wor
 
 ## Figures
 
-`benchmarks/dense.py`, three workers beside three threads of OpenBLAS on the same three cores, in turns. The rest of the machine was
+`benchmarks/analyses/dense.py`, three workers beside three threads of OpenBLAS on the same three cores, in turns. The rest of the machine was
 busy. Every run of the final code is given.
 
 | | Seconds | LAPACK's | Ratios (target 1.5) |

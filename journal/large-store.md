@@ -1,6 +1,6 @@
 # A large store stays quick
 
-Figures are from four cores of a machine whose load was 30 to 150, so trust the ratios. Most are scenarios of `benchmarks/hard_faults.py`.
+Figures are from four cores of a machine whose load was 30 to 150, so trust the ratios. Most are scenarios of `benchmarks/cluster/hard_faults.py`.
 
 | The final code: one run each, on three cores | Figure | Target |
 |---|---|---|
@@ -56,7 +56,7 @@ With 10,000 tiny saves that had each lost a copy, `repair` took 134 s, the readi
 
 ## 24 TB on 4,096 workers
 
-The second format had already made it fit. `benchmarks/large_store.py driver` gives 163,840 files, and 3.7 MB of manifest against a limit of 32 MiB.
+The second format had already made it fit. `benchmarks/micro/large_store.py driver` gives 163,840 files, and 3.7 MB of manifest against a limit of 32 MiB.
 The driver takes 2.4 processor seconds to choose homes, and 0.45 for the rest, where the study had 38. Sending the orders is not in that, and each worker is still sent every file's homes.
 
 ## Saves of 8 MB a worker

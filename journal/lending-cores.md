@@ -1,7 +1,7 @@
 # A small mesh does not wait beside idle cores
 
 **Problem.** Behind a queued large mesh, one of two workers waited 46 s with three cores idle. And with one core of seven idle, it waited for the whole of a running job:
-`small_job_beside_big`, in `benchmarks/hard_faults.py`.
+`small_job_beside_big`, in `benchmarks/cluster/hard_faults.py`.
 
 ## Loans
 

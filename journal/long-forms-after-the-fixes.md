@@ -36,4 +36,4 @@ The short forms pass in all of these, so run the long ones after any change to d
 On a machine whose load passed 200, 231 of the 232 that need no large mesh passed unchanged. The other is `ctrl_c_in_wait_leaves_the_meshs_lock_held`, which is itself wrong.
 
 Of the reproductions from earlier audits, three fail as they do at 212931b: one needs `bottleneck`, and two are documented differences. One file of them did not run, as it imports the tests.
-`files_open_in_parallel_beside_a_dask_client` failed once. Its script then failed in 5 runs of 40, in 4 at 212931b, and in 4 with Dask's arrays in place of ours. [xarray's opening is not safe on threads](../docs/data.md).
+`files_open_in_parallel_beside_a_dask_client` failed once. Its script then failed in 5 runs of 40, in 4 at 212931b, and in 4 with Dask's arrays in place of ours. [xarray's opening is not safe on threads](../docs/reading.md).

@@ -58,5 +58,5 @@ So [the old aim of ten minutes on two cores](test-budget.md) is out of reach.
 
 ## The earlier audits' checks
 
-All pass, but for four. Three are the [traps that the page of limits lists](../docs/limits.md#a-trap-for-code-written-for-numpy). The fourth calls `dask.compute`, and passes
+All pass, but for four. Three are the [traps that the page of limits lists](../docs/accuracy.md#where-we-differ-from-numpy). The fourth calls `dask.compute`, and passes
 [after `sk.compat.enable()`](patches-on-request.md#the-list-back-to-50).

@@ -1,6 +1,6 @@
 # Loops of small calls
 
-**Problem.** Scripts written for NumPy loop over rows, columns and time steps. `benchmarks/loops.py` has eighteen such loops, and a turn
+**Problem.** Scripts written for NumPy loop over rows, columns and time steps. `benchmarks/analyses/loops.py` has eighteen such loops, and a turn
 of one took 1 to 7 ms, where NumPy's mostly take a few microseconds. Profiles of the driver and of a worker showed four kinds of cause.
 
 1. **Each new slice was planned afresh.** Its exchange was counted, pickled, and prepared again by every worker. If it was a slice of a view, or of
@@ -36,7 +36,7 @@ The array is 1000x1000, and figures are microseconds for each of 150 turns. A se
 | `xr_stations` | 3,161 | 1,526 | 2,339 | 1,545 |
 | `xr_tendencies` | 1,608 | **2,087** | 1,608 | 1,086 |
 
-`benchmarks/latency.py`, in the same sitting. **Most targets are missed.**
+`benchmarks/micro/latency.py`, in the same sitting. **Most targets are missed.**
 
 | Microseconds | Before | Now | Target |
 |---|--:|--:|---|
@@ -52,7 +52,7 @@ The array is 1000x1000, and figures are microseconds for each of 150 turns. A se
 | A sum, and its read | 1,760 | 1,390 | |
 | `mesh.wait()`, when idle | 1,110 | 710 | |
 
-The first 37 small rows of `benchmarks/everyday.py` became 1.22 times as fast, in geometric mean. That would take its 0.31 to about 0.38, and **the aim of 0.7 is missed.**
+The first 37 small rows of `benchmarks/analyses/everyday.py` became 1.22 times as fast, in geometric mean. That would take its 0.31 to about 0.38, and **the aim of 0.7 is missed.**
 Those runs had no peers but NumPy and xarray, and were stopped after 30 s, among the rows of xarray. Three of those looked slower, on too few runs to tell:
 `xr_groupby` took 26 ms for 22, `xr_anomaly` 41 for 34, and `xr_resample` 37 for 25.
 

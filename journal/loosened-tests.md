@@ -9,11 +9,11 @@ A model read the history from 1df7273 to 444eece, and listed 18 changes that hid
 | a6755d27, 64af08a2 | `tests/plan/test_limit.py` no longer warms its mesh, and takes earlier imports out of the allowance | Each of 146 workloads, run once on a new mesh, took at most 12.2 MiB undeclared, of 24 |
 | 3ba262f2 | `tests/ops/test_spectra.py` allows 40 roundings, or else twice LAPACK's error on the same matrix, up to 64 | A flat 40 failed for one matrix, of ones: our factor is off by 43.5, and LAPACK's by 30 |
 | d251a443, 343885ef, 5a8a96c9, 619df45d, d3f132ec | `describe` in other dtypes, stations and profiles at full size, a transposed shape, `interpn`'s default fill, and a consolidated read | All pass. SciPy itself raises for NaN among integers on a descending grid, so that one combination is left out |
-| e677035c | With `--thorough`, `test_blows.py` deals every blow with and without successors | All pass. With successors it accepts the lost machines or all, and `test_successors.py` demands the first |
+| e677035c | With `--thorough`, `test_blows.py` deals every blow with and without successors | All pass. With successors it accepts the lost machines or all, and `test_replacements.py` demands the first |
 | f7398aac | `test_checkpoints_come_no_oftener_than_their_cost_allows`, with `--thorough` | It passes. A first try by the wall clock failed, since the mesh counts its work in ticks of a second |
 | 59ee7e5b | Slurm's lanes are asked for successors and false alarms again | The guess that they needed a spare was wrong. With none, seed 12254 and only those two faults, three of each, gave 3 successors and 5 false alarms |
 | acb12dc4 | The history excuses `verify` for a leased version only if the disks do not all have it as the current one | Seed 12182, on stand-ins with four such faults, had no violation |
-| 796e8a7c, 7b186449, f6dcd02c | `benchmarks/hard_faults.py` has `rack_lost_saves_by_default` and `rack_lost_voters_by_default` | Both miss their targets: 7 of 20 saves raise after two disks of six go, and a save is refused with three voters of seven off. P5 and P47 promise neither, and no value was wrong |
+| 796e8a7c, 7b186449, f6dcd02c | `benchmarks/cluster/hard_faults.py` has `rack_lost_saves_by_default` and `rack_lost_voters_by_default` | Both miss their targets: 7 of 20 saves raise after two disks of six go, and a save is refused with three voters of seven off. P5 and P47 promise neither, and no value was wrong |
 
 ## Faults that now have cases
 
@@ -93,3 +93,23 @@ Another model that wrote none of them read every change since 444eece to four fi
 | `test_identity.py`, cac2635e | **Slightly weaker, with reason.** Three disks' records were compared as bytes, and are now compared in every field but `times`, which is each disk's own. Every field that 444eece had is still compared |
 | `model.py` and `test_identity.py`, 686a2947 | **Weaker than its parent, though not than 444eece.** With a fix that was undone, it deleted the model's check that a disk of an unchanged copy does no harm, and `test_a_disk_of_a_backup_that_was_only_served_is_brought_up_to_date`. [The bug](bugs/disk-of-a-checked-backup-is-refused.md) has an expected failure. That does not try a linked disk, or a load without another disk after the repair, so a fix should bring both checks back |
 | `test_identity.py`, all else | Only new tests |
+
+## Ctrl-C during an audit
+
+`test_ctrl_c_ends_an_audit_and_other_arrays_do_not_wait_for_it` timed out in one full CI. Its signal's handler ran only when the timeout's own signal woke the sleep.
+Python sleeps through a signal that comes as it is about to enter the kernel: a script with no Skerry in it did so in 3 of 3,000 tries on one core. The test sent its signal after a tenth of a second, for which a starved thread can stay there.
+It now also waits until the thread is asleep.
+
+## The last two changes
+
+A model that wrote neither read both, and ran each changed test once by itself. They passed.
+
+| Change | Verdict |
+|---|---|
+| `test_audit.py`, 8c5d4337 | As strict. The sleep of 1,000 s, the signals and the assertions are the same, so an audit that Ctrl-C cannot end still times out. If the thread is not seen asleep in 20 s, the signal is sent anyway. The lost worker's test shares the helper, and its 30 s now include that wait. No test aims at a signal just before the sleep, nor did one before. The cause fits the failure, but was not reproduced in the test itself |
+| `test_resumed_writes.py`, a1aad16c | As strict. It adds one import, and still demands that 2 of 64 days are read again, and every value. Its claim about real runs was tried: the two runs as two processes, neither with that import, read 2 days again and wrote the right values. What it no longer shows is that a second try in the same process, after that process's first write by xarray, does not carry on. That costs time, and changes no value |
+
+**That cause was not the only one, since the test timed out again with the wait in place.** This one is likely, but was not reproduced in the test itself. A signal that is sent to the process can be taken by a thread that is starting another, and the main thread then sleeps on. The store's repair starts threads every few seconds.
+Beside a thread that kept starting others, a script with no Skerry in it slept through 25 of 250 signals that were sent to the process, and none of 5,780 that were sent to its main thread.
+The test now signals the main thread, as `tests/chaos/test_ctrl_c.py` does. A person's Ctrl-C goes to the process, so during one long blocking call in their function it may rarely need a second press, as in any Python program with threads.
+Another model read the change, and found it as strict for a signal that reaches the main thread. The test no longer covers one that is sent to the process during an audit.

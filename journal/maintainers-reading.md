@@ -46,7 +46,7 @@ as its own read. The other patched a class, and another mesh's idle thread acted
 shapes, fused and not. All 19,709 instructions, with their drops and memory levels, were the same before and after
 the restructuring.
 
-An add took 15.3-16.9 us afterwards and 19.8-22.7 us before (`benchmarks/latency.py`, 32 cores, seven runs each, in
+An add took 15.3-16.9 us afterwards and 19.8-22.7 us before (`benchmarks/micro/latency.py`, 32 cores, seven runs each, in
 turn). Other changes came between the two, so that shows only that nothing was lost.
 
 **From a fresh copy, with only `PATH` set, on two cores,** `make demo` took 89 s and `make test` 340 s. One test of 1,742

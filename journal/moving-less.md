@@ -1,6 +1,6 @@
 # Moving only what is needed, and only once
 
-Each figure is the busiest link in `benchmarks/cheapest.py`, on 16x32, before the prices and routes were changed.
+Each figure is the busiest link in `benchmarks/analyses/cheapest.py`, on 16x32, before the prices and routes were changed.
 Each row's change touches no other row.
 
 | Change | Case | Before | After | Bound |

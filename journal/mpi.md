@@ -54,7 +54,7 @@ only afterwards. Each rank reports only its oldest call, so such a peer also hid
 
 ## Comparison
 
-`benchmarks/transports.py --stop` runs both in turn, on a 4x8 mesh, with the main job at "medium".
+`benchmarks/micro/transports.py --stop` runs both in turn, on a 4x8 mesh, with the main job at "medium".
 Seconds: the median of three runs, and the range. Both gave the same bits in every run.
 
 **Eight machines** of four cores, with the driver on a ninth. They are virtual, and their network is

@@ -34,7 +34,7 @@ vulture found nothing unreached but hooks of other packages, and names that test
 ## Layers
 
 The lint now checks layers within `driver`, `io`, `io/formats` and `io/store`. Four groups still import each other, and share a layer:
-`data` and `recovery`; `memory` and `program`; the four folders of `formats`; and `disks`, `mounts` and `owners`. To part them needs files to move.
+`data` and `recovery`; `memory` and `program`; the four folders of `formats`; and `disks`, `mounts` and `owners`. To part them needs files to move, which was [done later](superseded-fallbacks.md#layers).
 
 ## Two suspicions, both real
 

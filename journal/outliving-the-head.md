@@ -1,7 +1,7 @@
 # A mesh outlives its head
 
 **Problem.** When the head of `skerry node` was lost, every node killed all its processes, and every driver failed its mesh, though no instruction or array passes through the head.
-In `benchmarks/hard_faults.py`, `head_lost` took 2.59 times an undisturbed run. On a shared cluster, one machine cost everybody's work.
+In `benchmarks/cluster/hard_faults.py`, `head_lost` took 2.59 times an undisturbed run. On a shared cluster, one machine cost everybody's work.
 
 Now a node spares its pilots when it leaves Ray, and the driver only warns. HEADLOST
 

@@ -89,7 +89,7 @@ That 0 was luck: the next 200 programs had four refusals with `spill=False`. In 
 quarter, of its room. We first tried a limit just below the largest stored value, which was too timid a step. And an array that was stored only because
 there was room is given up before a batch is refused, if a few local steps make it again.
 
-`python benchmarks/limit_sweep.py 0 1000` draws programs of the same kind, and plans each 30 times:
+`python benchmarks/analyses/limit_sweep.py 0 1000` draws programs of the same kind, and plans each 30 times:
 
 | Of 1,000 programs | |
 |---|---|

@@ -1,6 +1,6 @@
 # Planning a product on a long mesh of 4,096
 
-**The problem.** At 64x64 every case of `benchmarks/cheapest.py` planned in under 2 s. On (4096,), 2048x2, 8x512 and 16x16x16, products took 2.4 to 10 s.
+**The problem.** At 64x64 every case of `benchmarks/analyses/cheapest.py` planned in under 2 s. On (4096,), 2048x2, 8x512 and 16x16x16, products took 2.4 to 10 s.
 They run [on a grid of their own](product-grids.md), in about 320 panels, each with exchanges of its own. Processor seconds, one run each, with each change added to those above it:
 
 | | `a.T @ b`, (4096,) | `a @ b`, (4096,) | 128 products, 2048x2 |

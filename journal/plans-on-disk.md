@@ -28,6 +28,6 @@ The digest leaves out cached properties, which may not have been asked for yet. 
 
 **Keeping the engine's plans** would save about 45 ms more. But two operations share a move only if their plans hold the same step object. A loaded plan beside a new one would move an array twice, so the bytes moved would depend on the cache.
 
-**A serial Kalman filter** is still planned afresh for every batch, at 5 ms an observation on 8 workers. I guessed that its `x[:, i]` needed only to reach the passes as a placeholder. That was not enough:
+**A serial Kalman filter** was then planned afresh for every batch ([no longer](cliffs.md#a-serial-kalman-filter)), at 5 ms an observation on 8 workers. I guessed that its `x[:, i]` needed only to reach the passes as a placeholder. That was not enough:
 the column's layout says which worker had it, and so does the move that follows. The slice and that move would have to be one placeholder.
 With 40 members it took 12 times NumPy's time for 2,000 points, 2.2 times for 20,000, and 0.3 for 200,000.

@@ -1,6 +1,6 @@
 # Checks of the promises, from outside
 
-Every run of `make history` against [the list of promises](../docs/promises.md), the failed ones too. Add each new run to the table.
+Every run of `make history` against [the list of promises](../tests/history/promises.md), the failed ones too. Add each new run to the table.
 `tests/history/README.md` describes the worlds, the drivers, the episodes and the faults.
 
 ## The runs
@@ -1039,7 +1039,7 @@ We read every removed or altered line under `tests/`, from 709ba897 to f7398aac.
 | A machine below another, or above others | Stricter. It allows no restart |
 | A load that looks for a silent head; the store that follows its head | Yes. A mesh now outlives its head, so the first pauses the workers too, and the second demands a recovery exactly if the head had workers |
 | A small mesh behind an overdue one | Yes. It may now borrow, and the large one must still start |
-| `test_seating.py` | It follows a new rule, by which a machine that holds chunks keeps its seat longer. The old answer is still demanded without chunks |
+| `test_rank_assignment.py` | It follows a new rule, by which a machine that holds chunks keeps its seat longer. The old answer is still demanded without chunks |
 | `test_bundling.py` | Its memory bound is the same, and its bytes are still exact. On 64x64 they rose from 1.969 of the array to 1.984, which P62 notes |
 | `test_object_stores_through_xarray` | Yes. Only its bucket is new |
 | The tests of fsspec's caches, which now lock every opening | No, as that would hide a race in our own reads. A new test watches for that outside the lock |

@@ -4,7 +4,7 @@
 came at once. `make chaos` still passed, but most of its arrays were smaller than a tile, it read each
 load at once, and no lane had Slurm. One of its harms had also stopped working: the second blow of
 `kill_worker_and_its_successor` looked for the agent under its old name. This check was made by
-a model that wrote none of that code. It extends [the same harness](../docs/reliability.md).
+a model that wrote none of that code. It extends [the same harness](../tests/chaos/README.md).
 
 ## The promises
 

@@ -6,7 +6,7 @@ has gained panels and blocks of time. This check was made by two models that wro
 
 ## What is promised, and what checks it
 
-[The page on reliability](../docs/reliability.md#each-promise) lists each promise that the campaign's record checks. These are the rest.
+[The page on reliability](../tests/chaos/README.md#each-promise) lists each promise that the campaign's record checks. These are the rest.
 Most have tests of their own, for which this entry does not vouch.
 
 | Not checked by a campaign | Made in |

@@ -1,6 +1,6 @@
 # Cutting a successor's fixed costs
 
-**Problem.** `benchmarks/hard_faults.py` passed 15 of 23, where 18 are wanted. [On 16 machines](losses-on-sixteen-machines.md) one spare cost 1.69 to 1.89 times for a late loss, against a target of 1.5.
+**Problem.** `benchmarks/cluster/hard_faults.py` passed 15 of 23, where 18 are wanted. [On 16 machines](losses-on-sixteen-machines.md) one spare cost 1.69 to 1.89 times for a late loss, against a target of 1.5.
 [At 3 TB](three-terabytes-again.md), 20 s of a loss were unexplained.
 
 All but [the last section](#taken-in-later) was measured on [work that was kept aside](work-kept-aside.md), before main took these changes.

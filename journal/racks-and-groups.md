@@ -4,7 +4,7 @@ It builds the rest of [the second format's design](store-format-2.md). The forma
 
 ## The problem
 
-| `benchmarks/hard_faults.py` | Before | Now |
+| `benchmarks/cluster/hard_faults.py` | Before | Now |
 |---|---|---|
 | `rack_lost_saves`: two disks of six go | 8 of 20 saves lost | None, with `copies=3` |
 | `rack_lost_voters`: three machines of seven go | Every save and load raised | 0.20 s against 0.21, with `--rack` |

@@ -40,7 +40,7 @@ with mirrored cuts would have made `x[::-1] + y` pay for a halo whenever the sha
 
 ## Each change by itself
 
-The busiest link, from `benchmarks/cheapest.py`, on 16x32, before the prices and routes were changed.
+The busiest link, from `benchmarks/analyses/cheapest.py`, on 16x32, before the prices and routes were changed.
 
 | Change | Case | Before | After | Bound |
 |---|---|---|---|---|

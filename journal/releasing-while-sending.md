@@ -31,7 +31,7 @@ most 700 small objects, and workers under 2 MiB. The dry run of the 3 TB job nee
 
 # The speed of exchanges and streamed products
 
-`benchmarks/redistribute.py` on an otherwise idle 32-core AMD EPYC VM, 4x8. Seconds, as the range
+`benchmarks/micro/redistribute.py` on an otherwise idle 32-core AMD EPYC VM, 4x8. Seconds, as the range
 of three runs' medians, with NumPy and Dask run between them.
 
 | | Before | After | Peer |

@@ -30,6 +30,8 @@ Each is tried in a new fork, since `unshare` may be allowed and a later mount fo
 - *Trusting libraries to survive a fork.* Zarr and fsspec do. `ThreadPoolExecutor` and joblib are restarted in the fork. obstore hung once the caller had used S3, even with `network=True`,
   as its threads in Rust start only once. Loading a second copy of its library mends that. A store object of obstore's from before the fork still meets the timeout, as does a Dask client.
 - *Stand-in machines* started their disks' servers again in the fork, which Landlock's filter refused. The fork now reads their folders, as a dry run does.
+- *Leaving obstore to retry with no network.* A case met the 20 s timeout once in CI. I guessed at a lock that the store's repair thread held at the fork, but 69 forks beside a busy one never hung.
+  The 36 with no network took 3.6 to 12.4 s, all in the client's random pauses, whose sum has a long tail. That is the likely cause, and a client with long pauses shows the same failure. An archive's client now makes one attempt there.
 - *Killing the caller* left the job running, as two processes in between held the caller's end of the socket.
 
 ## Cost

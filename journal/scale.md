@@ -35,7 +35,7 @@ which were changed without having been seen to fail:
 - Ray asked every machine for its load each second, for an autoscaler that we do not run.
 
 A fault can reach a machine long after it is ordered, so each worker starts a witness process
-(`benchmarks/scale_witness.py`). It is started only for the faults: a thousand one-core machines
+(`benchmarks/cluster/scale_witness.py`). It is started only for the faults: a thousand one-core machines
 that each look for their worker a few times a second would always have one holding up a sum.
 
 **What broke.** The first job's save failed with "Connection timed out" between ranks 11 and 304,

@@ -7,7 +7,7 @@ Of the ordinary jobs that an ocean lab tried, seven used SciPy, and six of those
 plan most of them, but each user had to know a function's core dimensions, halo and result types.
 
 Timings are seconds on three cores of a machine whose load was 35 to 165, so only large ratios mean much. They are from
-`benchmarks/everyday_scipy.py`, with every answer checked.
+`benchmarks/analyses/everyday_scipy.py`, with every answer checked.
 
 ## What was chosen
 

@@ -30,3 +30,11 @@ Nothing in the store's format has changed, and a named job's checkpoint was one 
 ## Tests
 
 `tests/driver/recovery/test_shelf.py`, and the campaign's job `many_arrays`.
+
+## Joining them after all
+
+The option that was not built now is. Arrays of one dtype that are split over the same axes are laid end to end on each rank, up to 32 MiB or a sixteenth of its limit at a time. Their sizes may differ.
+A replay or a replacement reads its own stretch of the joined array, and so decodes up to a chunk more at each end. A named job's checkpoint still has an array for each value, as its labels are its keys.
+
+In turn on four cores, the 200 maps took 0.9, 1.1 and 1.0 s, or **1.5 to 2.0 times** the one array. Before, they took 1.9, 2.1 and 2.0 s, or 2.9 to 3.6 times.
+Three earlier runs on a crowded computer gave 2.9, 1.8 and 1.7 times.

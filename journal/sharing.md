@@ -4,7 +4,7 @@
 
 **The problem.** The queue had met only a simulated clock, and three things could hurt a bystander:
 memory that `memory_limit` cannot see, a suspended driver, and a dead driver's checkpoints.
-`benchmarks/forty_drivers.py` does each with real processes.
+`benchmarks/cluster/forty_drivers.py` does each with real processes.
 
 ## The queue
 

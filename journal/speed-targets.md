@@ -1,11 +1,103 @@
 # The speed targets, side by side
 
+## The job and its variations, against `12385896`
+
+The two commits took turns on 32 EPYC cores that ran nothing else, three times each after one turn that is not counted. The new one was 2e201d98. Every answer of the whole job was checked.
+
+    python benchmarks/main_job.py --size medium --mesh 4x8 --seed 9042 --store FOLDER
+    python benchmarks/variations.py --seed 9041
+
+| From start to save, seconds | `12385896` | New | Ratio of medians | Target |
+|---|---|---|---|---|
+| With the caches of an earlier run | 5.02, 5.11, 4.75 | 3.93, 3.96, 4.14 | 0.79 | 0.6 |
+| With empty caches | 5.32, 5.42, 4.88 | 4.47, 4.22, 4.33 | 0.81 | 0.8 |
+
+Each variation was checked against NumPy on a small ocean, and its last spread at full size is the same in both commits, to twelve places.
+
+| `run`, seconds | `12385896` | New | Ratio of medians |
+|---|---|---|---|
+| Unchanged | 3.11, 3.10, 3.08 | 2.54, 2.64, 2.51 | 0.82 |
+| 2 forecast steps | 3.65, 3.35, 3.24 | 2.97, 3.32, 2.99 | 0.89, before the change below |
+| 4 forecast steps | 3.64, 3.55, 3.44 | 2.76, 2.90, 2.76 | 0.78 |
+| 8 forecast steps | 5.40, 5.01, 5.03 | 4.31, 4.34, 4.38 | 0.86 |
+| North by `pad` | 3.32, 2.92, 3.03 | 2.45, 2.53, 2.47 | 0.82 |
+| Vertical mixing | 3.14, 3.06, 3.12 | 2.57, 2.71, 2.68 | 0.86 |
+| Update by `tensordot` | 3.00, 2.96, 2.85 | 2.46, 2.53, 2.56 | 0.85 |
+| Update by `einsum` | 3.16, 2.93, 2.93 | 2.45, 2.46, 2.50 | 0.84 |
+| Update transposed | 4.14, 3.88, 4.12 | 3.22, 3.34, 3.37 | 0.81 |
+| 49 members | 3.14, 2.99, 3.19 | 2.45, 2.60, 2.54 | 0.81 |
+| 64 members | 3.95, 3.84, 3.96 | 3.44, 3.28, 3.42 | 0.87 |
+| 65 members | 4.44, 4.39, 4.39 | 3.44, 3.27, 3.42 | 0.78 |
+| 100 members | 5.69, 5.90, 5.64 | 4.92, 4.63, 5.11 | 0.86 |
+
+All thirteen gain. At 3 TB they are planned in 5.73 to 6.10 GiB a worker, so all fit in 7.
+
+**Two forecast steps were slower than three,** in both commits. The ensemble's mean had joined the stencil, to save a read that joining the analysis saves too, and so each tile held every member and outgrew the cache.
+5e15e3b7 no longer counts such a read in favour of a merge that outgrows the cache. These took turns in another sitting, on a busier host.
+
+| `run`, seconds | 2e201d98 | 5e15e3b7 |
+|---|---|---|
+| Two steps | 3.63, 3.61, 3.32 | 2.40, 2.70, 2.57 |
+| The same with 16 members, on another ocean | 2.47, 2.24, 2.27 | 1.99, 1.92, 1.74 |
+| The same with 50 members | 3.26, 3.27, 3.20 | 2.29, 2.27, 2.16 |
+| Three steps, whose schedule is the same | 3.10, 3.18, 2.66 | 2.80, 2.74, 2.66 |
+| One step, whose schedule is the same | 2.85, 3.00, 2.72 | 2.81, 2.95, 2.63 |
+
+At first every merge had to gain half of such a read. That made k-means store all its distances, as the kept schedules showed. With one step the mean still joins the stencil, and keeping it out gained nothing on 16 cores of a Xeon.
+
+## Every peer, at `a1117ef5`
+
+One sitting on a 32-core AMD EPYC VM of family 25, the systems taking turns for three rounds, each in a fresh process, with every answer
+checked. Nothing failed, and no run is left out. `benchmarks/results.json` has the same figures, and `make bench-main-job` repeats them
+and redraws this chart. Each round began with `12385896`, and went on in the table's order.
+
+![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+
+    python benchmarks/compare.py TRIAL --rounds 1 --seed 3250 --cache FOLDER    # for each trial, in each round, "small" first
+
+| Seconds for `run` | small | medium | Peak at medium, GiB |
+|---|---|---|---|
+| At `12385896`, first run | 1.17, 1.27, 1.08 | 3.86, 3.19, 3.23 | 4.9 |
+| At `12385896`, second run | 0.58, 0.52, 0.49 | 3.28, 2.56, 2.57 | |
+| Skerry, first run, with its loops yet to be compiled | 1.43, 1.22, 1.22 | 2.71, 2.83, 2.99 | 4.8 |
+| Skerry, second run | 0.58, 0.64, 0.59 | 2.36, 2.32, 2.39 | |
+| Tiled by hand | 0.34, 0.41, 0.36 | 2.90, 3.25, 3.30 | 4.5 |
+| Fused by hand | 0.27, 0.29, 0.42 | 6.62, 6.65, 7.28 | 6.6 |
+| JAX under jit | 2.30, 2.25, 2.49 | 67.9, 67.7, 64.9 | 28 to 33 |
+| Dask, stencil rewritten | 19.9, 21.2, 25.2 | 93.1, 94.6, 99.6 | 23 |
+| DTensor; at medium, extrapolated from 3 cycles of 13 | 6.87, 7.15, 7.03 | 177, 189, 188 | 41 to 45 |
+| NumPy; at medium, extrapolated from 2 cycles | 6.28, 7.14, 6.75 | 226, 203, 272 | 22 |
+
+- At "medium" Skerry's first run was faster than the job tiled by hand in each round, by 7, 13 and 9% of that job's time.
+- **At "small" the job tiled by hand is still 3.4 times as fast as Skerry's first run,** and 1.6 times as fast as its second.
+- The VM ran nothing else. Its cores waited for the host's for 44, 28 and 122 s in all, in rounds of 505, 425 and 445 s, and for under
+  2 s in each turn of `12385896`. The third round, which waited longest, has the worst time at "medium" for five of the seven systems.
+- All three rounds had the same seed, so the inputs and the expected results were made once for each commit.
+- The notes on the peers' tuning and compiling in the sitting at `afe3483` still apply.
+
+### From start to save, against `12385896`
+
+These are the same runs. The total is start-up, load, the first `run` and save, and leaves out Python's start and imports.
+
+| Size | Commit | Start-up | Load | Save | Total, seconds | Median |
+|---|---|---|---|---|---|---|
+| medium | `12385896` | 0.52, 0.50, 0.49 | 0.37, 0.36, 0.38 | 1.23, 0.96, 1.04 | 5.98, 5.01, 5.14 | 5.14 |
+| medium | `a1117ef5` | 0.18, 0.20, 0.17 | 0.39, 0.39, 0.41 | 0.85, 0.94, 0.97 | 4.13, 4.37, 4.53 | 4.37 |
+| small | `12385896` | 0.63, 0.50, 0.51 | 0.16, 0.14, 0.16 | 0.30, 0.25, 0.23 | 2.26, 2.17, 1.98 | 2.17 |
+| small | `a1117ef5` | 0.23, 0.22, 0.20 | 0.15, 0.13, 0.13 | 0.21, 0.22, 0.19 | 2.01, 1.78, 1.74 | 1.78 |
+
+- At "medium" the median total fell by 15%, the first `run` by 12% and the second by 8%. Every new run of these beat every old one,
+  but each gain is smaller than the spread of the old runs, whose first was slow, so three rounds give its size only roughly.
+- **At "small" `run` got no faster, and may be slower.** The first run's median rose from 1.17 to 1.22 s, within the old range, and
+  the second's from 0.52 to 0.59 s, just above it. A profile later showed one full garbage collection that has moved into
+  the second run, and 5% more work for the driver. Most of the total's gain there is start-up.
+- Loading at "medium" takes 0.03 s longer. The idle workers' memory, with shared pages counted in each, rose from 1.43 to 1.52 GiB,
+  and the peak at "small" from 0.51 to 0.55 GiB.
+
 ## Every peer, at `7f39840`
 
 One sitting on a 32-core AMD EPYC VM of family 25, the systems taking turns for three rounds, each in a fresh process, with every answer
-checked. `benchmarks/results.json` has the same figures, and `make bench-main-job` repeats them and redraws this chart.
-
-![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+checked.
 
     python benchmarks/compare.py TRIAL --rounds 1 --seed 5830 --cache FOLDER    # for each trial, in each round, "medium" first
 
@@ -109,7 +201,7 @@ checked: against NumPy at "small", and against the job fused by hand at "medium"
 The rest of this page is from an earlier sitting of the same kind, before [stages](stages.md).
 
     python benchmarks/compare.py small medium --seed 4171
-    python benchmarks/latency.py; .venv-peers/bin/python benchmarks/peers/run.py dtensor dispatch
+    python benchmarks/micro/latency.py; .venv-peers/bin/python benchmarks/peers/run.py dtensor dispatch
 
 ### The main job's `run`, on 4x8
 

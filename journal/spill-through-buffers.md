@@ -64,7 +64,7 @@ Those along time, which still map the file, were level.
 ## What is left
 
 - **`stages/guarding.py` stays,** for tiles that take a little from each of thousands of blocks, as a sort along time does. Whole blocks of 3,652 maps are 234 MB. A shield would write each
-  block again for every page of it, which we estimated and did not time. It also serves a worker that is short of descriptors or addresses. So the source grew.
+  block again for every page of it, and [takes nearly twice as long](what-can-stream.md#why-guards-stay). It also serves a worker that is short of descriptors or addresses. So the source grew.
 - Steps that are not stages still map their files, and so do a stage that trades a halo and a lazy operand of anything but a halo.
 - A halo along the last dimension reads the whole file, for 55 ms of a cycle. The stage before could keep the edges, if it knew them.
 - All of a stage's results go to disk together, which costs the main job about 25 ms a cycle.

@@ -57,7 +57,7 @@ against 2.20. A test checks that the bits are the same. "Tidewell" on 16x32 is p
 
 ## Other programs
 
-`python benchmarks/programs.py LIBRARY --scale 0.5`, on the same machine at aa48a2e. Each figure is the median of three rounds, in
+`python benchmarks/analyses/programs.py LIBRARY --scale 0.5`, on the same machine at aa48a2e. Each figure is the median of three rounds, in
 milliseconds: the best later call, and in brackets the first. All four gave the same checksums. NumPy ran once, on one core of a busy Xeon.
 
 | | Skerry | a94d961 | JAX under jit | NumPy |

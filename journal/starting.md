@@ -64,7 +64,7 @@ The boards are now one mapping, and the channels are made after the last fork.
 
 ## With hundreds of Ray's daemons
 
-`benchmarks/wide_start.py` has a real head and a real Ray daemon for each machine, with threads for the other machines' nodes, pilots and agents. It stops before the workers are linked. All shared three cores of a busy computer.
+`benchmarks/cluster/wide_start.py` has a real head and a real Ray daemon for each machine, with threads for the other machines' nodes, pilots and agents. It stops before the workers are linked. All shared three cores of a busy computer.
 
 | Machines | Seconds | Processor seconds: Ray's server | The gateway | The driver |
 |---|---|---|---|---|

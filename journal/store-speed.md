@@ -14,7 +14,7 @@ the grid. A load first did the reverse by an ordinary redistribution, which copi
 trading only the edges brought that to 285 ms. (One run each, on a busy machine.) I expected reused
 buffers to help saving too, and could measure no gain there.
 
-**Result** (commit d2b6e4a), `benchmarks/store_speed.py`, 2.14 GB on 4x8, as a share of the speed of
+**Result** (commit d2b6e4a), `benchmarks/micro/store_speed.py`, 2.14 GB on 4x8, as a share of the speed of
 plain processes with the same files and syncs. Three runs, each the median of two:
 
 | | One folder | Two copies, `--machines 4` |

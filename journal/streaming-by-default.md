@@ -28,3 +28,7 @@ rolling mean's main threads took 2.7 s for 2.0, and the rechunk's 1.9 for 1.3. O
 An anomaly stores its file, since streaming would decode it twice.
 Long filters, lagged correlations, anomalies' variances and spectra of each map still spill an archive that is larger than memory. In the first three, the schedules move the archive or hold whole tables of partial
 sums, so the cure seems to lie in their placements and not in their tiles.
+
+**Why xrft's spectra of maps still spill.** A map of 8640 by 8640 is the smallest tile of its transform. The window makes it doubles, so each complex temporary takes 1.1 GiB, and the one stage that streams peaks at 11.7 GiB.
+A dry run spills 4 times the archive under 7 or 9 GiB, 0.12 times under 11, and nothing under 14. The first guess, that `fftshift` breaks the stage, was wrong: a shifted transform with no window streams under 7 GiB.
+A cure must hold fewer temporaries of a tile at once, or split one map's transform among workers. Neither was tried.

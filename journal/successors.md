@@ -15,7 +15,7 @@
 | One spare's successor | 1.62 | 1.69 | 1.70 |
 | **Two spares share the machine's ranks** | 1.42 | 1.38 | 1.46 |
 
-The stand-ins are `benchmarks/successors.py`, with a core for each machine. [The real ones](losses-on-sixteen-machines.md) had two cores and 5.8 GB each, at 96a2bbe0, and the calm run took 130 s.
+The stand-ins are `benchmarks/cluster/successors.py`, with a core for each machine. [The real ones](losses-on-sixteen-machines.md) had two cores and 5.8 GB each, at 96a2bbe0, and the calm run took 130 s.
 The last two rows are one mechanism, which places ranks one by one, so both are kept. The restart stays for all that a successor cannot do.
 With no spare the survivors share the ranks, if they have the memory. At the real size they have not, and that way has no figure.
 
@@ -79,7 +79,7 @@ At the real size, by arithmetic, that pays within 13 cycles for a machine that i
 
 ## The hard faults
 
-`benchmarks/hard_faults.py`, with six workers on five cores of a busy computer. The calm job takes under 8 s, so a second is 0.13. The first run came before the last fixes.
+`benchmarks/cluster/hard_faults.py`, with six workers on five cores of a busy computer. The calm job takes under 8 s, so a second is 0.13. The first run came before the last fixes.
 
 | Scenario | Target | Two runs | Why it misses |
 |---|---|---|---|

@@ -22,7 +22,7 @@ and `to_numpy` 670 to 1,030. The aim was half of a copy, and these are 0.4 and 0
 ## Not taking turns
 
 There are now two mailboxes, so that the workers use one while up to four of the driver's threads copy to or from the other.
-`benchmarks/transfers.py` ran old and new in turn, three times, on a machine with 50 to 60 processes waiting for its 32 cores.
+`benchmarks/micro/transfers.py` ran old and new in turn, three times, on a machine with 50 to 60 processes waiting for its 32 cores.
 As shares of a plain copy, `asarray` went from 0.27, 0.29 and 0.30 to 0.33, 0.40 and 0.48, and `to_numpy` from 0.12, 0.13 and 0.18
 to 0.18, 0.26 and 0.27. **The aim of a half is not shown**, and nothing was measured on an idle machine.
 

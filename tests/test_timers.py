@@ -47,8 +47,10 @@ def test_an_idle_mesh_starts_its_work_only_as_time_passes(monkeypatch):
 
 def test_small_results_are_checkpointed_once_their_time_has_come(monkeypatch):
     clock, turns = FakeClock(monkeypatch, "checkpoints"), []
-    monkeypatch.setattr(policy, "_HARVEST_EVERY", 3600)
-    monkeypatch.setattr(policy.CheckpointPolicy, "_harvest", lambda _: turns.append(clock.now()))
+    monkeypatch.setattr(policy, "_SMALL_CHECKPOINT_EVERY", 3600)
+    monkeypatch.setattr(
+        policy.CheckpointPolicy, "_small_checkpoint", lambda _: turns.append(clock.now())
+    )
     with sk.Mesh(2, on_failure="recover"):
         for seconds in 3599, 1:
             clock.advance(seconds)

@@ -30,6 +30,7 @@ include_patterns = [
     "examples/README.md",
     "journal/*.md",
     "journal/*/*.md",
+    "tests/**.md",
 ]
 myst_heading_anchors = 4
 smartquotes = False  # it would turn --mesh into a dash

@@ -31,7 +31,7 @@ def shrink_meshes():
     start, begin = sk.Mesh.__init__, sk.init_store
     begin("store")
 
-    def small(mesh, shape, *, cluster=None, **options):
+    def small(mesh, shape, *, cluster=None, spares=0, **options):
         is_dry = options.get("dry_run") or dry_run.explanation()
         if not is_dry and math.prod(np.atleast_1d(shape)) > MOST_WORKERS:
             shape = (2, 3, 1, 1)[: np.size(shape)]

@@ -6,19 +6,19 @@ from docutils import nodes
 
 # A page that is not named here is listed under "More", and a name with no page is passed over.
 SECTIONS = {
-    "Start here": "../README tutorial gallery from-dask from-dtensor limits",
-    "How to": "open-an-archive intake slurm size-a-job regrid find-a-slow-line saving "
-    "troubleshooting",
-    "Analysing": "xarray scipy packages data numpy-functions indexing-and-sorting your-own-rule "
-    "local-map ../examples/README",
-    "Seeing what it does": "pictures placements explain watching memory",
-    "Running it": "deployment clusters on-dask own-disks racks transports security recovery "
-    "resuming",
-    "The promises": "promises reliability accuracy failures scaling benchmarks suites",
-    "Reference": "api api-numpy commands array-api rules store-format ../CHANGELOG",
-    "Contributing": (
-        "../CONTRIBUTING architecture glossary adding-an-operation simulator writing-docs journal"
-    ),
+    "Start": "../README tutorial gallery from-dask from-dtensor limits",
+    "Data": "reading writing saving intake",
+    "Analyse": "xarray regrid numpy-functions scipy packages own-functions your-own-rule local-map "
+    "../examples/README",
+    "Run a large job": "explain memory speed recovery resuming",
+    "Operate": "deployment clusters slurm on-dask transports store dead-disk backups upgrading "
+    "security",
+    "Understand": "pictures placements accuracy guarantees",
+    "Look up": "troubleshooting known-issues api api-numpy commands rules scaling benchmarks "
+    "store-format glossary ../CHANGELOG",
+    "Contribute": "../CONTRIBUTING architecture adding-an-operation writing-docs journal",
+    "Tests": "../tests/history/promises ../tests/chaos/README ../tests/history/README "
+    "../tests/cluster/simulator/README ../tests/suites/README ../tests/api/array_api/README",
 }
 
 

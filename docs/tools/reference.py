@@ -84,9 +84,11 @@ def add_benchmarks(app, page, source):
     if page != "docs/benchmarks":
         return
     source[0] += "\n| Script | What it is |\n|---|---|\n"
-    for path in sorted((DOCS.parent / "benchmarks").glob("*.py")):
+    top = DOCS.parent / "benchmarks"
+    folders = top, top / "analyses", top / "cluster", top / "micro"
+    for path in (x for folder in folders for x in sorted(folder.glob("*.py"))):
         summary = ast.get_docstring(ast.parse(path.read_text())).partition("\n\n")[0]
-        source[0] += f"| `{path.name}` | {' '.join(summary.split())} |\n"
+        source[0] += f"| `{path.relative_to(top)}` | {' '.join(summary.split())} |\n"
 
 
 def require_docstring(app, what, name, obj, options, lines):

@@ -1,6 +1,6 @@
 # A replay that asks for an absent file beside a lost worker's is refused
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library, in the world `standins` of `tests/history`, with seed 110204.
 
@@ -11,9 +11,12 @@ Only the folder's time dates an absence. The lost worker's file has moved that, 
 
 ## The fix
 
-None. To excuse the absence would hide a file that the script had deleted after the call. Workers would have to report each change before they make it.
-The episode `function_that_catches_everything` raises this alarm whenever it draws a kill.
+To excuse the absence would hide a file that the script had deleted after the call. So before a function first changes a folder, the watcher sends the driver that folder's ctime and the checksums of its names.
+If the ctime is older than the call, those are the names that it had at the call, whatever has happened since.
+
+The message goes on the worker's own link to its agent, ahead of the change, and nothing waits for an answer. If it is lost with the machine, or the folder has 10,000 entries, the replay is refused as before.
+A report of every change was not built. It gives the ctime before a change but not the one after, so a deletion by the script could hide behind the lost worker's last.
 
 ## Tests
 
-`function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker`
+`function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker` and `file_that_the_script_deletes_beside_a_lost_workers_is_missed`

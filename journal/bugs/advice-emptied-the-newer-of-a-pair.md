@@ -18,4 +18,4 @@ It names the other side, and says to run `repair` before any job starts, as both
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `pair_gives_no_older_version_once_the_errors_advice_is_followed`.
+`tests/tools/cli/cases_stores.py`: `pair_gives_no_older_version_once_the_errors_advice_is_followed`.

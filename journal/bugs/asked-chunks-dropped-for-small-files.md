@@ -38,4 +38,4 @@ They are deleted, and joined files of any size show as chunks. See [the design](
 ## Tests
 
 `tests/io/formats/test_asked_chunks.py`, and `a_function_gets_one_of_several_large_files_that_were_given_no_chunks` in `tests/io/formats/cases_filters_and_bounds.py`.
-In `tests/integrations/cases_assignments_and_lists.py`, `gufunc_of_chunks_gets_one_large_file_at_a_time`. Also `tests/integrations/cases_joined_large_files.py`.
+In `tests/integrations/cases_blocks_of_large_files.py`, `gufunc_of_chunks_gets_one_large_file_at_a_time`. Also `tests/integrations/cases_joined_large_files.py`.

@@ -28,7 +28,7 @@ beside an old database that was attached for writing. Attach it with `mode=ro`.
 
 ## Tests
 
-In `tests/tools/cases_crossings.py`: `a_database_that_is_only_attached_gets_no_zeros_from_an_explanation`.
+In `tests/tools/cases_explained_databases.py`: `a_database_that_is_only_attached_gets_no_zeros_from_an_explanation`.
 Expected to fail: `a_database_that_the_job_attaches_gets_no_zeros_from_an_explanation`.
 
 ## How it was closed

@@ -18,7 +18,7 @@ A seat had only the folder in which it was last written, and only disks that had
 
 ## Fix
 
-Before a change, each voter notes the places where it has been, and then where the other voters are (`protocol/company.py`). A disk of a used copy remembers the others at places where the real ones never were. That needs no majority, and nothing from the real disks' seats, so it also holds for old seats, and where most disks are the copy's. It replaces both earlier rules. Such a disk is still refused only if it has a later record.
+Before a change, each voter notes the places where it has been, and then where the other voters are (`protocol/copy_detection.py`). A disk of a used copy remembers the others at places where the real ones never were. That needs no majority, and nothing from the real disks' seats, so it also holds for old seats, and where most disks are the copy's. It replaces both earlier rules. Such a disk is still refused only if it has a later record.
 
 `Fleet.run` surveys again before it passes on the answer of a disk that the last survey did not see, or saw at another place. That covers loads and changes of the roster as well as `tidy`.
 

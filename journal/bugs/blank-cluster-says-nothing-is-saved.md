@@ -10,7 +10,7 @@ Every host in `--head` is installed afresh, with a blank disk and no `voters-…
 hold the store are off. A load then raises `NotSavedError`, although a save of that name had returned. A job that takes this as its cue
 begins again from the start. Its next save is the later one, so it keeps the name when the stores are joined, and the old save becomes `skerry-kept/…`.
 
-No save is lost, and [the page on clusters](../../docs/clusters.md) warns of it, but it breaks [P4](../../docs/promises.md). The check from outside
+No save is lost, and [the page on clusters](../../docs/clusters.md) warns of it, but it breaks [P4](../../tests/history/promises.md). The check from outside
 excuses just this in its world `rivals`.
 
 ## Cause

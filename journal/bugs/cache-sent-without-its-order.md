@@ -23,4 +23,4 @@ Jinja then raised `internal parsing error`. Its cached lexer holds a subclass of
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker`, `order_of_a_packages_deque_is_not_lost_in_silence` and `jinja_template_that_the_script_has_used_works_on_a_worker`.
+In `tests/shipping/cases_settings.py`: `packages_cache_that_keeps_its_order_in_a_deque_works_on_a_worker`, `order_of_a_packages_deque_is_not_lost_in_silence` and `jinja_template_that_the_script_has_used_works_on_a_worker`.

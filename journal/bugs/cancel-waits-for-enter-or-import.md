@@ -8,7 +8,7 @@ Found by the tester who wrote [this review](../readings/store-cancels-comparison
 
 A function waits in the very frame of an `__enter__`, or does nothing but try an import that fails. After Ctrl-C it runs on for 10 s, and its workers are then replaced,
 so that finished arrays must be computed again. The mesh goes on rightly. At e6a87bc the two stopped in 0.04 s and 0.6 s.
-P15 says that Ctrl-C stops the work, and [failures.md](../../docs/failures.md#stopping-the-work) that a worker leaves a Python function at any line.
+P15 says that Ctrl-C stops the work, and [failures.md](../../docs/recovery.md#stopping-the-work) that a worker leaves a Python function at any line.
 
 ## Cause
 

@@ -18,7 +18,7 @@ A worker could import it, but would then keep that registry for other scripts' f
 
 ## Tests
 
-`unit_in_the_spelling_of_cf_is_understood_by_workers` in `tests/api/cases_shipping.py`, which is expected to fail.
+`unit_in_the_spelling_of_cf_is_understood_by_workers` in `tests/shipping/cases_settings.py`, which is expected to fail.
 
 ## How it was closed
 

@@ -1,6 +1,6 @@
 # A chunk that is deleted from a bucket before its first read gives the fill value
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -11,14 +11,9 @@ The values are those that a later opening would give, so no versions are mixed. 
 
 ## The fix
 
-None yet. Skerry's own writes are covered, as it lists each opening first. Every exact design that we know gives up something that works:
-
-| Option | Its price |
-|---|---|
-| List at the opening, as before | ERA5 takes hours to open |
-| Refuse any absent chunk | Every sparse archive needs `unchanging=True` |
-| List at the opening if the first row has holes, and otherwise refuse an absent chunk | One more request for each variable, and an archive with a missing day needs `unchanging=True` |
+A chunk that is absent at a late look in a bucket is refused. So that sparse archives still work, the opening lists an archive that is small, or in which a sample shows a hole.
+[The design's entry](../late-listing.md#the-second-design-which-is-exact) has the options and the cost.
 
 ## Tests
 
-`chunk_that_is_deleted_from_a_bucket_before_its_first_read_raises`
+`chunk_that_is_deleted_from_a_bucket_before_its_first_read_raises`, and `tests/io/formats/test_late_listing.py`.

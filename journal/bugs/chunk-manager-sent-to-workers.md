@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/api/cases_shipping.py`: `function_may_open_a_store_while_skerry_is_the_chunk_manager`.
+`tests/shipping/cases_settings.py`: `function_may_open_a_store_while_skerry_is_the_chunk_manager`.

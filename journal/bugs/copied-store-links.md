@@ -23,4 +23,4 @@ The copy keeps its room until someone deletes it.
 
 ## Tests
 
-`a_copied_store_does_not_show_its_old_version_for_ever` in `tests/tools/cases_crossings.py`.
+`a_copied_store_does_not_show_its_old_version_for_ever` in `tests/io/store/cases_names.py`.

@@ -36,7 +36,7 @@ consolidates, which a region does not.
 
 ## Tests
 
-`tests/history/cases_found.py`: `swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks`.
+`tests/history/cases_interrupted_writes.py`: `swap_that_is_cut_off_leaves_nothing_that_opens_with_blanks`.
 `tests/io/formats/test_replacing.py`: `test_whatever_opens_while_members_move_is_whole`, `test_an_exchange_that_fails_is_undone`,
 `test_a_writer_that_waited_claims_the_folder_that_is_in_place_by_then`,
 `test_no_other_writer_gets_into_a_folder_whose_exchange_is_yet_to_be_undone`. The campaign again demands a draft that is whole as it stands.

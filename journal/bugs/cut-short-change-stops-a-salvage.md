@@ -19,4 +19,4 @@ That refusal now counts as a reason to give the roster up. The next roster's mem
 
 ## Tests
 
-In `tests/io/store/cases_rosters_and_order.py`: `repair_salvages_a_store_whose_last_roster_was_being_changed`.
+In `tests/io/store/cases_memberships_and_order.py`: `repair_salvages_a_store_whose_last_roster_was_being_changed`.

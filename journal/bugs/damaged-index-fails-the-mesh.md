@@ -7,7 +7,7 @@ Found by the reader who wrote [this review](../readings/memory-again.md).
 ## How it showed
 
 Single bits of spill files were flipped at random moments of `x[order]`, where `order` was a NumPy array, under a limit of 4 MiB. Five times a worker
-ended with `IndexError`, and the mesh with `MeshError`. [P60](../../docs/promises.md) asks for `StoreError`, and for that one array alone. No value was wrong. 8863be6 does the same.
+ended with `IndexError`, and the mesh with `MeshError`. [P60](../../tests/history/promises.md) asks for `StoreError`, and for that one array alone. No value was wrong. 8863be6 does the same.
 
 ## Cause
 
@@ -25,5 +25,5 @@ One more pass over each batch of an index that is on disk. That was not timed.
 
 ## Tests
 
-`tests/history/cases_found.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`.
+`tests/history/cases_damaged_spill.py`: `index_that_is_damaged_in_spill_as_it_is_read_fails_no_mesh`.
 `tests/io/formats/test_damaged_spill.py`: `test_a_damaged_index_spoils_only_its_result` and `test_so_does_a_mask_that_gains_true_elements`.

@@ -7,7 +7,7 @@ Found by the reader who wrote [this review](../readings/memory-again.md).
 ## How it showed
 
 Single bits of spill files were flipped at random moments of `x * 5 - x.sum(0)`, where `x` came of a scan, under a limit of 4 MiB. Once a whole column was wrong.
-At chosen moments it is wrong every time. That breaks [P1 and P60](../../docs/promises.md).
+At chosen moments it is wrong every time. That breaks [P1 and P60](../../tests/history/promises.md).
 
 ## Cause
 
@@ -27,6 +27,6 @@ A stage reads its spilled result once more, or twice if it is in place. For 500 
 
 ## Tests
 
-`tests/history/cases_found.py`: `totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly`.
+`tests/history/cases_damaged_spill.py`: `totals_that_are_damaged_in_spill_as_they_are_taken_give_no_wrong_anomaly`.
 `tests/io/formats/test_damaged_spill.py`: `test_totals_that_are_damaged_as_their_all_reduce_begins_raise`.
 `tests/io/cases_disks.py`: `spill_that_is_damaged_between_two_tiles_is_noticed`.

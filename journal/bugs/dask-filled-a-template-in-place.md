@@ -10,7 +10,7 @@ A colleague replaced the store while Dask computed its variable of our template.
 
 ## Fix
 
-Dask now fills drafts, which are published under a claim, and only if the template is still there (`integrations/xarray/dasks_drafts.py`). The template keeps its marks until then.
+Dask now fills drafts, which are published under a claim, and only if the template is still there (`integrations/xarray/dasks_staged_writes.py`). The template keeps its marks until then.
 
 ## Cost
 

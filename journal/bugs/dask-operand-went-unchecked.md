@@ -18,7 +18,7 @@ All go through `api/at_once.py`, which checks the size and the files' versions. 
 Threads are used only if the script's own scheduler has them, and the mesh is watched meanwhile.
 To hand its operations to the caller, as for a trial, was rejected: after Ctrl-C or another task's error, Dask's threads would wait for ever, and so would the script's exit.
 
-At first each item of a list was computed by itself, so a shared task ran twice, and sparse weights were sized as if dense. A model tester's cases of both are in `tests/integrations/cases_assignments_and_lists.py`.
+At first each item of a list was computed by itself, so a shared task ran twice, and sparse weights were sized as if dense. A model tester's cases of both are in `tests/integrations/cases_dask_tasks.py`.
 
 A thread that a task starts for itself does not have the context, and would still wait. So would those of a release of Dask that does not pass it on.
 A dry run still computes Dask's arrays within lists, its dates, and one that is assigned to a part of ours.

@@ -24,4 +24,4 @@ A dry run's block raises `PlanError` where such a write is computed, as it did a
 
 ## Tests
 
-`tests/tools/cases_crossings.py`: `a_dry_run_counts_a_delayed_netcdf_write_or_stops_there`. `tests/tools/test_looks.py`: `test_a_delayed_netcdf_write_ends_a_plan_once_it_is_computed`.
+`tests/tools/cases_dry_run_blocks.py`: `a_dry_run_counts_a_delayed_netcdf_write_or_stops_there`. `tests/tools/test_looks.py`: `test_a_delayed_netcdf_write_ends_a_plan_once_it_is_computed`.

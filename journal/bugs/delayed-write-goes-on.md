@@ -32,6 +32,6 @@ Delayed writes of one graph are made one after another, and before its tasks, so
 
 ## Tests
 
-`tests/history/cases_found.py`: `delayed_write_does_not_go_on_once_a_timeout_has_been_raised`, `delayed_netcdf_write_that_times_out_brings_the_old_file_back`,
+`tests/history/cases_delayed_writes.py`: `delayed_write_does_not_go_on_once_a_timeout_has_been_raised`, `delayed_netcdf_write_that_times_out_brings_the_old_file_back`,
 `delayed_write_does_not_go_on_beside_another_threads_dask_work`. `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_is_made_where_a_signal_can_stop_it`, `test_a_delayed_write_works_with_an_older_dask`.
 `delayed_write_does_not_go_on_with_an_older_dask` hides the newer module.

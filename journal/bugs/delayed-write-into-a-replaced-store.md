@@ -35,5 +35,5 @@ A store of fsspec's that needs a pool of threads can no longer be used by then, 
 
 ## Tests
 
-`tests/history/cases_found.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`, `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
+`tests/history/cases_delayed_writes.py`: `delayed_write_does_not_fill_a_store_that_replaced_its_template`, `delayed_write_does_not_fill_a_bucket_that_replaced_its_template`.
 `tests/io/formats/test_leftovers.py`: `test_a_delayed_write_does_not_fill_*`, `test_a_template_may_be_added_to_before_it_is_filled`, `test_the_marks_of_a_template_*`.

@@ -19,7 +19,7 @@ None was tried. Each salvaged store should be tried in turn. Delete `records/ros
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `pair_loads_though_one_disk_is_from_between_two_salvages`.
+Expected to fail, in `tests/io/store/cases_memberships_and_order.py`: `pair_loads_though_one_disk_is_from_between_two_salvages`.
 
 ## How it was closed
 

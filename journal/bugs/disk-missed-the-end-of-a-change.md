@@ -18,7 +18,7 @@ A disk that has accepted a next roster takes no more writes, but it answered rea
 ## Fix
 
 A read is refused if it hears of a next roster, and a majority of that roster's members are not known to have stayed behind. Only they could have committed.
-A blank disk does not count as having stayed behind, since a change marks every disk that it finds. The rule is in `protocol/succession.py`.
+A blank disk does not count as having stayed behind, since a change marks every disk that it finds. The rule is in `protocol/handover.py`.
 Every read of records applies it, so it covers loads, listings, `verify` and the collection of garbage.
 A change applies it too, or it would refill an emptied disk with the old records. Disks that are given to `--forget` are not counted.
 

@@ -53,6 +53,6 @@ an audit hook, whose cost we have not measured. A function that reads files has 
 
 ## Tests
 
-`tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/api/cases_shipping.py`:
+`tests/api/cases_values.py`: `one_element_read_twice_has_one_value`. `tests/shipping/cases_changing_inputs.py`:
 `change_that_spares_the_first_block_is_noticed`, `file_that_is_written_again_as_it_was_is_no_change`, `change_that_is_read_in_c_and_spares_the_first_block_is_noticed`,
 `change_that_is_in_no_file_and_spares_the_first_block_is_noticed`, `change_that_is_in_no_file_is_noticed_after_a_large_read`, `change_in_a_server_is_noticed_after_a_large_read`, and as known bugs, `change_in_a_server_is_noticed_if_every_line_has_asked_it` and `file_that_a_helper_makes_on_another_worker_is_no_change`. `tests/api/test_files_read.py`.

@@ -26,5 +26,5 @@ Applying such a function took 0.2 to 1 s longer on two workers, and 3 s longer f
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `matplotlibs_epoch_holds_though_a_worker_has_used_another` and `changed_colour_or_start_of_holidays_is_not_lost_in_silence`.
+In `tests/shipping/cases_settings.py`: `matplotlibs_epoch_holds_though_a_worker_has_used_another` and `changed_colour_or_start_of_holidays_is_not_lost_in_silence`.
 `function_can_set_matplotlibs_epoch_for_itself` guards what ran before.

@@ -20,4 +20,4 @@ For the thread that is not joined, no code was tried. To join every thread would
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `explain_counts_a_thread_that_run_would_wait_for`, which still fails, and `explain_exits_with_1_for_what_is_refused_in_a_thread`.
+`tests/tools/cli/cases_scripts.py`: `explain_counts_a_thread_that_run_would_wait_for`, which still fails, and `explain_exits_with_1_for_what_is_refused_in_a_thread`.

@@ -28,4 +28,4 @@ None.
 
 ## Tests
 
-`tests/history/cases_found.py`: `mesh_that_has_said_it_failed_returns_no_array`.
+`tests/history/cases_failed_mesh.py`: `mesh_that_has_said_it_failed_returns_no_array`.

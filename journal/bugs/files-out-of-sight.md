@@ -47,7 +47,7 @@ pyproj's first transform made 115 reads and its second none, and Arrow's first u
 
 ## Tests
 
-`file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version`, in `tests/api/cases_shipping.py`, and `tests/api/test_opened_files.py`.
+`file_that_another_program_reads_has_one_version` and `file_that_is_read_once_in_c_and_kept_by_the_function_has_one_version`, in `tests/shipping/cases_changing_inputs.py`, and `tests/api/test_opened_files.py`.
 
 ## The end
 

@@ -18,4 +18,4 @@ No code was tried.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `backup_of_the_store_of_skerry_up_passes_its_check`.
+`tests/tools/cli/cases_stores.py`: `backup_of_the_store_of_skerry_up_passes_its_check`.

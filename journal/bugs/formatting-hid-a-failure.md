@@ -25,5 +25,5 @@ notebook's display do without the values. The trial lets those two errors throug
 
 ## Tests
 
-tests/tools/cases_crossings.py: `a_script_that_formats_its_results_fails_when_a_worker_dies`.
+tests/driver/cases_whole_scripts.py: `a_script_that_formats_its_results_fails_when_a_worker_dies`.
 tests/driver/recovery/test_caught_failures.py: `test_the_text_of_a_number_raises_once_its_mesh_has_closed`.

@@ -2,7 +2,7 @@
 
 Kind: promise. State: fixed.
 
-Found by [other packages' suites](../../docs/suites.md).
+Found by [other packages' suites](../../tests/suites/README.md).
 
 **A setting with a coordinate on the mesh.** `interp1d(da.x, da)` could not be pickled if `da.x` was NumPy's but had such a coordinate. Every function of
 `skerry.scipy` now takes only the numbers of a direct argument. An object of xarray's inside a tuple, list or dict may be meant for the user's function, so it is read whole.

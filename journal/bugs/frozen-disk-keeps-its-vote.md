@@ -18,4 +18,4 @@ No code was tried.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `disk_that_hangs_for_good_loses_its_vote`.
+`tests/tools/cli/cases_stores.py`: `disk_that_hangs_for_good_loses_its_vote`.

@@ -34,5 +34,5 @@ State in C cannot be listed, so only computing a block in the script shows it, a
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `patch_round_a_call_is_refused_for_a_function_that_was_imported_by_name`,
+In `tests/shipping/cases_changing_inputs.py`: `change_to_a_listed_packages_insides_that_is_undone_before_the_read_is_noticed`, `patch_round_a_call_is_refused_for_a_function_that_was_imported_by_name`,
 `change_to_a_listed_packages_insides_is_refused_by_a_whole_audit_and_sent_by_setup` and `passing_change_to_a_listed_packages_insides_is_refused_by_persist`.

@@ -31,5 +31,5 @@ That stays, since nothing tells a query from a request that changes something, a
 
 `tests/api/test_options_set_at_import.py`. `tests/api/test_shipping.py`: `test_an_imported_module_logs_its_set_up_once_and_its_work_always`,
 `test_an_import_on_a_worker_calls_no_server`. `tests/api/test_imports_that_read.py`.
-`tests/api/cases_shipping.py`: `row_that_an_imported_module_appends_is_not_repeated`,
+`tests/shipping/cases_import_effects.py`: `row_that_an_imported_module_appends_is_not_repeated`,
 `call_that_an_imported_module_makes_to_a_server_is_not_repeated`.

@@ -7,7 +7,7 @@ Found by the developer who asked why `test_no_worker_waits_for_a_silent_disk_to_
 ## How it showed
 
 One disk's server is paused during a load, and the server with the other copies is paused for the first 1.5 s. In seven runs of seven the load took 8.4 s or so, where it takes under 1 s without the second pause.
-It gave no error. But [saving.md](../../docs/saving.md#slow-and-full-disks) says that a slow disk is passed over, and that a load asks the other copy.
+It gave no error. But [saving.md](../../docs/store.md#limits) says that a slow disk is passed over, and that a load asks the other copy.
 
 A busy machine can probably do the same. That test, which is `long`, failed with the same sign once in about 70 runs in which only one server was paused.
 

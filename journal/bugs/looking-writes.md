@@ -244,10 +244,10 @@ An old file that a pool's initialiser opens for writing is closed as that return
 
 ## Tests
 
-`tests/tools/test_looks.py`, `test_look_files.py`, `test_look_handles.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_crossings.py`;
+`tests/tools/test_looks.py`, `test_look_files.py`, `test_look_handles.py` and `test_look_remote.py`; the cases on looks in `tests/tools/cases_explained_*.py` and `cases_dry_run_blocks.py`;
 `explaining_a_script_leaves_its_last_output_alone`, `a_dry_run_appends_nothing` and `another_client_of_s3_deletes_nothing_in_a_look` in
 `tests/io/formats/cases_files.py`.
-Expected to fail, in `tests/tools/cases_crossings.py`: `a_block_leaves_no_note_in_bytes_that_planned_work_is_finished`, `a_block_adds_no_planned_year_to_a_list_that_was_open_before_it`,
+Expected to fail, in `tests/tools/cases_explained_*.py` and `cases_dry_run_blocks.py`: `a_block_leaves_no_note_in_bytes_that_planned_work_is_finished`, `a_block_adds_no_planned_year_to_a_list_that_was_open_before_it`,
 `a_c_library_that_is_not_wrapped_changes_nothing_in_a_look`,
 `a_job_that_a_look_hands_to_a_running_server_writes_nothing`, `a_server_that_a_look_has_started_may_write_for_a_real_job`,
 `a_daemon_thread_that_a_look_leaves_unfinished_changes_nothing`, `a_report_that_a_block_writes_replaces_the_last_one`,

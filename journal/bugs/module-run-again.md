@@ -51,9 +51,9 @@ The first read of a function whose module imports SciPy and pandas took about 5 
 ## Tests
 
 `tests/api/adapters/cases_adapters.py`: `workers_do_not_run_a_modules_set_up_again`.
-`tests/tools/cases_crossings.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
+`tests/driver/cases_whole_scripts.py`: `a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes`.
 `tests/api/test_shipping.py`: `test_an_import_on_a_worker_harms_no_file`, `test_what_such_a_module_does_after_making_a_file_is_seen`.
-`tests/ops/test_rehearsals.py`. `tests/api/cases_shipping.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`,
+`tests/ops/test_rehearsals.py`. `tests/shipping/cases_import_effects.py`: `library_in_c_that_empties_a_file_at_import_is_stopped`,
 `library_that_empties_a_file_after_a_call_to_a_server_is_stopped`, `library_that_empties_a_file_only_if_its_server_answers_is_stopped`,
 `library_that_empties_a_file_only_if_a_local_server_answers_is_stopped`, `module_of_workers_alone_that_empties_a_file_if_its_server_answers_is_stopped`,
 `module_of_workers_alone_that_reads_its_new_file_and_empties_another_is_stopped`,

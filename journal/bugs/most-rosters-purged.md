@@ -25,6 +25,6 @@ That of a salvage. Until the repair, a load still says only that the disks are e
 
 ## Tests
 
-`tests/io/store/cases_rosters_and_order.py`: `store_outlives_two_of_its_three_rosters`.
+`tests/io/store/cases_memberships_and_order.py`: `store_outlives_two_of_its_three_rosters`.
 `tests/io/store/test_joining.py`: the two tests of the last roster. `tests/io/store/test_protocol_model.py`: the scenarios of two rosters in three.
 `tests/io/store/test_standalone.py`: `test_a_guest_loads_though_a_disk_is_from_before_most_rosters_were_lost`.

@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-tests/api/cases_shipping.py: `nested_function_of_a_module_may_use_dask`.
+tests/shipping/cases_settings.py: `nested_function_of_a_module_may_use_dask`.

@@ -17,4 +17,4 @@ A store's folder is still shortened, as it always was: earlier saves are there.
 
 ## Tests
 
-In `tests/integrations/cases_assignments_and_lists.py`: `xarrays_netcdf_store_goes_up_from_where_a_link_leads` and `raw_file_of_hdf5s_is_watched_where_a_link_leads`.
+In `tests/integrations/cases_linked_files.py`: `xarrays_netcdf_store_goes_up_from_where_a_link_leads` and `raw_file_of_hdf5s_is_watched_where_a_link_leads`.

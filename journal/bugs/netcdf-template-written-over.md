@@ -75,7 +75,7 @@ A fill is refused, and may be tried again, while another writer has the template
 Each fill, and each group that joins a template, copies the file. In return the workers can now fill it, where the driver had to. On one busy machine, a delayed write of 80 MB took 0.34 s against 0.20, as the best of three.
 
 An append that fills one of the template's coordinates no longer stops the write. The copy is filled, and takes the template's place only if the bytes of that coordinate are then what they were.
-A compressed one may be encoded otherwise by our workers, and is then still refused. See `tests/io/formats/test_netcdf_drafts.py`.
+A compressed one may be encoded otherwise by our workers, and is then still refused. See `tests/io/formats/test_netcdf_staged_writes.py`.
 
 ## Tests
 

@@ -52,7 +52,7 @@ A sync for each file. An append to a file that is open for writing is refused. A
 
 Since no append can be safe beside a writer that cannot be seen, we now refuse it. NetCDF 3 is appended to only on a listed local file system, and only if the kernel will say whether it has a writer.
 An overlay is not listed, as its layers can be written from beneath. The same goes for NetCDF 4 where there are no locks. The error says to merge and write with `mode="w"`.
-A program on another machine that has turned HDF5's lock off is still not seen. The case below that was expected to fail now passes; see also `tests/io/formats/test_netcdf_drafts.py` and `make nfs`.
+A program on another machine that has turned HDF5's lock off is still not seen. The case below that was expected to fail now passes; see also `tests/io/formats/test_netcdf_staged_writes.py` and `make nfs`.
 
 ## Tests
 

@@ -18,4 +18,4 @@ Half of the ballast is put by again before a new record is written.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `rm_works_on_full_disks_after_a_few_names_have_been_shared` and `rm_works_on_full_disks_after_saves_of_many_new_names_have_been_refused`.
+`tests/tools/cli/cases_stores.py`: `rm_works_on_full_disks_after_a_few_names_have_been_shared` and `rm_works_on_full_disks_after_saves_of_many_new_names_have_been_refused`.

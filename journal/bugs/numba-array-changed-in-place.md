@@ -29,7 +29,7 @@ and 5 s if it never ends on some made-up data, as Newton's method may not. One t
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `array_changed_in_place_since_numba_froze_it_is_noticed`, `table_that_a_registered_helper_reads_is_no_setting` and `table_in_a_function_that_is_slow_to_compile_is_no_setting`.
+In `tests/shipping/cases_settings.py`: `array_changed_in_place_since_numba_froze_it_is_noticed`, `table_that_a_registered_helper_reads_is_no_setting` and `table_in_a_function_that_is_slow_to_compile_is_no_setting`.
 Expected to fail: `array_changed_in_place_since_a_numba_ufunc_froze_it_is_noticed`.
 
 ## How it was closed

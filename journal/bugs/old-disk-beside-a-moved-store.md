@@ -21,5 +21,5 @@ For the second, a disk that has noted no company was tried as no witness. The mo
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `moved_store_takes_a_disk_from_a_backup_that_was_never_served`.
+`tests/tools/cli/cases_stores.py`: `moved_store_takes_a_disk_from_a_backup_that_was_never_served`.
 `tests/io/store/cases_moves_and_old_backups.py`: `disk_backed_up_before_the_upgrade_is_restored_on_another_drive`.

@@ -23,7 +23,7 @@ Delete `records/roster` on such a disk before it is started.
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `salvaged_store_loads_though_one_disk_has_missed_every_last_save`.
+Expected to fail, in `tests/io/store/cases_memberships_and_order.py`: `salvaged_store_loads_though_one_disk_has_missed_every_last_save`.
 
 ## How it was closed
 

@@ -74,7 +74,7 @@ Functions of NumPy, SciPy, gsw and xarray alone are not tried.
 
 ## Tests
 
-`tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/api/cases_shipping.py`:
+`tests/api/test_options_set_at_import.py`, `test_state_of_packages.py` and `test_hidden_state.py`. `tests/shipping/cases_settings.py`:
 `option_that_the_script_sets_in_c_holds_on_workers`, `option_that_a_later_import_sets_again_is_the_drivers`, 
 `setting_that_the_script_makes_in_c_by_any_name_holds`, `setting_in_c_that_matters_only_to_real_data_holds`,
 `option_of_an_object_that_a_package_makes_for_its_own_use_holds`, `option_of_a_singleton_that_takes_arguments_holds`,

@@ -19,7 +19,7 @@ To put that place in the stamp was weighed, and not built: the last part of a st
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed`.
+Expected to fail, in `tests/io/store/cases_memberships_and_order.py`: `the_later_of_two_waiting_saves_wins_though_a_third_was_saved_and_removed`.
 
 ## How it was closed
 

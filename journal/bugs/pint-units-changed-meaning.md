@@ -31,5 +31,5 @@ That of the sample, and the caches' bytes with each such function.
 
 ## Tests
 
-In `tests/api/cases_shipping.py`: `pint_units_mean_what_the_script_has_last_defined`, `pints_default_system_holds` and
+In `tests/shipping/cases_settings.py`: `pint_units_mean_what_the_script_has_last_defined`, `pints_default_system_holds` and
 `quantity_of_another_registry_is_refused_only_if_its_meaning_would_change`.

@@ -2,7 +2,7 @@
 
 Kind: promise. State: open.
 
-Found by a model, with `benchmarks/cheapest.py`.
+Found by a model, with `benchmarks/analyses/cheapest.py`.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ See [what was not reached](../moving-less.md#not-reached), and [the sort](../pla
 
 ## Fix
 
-None is in the library. For the lags and the sum, a layout would have to depend on other calls, and so would the bits.
+The lags now [move their array once](../lags.md), but for the forms that are listed there. The other three have no fix. For the sum, a layout would have to depend on other calls, and so would the bits.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-Expected to fail, in `tests/plan/cases_bounds.py`: `lagged_products_send_several_times_what_one_move_would`. The benchmark shows the other three.
+`tests/driver/passes/test_lags.py`, and in `tests/plan/cases_bounds.py`: `lagged_products_send_several_times_what_one_move_would`. `singles_are_widened_before_they_move` is the expected failure for the sum, and the benchmark shows the other two.

@@ -19,4 +19,4 @@ Leaving it to the sample would give wrong answers wherever none can be taken, wh
 
 ## Tests
 
-`magnitude_of_a_quantity_of_another_registry_can_be_used` in `tests/api/cases_shipping.py`, which is expected to fail.
+`magnitude_of_a_quantity_of_another_registry_can_be_used` in `tests/shipping/cases_settings.py`, which is expected to fail.

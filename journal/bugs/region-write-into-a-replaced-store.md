@@ -25,4 +25,4 @@ That of [the protocol](zarr-writes-spoil-each-other.md).
 
 ## Tests
 
-`tests/history/cases_found.py`: `write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own`.
+`tests/history/cases_interrupted_writes.py`: `write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own`.

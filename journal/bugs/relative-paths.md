@@ -24,5 +24,5 @@ Such stores, which include Icechunk's and reference file systems, are not read a
 
 ## Tests
 
-`each_folder_gives_its_own_file_whatever_the_backend` in `tests/tools/cases_crossings.py`;
+`each_folder_gives_its_own_file_whatever_the_backend` in `tests/driver/cases_whole_scripts.py`;
 `test_a_store_with_a_relative_path_is_read_where_it_was_opened` in `tests/io/formats/test_stale.py`.

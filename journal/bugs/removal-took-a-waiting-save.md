@@ -32,4 +32,4 @@ If two waiting saves have both lost their places, as above, [the earlier may win
 ## Tests
 
 `tests/io/store/test_one_store.py`: the three tests of a removal.
-`tests/tools/cases_crossings.py`: `the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between`.
+`tests/io/store/cases_names.py`: `the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between`.

@@ -19,7 +19,7 @@ None was tried. A repair that clears a roster should forget that it has seen it.
 
 ## Tests
 
-Expected to fail, in `tests/io/store/cases_rosters_and_order.py`: `repair_salvages_a_store_though_one_disk_answers_late`.
+Expected to fail, in `tests/io/store/cases_memberships_and_order.py`: `repair_salvages_a_store_though_one_disk_answers_late`.
 
 ## How it was closed
 

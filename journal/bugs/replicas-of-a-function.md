@@ -31,5 +31,5 @@ what follows. A large one costs one more question to the workers, for each wait 
 ## Tests
 
 `tests/api/cases_values.py`: `copies_of_an_applied_result_are_equal`.
-`tests/api/cases_shipping.py`: `large_replicas_of_a_function_that_differs_by_worker_are_equal`.
+`tests/shipping/cases_changing_inputs.py`: `large_replicas_of_a_function_that_differs_by_worker_are_equal`.
 `tests/api/test_large_replicas.py`.

@@ -20,7 +20,7 @@ At first a folder that was restored in place then forgot a further drive that wa
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`.
+`tests/tools/cli/cases_stores.py`: `restored_backup_forgets_the_further_drives_though_it_has_the_stores_name`.
 
 ## A backup from before the upgrade
 

@@ -23,4 +23,4 @@ None was found.
 
 ## Tests
 
-`tests/io/store/cases_rosters_and_order.py`: `load_fails_in_time_if_three_disks_are_silent_while_one_is_being_added`.
+`tests/io/store/cases_memberships_and_order.py`: `load_fails_in_time_if_three_disks_are_silent_while_one_is_being_added`.

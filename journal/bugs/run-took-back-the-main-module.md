@@ -20,4 +20,4 @@ That new module at first lacked `__cached__` and `__loader__`, and its `__builti
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `run_gives_a_script_the_names_that_python_does`, `run_finishes_the_work_of_a_scripts_pool_of_processes`, `run_gives_a_script_its_own_folder_though_it_has_changed_to_another` and `run_lets_a_script_set_up_its_own_log`.
+`tests/tools/cli/cases_scripts.py`: `run_gives_a_script_the_names_that_python_does`, `run_finishes_the_work_of_a_scripts_pool_of_processes`, `run_gives_a_script_its_own_folder_though_it_has_changed_to_another` and `run_lets_a_script_set_up_its_own_log`.

@@ -18,4 +18,4 @@ It waits only for the work that was there as the script ended.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `run_ends_though_a_pools_task_keeps_submitting_itself`.
+`tests/tools/cli/cases_scripts.py`: `run_ends_though_a_pools_task_keeps_submitting_itself`.

@@ -11,4 +11,4 @@ It came with [the fix of a loss](zarr-assigned-its-own-values.md), which asks on
 
 ## Still failing
 
-`zarr_array_can_be_assigned_what_needs_only_its_mean`, in `tests/integrations/cases_assignments_and_lists.py`.
+`zarr_array_can_be_assigned_what_needs_only_its_mean`, in `tests/integrations/cases_zarr_assignments.py`.

@@ -40,4 +40,4 @@ A copy of a store has its stamps, so a salvage does not tell their disks apart. 
 `tests/io/store/test_joining.py`: the tests of a salvage. `test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it` now saves a second name, which all three disks have.
 Its earlier setting is in `test_a_salvage_takes_a_disk_that_missed_everything_once_it_is_given_records`.
 `tests/io/store/test_protocol_model.py`: the four scenarios of a salvage.
-`tests/io/store/cases_rosters_and_order.py`: `salvage_keeps_a_save_beside_another_stores_disk`, `salvaged_store_loads_though_one_disk_is_out_of_date` and `removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date`.
+`tests/io/store/cases_memberships_and_order.py`: `salvage_keeps_a_save_beside_another_stores_disk`, `salvaged_store_loads_though_one_disk_is_out_of_date` and `removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date`.

@@ -29,5 +29,5 @@ Such a store is refused, as it was before there were salvages, until the drives 
 ## Tests
 
 `tests/io/store/test_joining.py`: `test_the_last_roster_stays_if_a_record_has_gone_with_the_others`.
-`tests/io/store/cases_rosters_and_order.py`: `repair_does_not_take_former_voters_for_those_that_are_not_mounted`.
+`tests/io/store/cases_memberships_and_order.py`: `repair_does_not_take_former_voters_for_those_that_are_not_mounted`.
 In the same file: `salvage_keeps_a_save_whose_records_are_damaged` and `salvage_keeps_a_save_whose_voters_have_only_their_chunks_left`.

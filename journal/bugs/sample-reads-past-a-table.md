@@ -30,7 +30,7 @@ Such a function is compiled once or twice more on each worker, in a fork, at eac
 
 ## Tests
 
-`tests/api/test_samples.py`: `test_what_numba_reads_past_the_end_of_a_table_is_no_result`, `test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree`. `tests/api/cases_shipping.py`, as known bugs: `table_that_c_reads_without_checking_the_index_is_no_setting`, `table_that_numba_reads_through_flat_is_no_setting` and `table_that_is_passed_to_a_packages_numba_function_is_no_setting`.
+`tests/api/test_samples.py`: `test_what_numba_reads_past_the_end_of_a_table_is_no_result`, `test_stale_machine_code_is_noticed_though_compiling_it_again_would_agree`. `tests/shipping/cases_settings.py`, as known bugs: `table_that_c_reads_without_checking_the_index_is_no_setting`, `table_that_numba_reads_through_flat_is_no_setting` and `table_that_is_passed_to_a_packages_numba_function_is_no_setting`.
 
 ## How it was closed
 

@@ -18,4 +18,4 @@ While records are lacking, it is marked as a copy's.
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `half_restored_store_still_refuses_a_missing_name_after_another_is_saved`.
+`tests/tools/cli/cases_stores.py`: `half_restored_store_still_refuses_a_missing_name_after_another_is_saved`.

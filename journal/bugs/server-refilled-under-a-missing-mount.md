@@ -18,7 +18,7 @@ A server looks before and after each request, except those for pieces of chunks,
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `running_server_is_not_refilled_under_a_mount_that_has_gone`.
+`tests/tools/cli/cases_stores.py`: `running_server_is_not_refilled_under_a_mount_that_has_gone`.
 
 A model tester of the fix found that a local mesh's disks had no guard. To guard them all spoilt a load that had met a missing mount of the whole store, so only those that are mounts themselves have one: `stand_in_disk_is_not_refilled_under_a_mount_that_has_gone`.
 

@@ -36,5 +36,5 @@ taken, which brought one of 500,000 entries from 4.1 s to 0.6 s.
 
 ## Tests
 
-`tests/api/test_state_of_packages.py`. In `tests/api/cases_shipping.py`: `set_up_behind_a_flag_of_the_users_is_done_on_workers`,
+`tests/api/test_state_of_packages.py`. In `tests/shipping/cases_settings.py`: `set_up_behind_a_flag_of_the_users_is_done_on_workers`,
 `option_of_an_object_that_is_made_when_first_needed_holds`.

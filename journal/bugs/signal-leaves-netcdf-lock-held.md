@@ -25,4 +25,4 @@ None.
 
 ## Tests
 
-`tests/history/cases_found.py`: `signal_on_a_busy_machine_leaves_no_netcdf_lock_held`.
+`tests/history/cases_interrupted_writes.py`: `signal_on_a_busy_machine_leaves_no_netcdf_lock_held`.

@@ -13,6 +13,8 @@ Nothing records where a save has sent a file in place of a slow disk. So when it
 Waiting for any restarting disk that could have the file mended the case. It also made a file that was really lost wait, and `test_repair_goes_on_while_a_disk_restarts_and_leaves_its_copies_be` failed.
 Too few copies are worse than too many, so that was undone.
 
+The manifest now records where each file went ([why](../homes-on-record.md)). That leaves saves of earlier releases, and files that were moved by hand.
+
 ## Tests
 
 `repair_waits_for_a_restarting_machine_that_has_a_slow_disks_files` moves such files by hand, and so fails every time.

@@ -86,5 +86,5 @@ A search for other unchecked results found [one more](diagonal-spilled-unchecked
 
 `tests/io/formats/test_damaged_spill.py`, which damages each kind of step at six moments, and just before its checksums are taken. The cases named `spill_that_is_damaged_...` in `tests/io/cases_disks.py`.
 The tests of damage and of false alarms in `tests/io/formats/test_spill.py`.
-In `tests/history/cases_found.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.
+In `tests/history/cases_damaged_spill.py`: `tile_that_is_damaged_in_spill_before_its_checksum_gives_no_wrong_value`.
 In `tests/io/cases_disks.py`: `spill_that_is_damaged_is_noticed_under_a_tight_cap_on_data` and `spill_that_is_damaged_within_a_huge_chunk_of_a_join_is_noticed`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`successor_reads_a_checkpoint_of_long_doubles`, in `tests/driver/recovery/cases_successors.py`.
+`successor_reads_a_checkpoint_of_long_doubles`, in `tests/driver/recovery/cases_replacements.py`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/driver/recovery/cases_successors.py`: `successor_begins_from_a_saved_array_that_is_spilled`.
+`tests/driver/recovery/cases_replacements.py`: `successor_begins_from_a_saved_array_that_is_spilled`.

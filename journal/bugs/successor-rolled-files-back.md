@@ -24,4 +24,4 @@ A job that has dropped, or copied, a function's result since its epoch began res
 
 ## Tests
 
-`tests/driver/recovery/cases_successors.py`: `successor_that_fails_halfway_leaves_a_functions_files_at_their_last_turn`, `successor_spares_the_files_of_a_function_whose_result_was_dropped`, `successor_spares_the_files_of_a_function_whose_result_was_persisted`, `close_during_a_succession_leaves_a_functions_files_at_their_last_turn`, `successor_repeats_a_needed_function_only_once_the_script_waits`.
+`tests/driver/recovery/cases_replacements.py`: `successor_that_fails_halfway_leaves_a_functions_files_at_their_last_turn`, `successor_spares_the_files_of_a_function_whose_result_was_dropped`, `successor_spares_the_files_of_a_function_whose_result_was_persisted`, `close_during_a_succession_leaves_a_functions_files_at_their_last_turn`, `successor_repeats_a_needed_function_only_once_the_script_waits`.

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`tests/driver/recovery/cases_successors.py`: `successor_repeats_a_function_whose_operand_had_an_error_elsewhere`.
+`tests/driver/recovery/cases_replacements.py`: `successor_repeats_a_function_whose_operand_had_an_error_elsewhere`.

@@ -29,7 +29,7 @@ A short-lived thread for each request to a store's bucket.
 
 ## Tests
 
-`tests/history/cases_found.py`: `driver_that_is_suspended_in_a_request_to_s3_fails_nothing`,
+`tests/history/cases_suspended_driver.py`: `driver_that_is_suspended_in_a_request_to_s3_fails_nothing`,
 `deadline_of_a_request_to_an_object_store_stops_while_the_driver_is_suspended`.
 `tests/io/formats/test_leases.py`: `test_a_suspended_writer_that_nobody_has_overtaken_goes_on`, `test_a_request_that_timed_out_while_the_script_was_suspended_is_made_again`,
 `test_a_lease_that_was_taken_over_and_given_back_is_not_taken_again`.

@@ -6,7 +6,7 @@ Found by one of those who [checked the promises](../promise-checks.md).
 
 ## How it showed
 
-In a reading of [the list of promises](../../docs/promises.md), whose P62 had gained a note of an exception. An all-to-all of 8 MiB shards on 16 by 32
+In a reading of [the list of promises](../../tests/history/promises.md), whose P62 had gained a note of an exception. An all-to-all of 8 MiB shards on 16 by 32
 workers sent 1.97 times the array. At 212931b it sent 511 parts in 512. The values were right.
 
 ## Cause
@@ -24,4 +24,4 @@ That entry has it.
 
 ## Tests
 
-`tests/history/cases_found.py`: `all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack`.
+`tests/history/cases_all_to_all.py`: `all_to_all_of_512_workers_sends_only_the_bytes_that_they_lack`.

@@ -18,4 +18,4 @@ It refuses ports that stay in use for 10 s. Two that start in the same second ca
 
 ## Tests
 
-`tests/tools/cli/cases_scripts_and_disks.py`: `up_is_not_ready_if_another_has_its_ports`.
+`tests/tools/cli/cases_stores.py`: `up_is_not_ready_if_another_has_its_ports`.

@@ -14,9 +14,9 @@ With a persisted slice of a third of the limit, `x -= 1` raises `PlanError`. It 
 
 ## Fix
 
-None has been tried. That step stays, as it keeps the slice from being lost with its file.
+[Panels across the chunks](../what-can-stream.md) now get a file of whole rows through, at 4 to 8 passes over it. A file of tiles is still refused. That step stays, as it keeps the slice from being lost with its file.
 A fix would apply the formula to slices of its files, as `sources.joined` does to their join. It must not read a file again for an operand that was persisted.
 
 ## Still failing
 
-In `tests/api/cases_masks_and_byte_order.py`: `a_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persisted_slice`.
+In `tests/api/cases_masks_and_byte_order.py`: `a_tiled_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persisted_slice`.

@@ -26,5 +26,5 @@ A write whose workers had done their part is given up if one dies while it waits
 
 ## Tests
 
-`tests/history/cases_found.py`: `write_that_waits_for_another_writer_tells_of_a_dead_worker`.
+`tests/history/cases_interrupted_writes.py`: `write_that_waits_for_another_writer_tells_of_a_dead_worker`.
 `tests/io/formats/test_leases.py`: `test_the_leases_of_a_dead_writer_need_not_lapse_in_turn`.

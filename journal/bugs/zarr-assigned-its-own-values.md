@@ -16,7 +16,7 @@ zarr tells a value nothing of where it is going, so only a wrapper can know. `in
 A value of up to 64 MiB, or of one chunk, is read first, on the caller's thread. A larger one is read there in tiles of whole chunks, and an append that fails is undone.
 It is refused if it has yet to be read from the target, or goes to `vindex`.
 
-A model tester found that the tiles at first ignored a negative step, that `blocks` was refused, and that a `DataArray` was missed. Those cases are in `tests/integrations/cases_assignments_and_lists.py`.
+A model tester found that the tiles at first ignored a negative step, that `blocks` was refused, and that a `DataArray` was missed. Those cases are in `tests/integrations/cases_zarr_assignments.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ written chunk of each in turn read the file 1.75 times.
 - The group-by followed the rule for products, that the largest operand stays. For 366 groups on 16 workers it
   moved 12.0 GiB of partials to avoid moving 3.75 GiB of data.
 
-**Other libraries.** `benchmarks/chunk_io.py`, in processor seconds for each GiB of zstd chunks of 5.6 MiB, on one
+**Other libraries.** `benchmarks/micro/chunk_io.py`, in processor seconds for each GiB of zstd chunks of 5.6 MiB, on one
 core of an idle machine, once:
 
 | | Read | Write |

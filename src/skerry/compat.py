@@ -85,7 +85,7 @@ def enable() -> None:
 def disable() -> None:
     """Put back the functions that `enable` replaced.
 
-    If xarray has been given one of our arrays, it keeps the patches that it needs for them.
+    Once a mesh has opened, xarray keeps the patches that it needs for our arrays.
 
     Notes
     -----

@@ -6,6 +6,7 @@ import warnings
 
 import numpy as np
 import xarray as xr
+import zarr
 
 import skerry as sk
 from tests.io.formats.cases_persisted_views import _file
@@ -61,18 +62,29 @@ def a_reduction_of_big_endian_data_may_go_to_a_big_endian_out():
     assert not _with_other_bytes([f"{line} + 0" for line in lines])
 
 
-@known_bug
-@case("promise")
-def a_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persisted_slice():
-    """P37, P57. Right at 444eece. Now the write raises `PlanError`, and asks room for the whole
-    parent. data.md allows a refusal, but only `Family.persist_again`'s new slice lacks room."""
-    data = _file(8000)
+def _write_above_a_persisted_slice(data):
     with sk.Mesh(2, memory_limit="24 MiB", spill=False):
         x = sk.open_zarr("source")
         early = x[: 2000 if TRIGGER else 600].persist()
         x -= 1
         assert np.isclose(float(x.sum()), (data - 1).sum())
         assert np.isclose(float(early.sum()), (data[: len(early)] - 1).sum())
+
+
+@case("promise")
+def a_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persisted_slice():
+    """P37, P57. The new slice is computed in panels that lie across the chunks."""
+    _write_above_a_persisted_slice(_file(8000))
+
+
+@known_bug
+@case("promise")
+def a_tiled_file_too_large_for_memory_is_still_streamed_after_a_write_above_its_persisted_slice():
+    """P37, P57. The write raises `PlanError`, as one worker computes all of `persist_again`'s new
+    slice before it is spread. reading.md allows a refusal, but the slice itself would fit."""
+    data = _file(8000)
+    zarr.create_array("source", data=data, chunks=(100, 250), compressors=None, overwrite=True)
+    _write_above_a_persisted_slice(data)
 
 
 @case("promise")

@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.system.watchdog import comes_true
 from tests.support.stores import begun
 
 REFUSED = r"on a worker and .* in your script.*setup="
@@ -451,9 +453,15 @@ def test_no_second_block_is_begun_that_would_pass_the_budget(mesh, tmp_path):
 def stuck_in_the_script(act):
     script = os.getpid()
 
+    def once_asleep(thread):
+        """Python sleeps through a signal that comes as it is about to enter the kernel."""
+        waits_in = Path(f"/proc/self/task/{thread}/wchan")
+        comes_true(lambda: "nanosleep" in waits_in.read_text(), 20)
+        act()
+
     def stuck(a):
         if os.getpid() == script:
-            threading.Timer(0.1, act).start()
+            threading.Timer(0.1, once_asleep, [threading.get_native_id()]).start()
             time.sleep(1000)
         return a
 
@@ -461,7 +469,8 @@ def stuck_in_the_script(act):
 
 
 def test_ctrl_c_ends_an_audit_and_other_arrays_do_not_wait_for_it(mesh):
-    y = stuck_in_the_script(lambda: os.kill(os.getpid(), signal.SIGINT))
+    main = threading.get_ident()  # Python sleeps through a signal that another thread takes.
+    y = stuck_in_the_script(lambda: signal.pthread_kill(main, signal.SIGINT))
     for _ in range(2):
         with pytest.raises(KeyboardInterrupt):
             y.to_numpy()

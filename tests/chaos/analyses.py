@@ -3,7 +3,9 @@
 Bugs that were planted in those paths showed that the other jobs never reached them.
 """
 
+import contextlib
 import functools
+import os
 import random
 from pathlib import Path
 from typing import Any
@@ -17,6 +19,7 @@ from tests.chaos.jobs import Found
 
 _PRIME = 1_000_003
 _ARCHIVE, _CHUNKS = (12, 600, 650), (2, 50, 65)
+_LONG = 8000, 1000
 _STATISTICS = (
     lambda xp, x: xp.max(xp.abs(x * 12 - xp.sum(x, axis=0)), axis=0),
     lambda xp, x: xp.sum(x * 12 > xp.sum(x, axis=0), axis=0),
@@ -109,7 +112,7 @@ def beside_a_function(mesh: sk.Mesh, found: Found) -> None:
     before = mesh.recovery_counts["successors"]
     found["got"], found["want"] = _looked_at(sk, mesh.size), _looked_at_by_numpy(mesh.size)
     if mesh._declared.is_pure and mesh.recovery_counts["successors"] > before:
-        found["path"] = "successors beside pure functions"
+        found["paths"] = ["successors beside pure functions"]
 
 
 def _maps(xp: Any) -> list[Any]:
@@ -122,8 +125,25 @@ _maps_by_numpy = functools.cache(lambda: spilling.totals(np, *_maps(np)))
 def many_arrays(mesh: sk.Mesh, found: Found) -> None:
     """Arrays that are too large for the driver come back from one checkpoint."""
     maps = _maps(sk)
-    if mesh.release() and any(
-        x.discard and len(x.pin.version.arrays) > 1 for x in maps[0]._get().node.sources
-    ):
-        found["path"] = "shared checkpoints"
+    if mesh.release():
+        sources = [x for own in maps for x in own._get().node.sources if x.discard and x.pin]
+        is_shared = len({x.pin.version.folder for x in sources}) < len(sources)
+        is_joined = any(x.starts is not None for x in sources)
+        found["paths"] = ["shared checkpoints"] * is_shared + ["joined checkpoints"] * is_joined
     found["got"], found["want"] = spilling.totals(sk, *maps), _maps_by_numpy()
+
+
+def long_write(mesh: sk.Mesh, found: Found, path: str, seed: int) -> None:
+    """Write one array over the last. If a killed driver began it, its chunks are taken over, which
+    shows as a read of their files."""
+    with contextlib.ExitStack() as stack:
+        left = []
+        for chunk in Path(path).glob("*skerry-*/c/*/0"):
+            with contextlib.suppress(OSError):  # Any writer may clear it away.
+                left.append(fd := stack.enter_context(chunk.open("rb")).fileno())
+                os.utime(fd, ns=(0, os.fstat(fd).st_mtime_ns))
+        options = {"chunks": (40, _LONG[1]), "compressors": zarr.codecs.ZstdCodec(level=12)}
+        sk.to_zarr(jobs.pattern(sk, seed, _LONG), path, overwrite=True, **options)
+        found["paths"] = ["resumed writes"] * any(os.fstat(fd).st_atime for fd in left)
+    found["got"] = jobs.digest({"": zarr.open_array(path, mode="r")[...]})
+    found["want"] = jobs.digest({"": jobs.pattern(np, seed, _LONG)})

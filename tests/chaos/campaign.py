@@ -21,7 +21,7 @@ from tests.support import run_queue
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
 _LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi", "slurm"
-_LANES += "files", "files", "spill", "resume", "cluster-spares", "pure"
+_LANES += "files", "files", "spill", "resume", "cluster-spares", "pure", "cluster-elastic"
 # The shell is process 1 in there, and adopts the orphans. When it ends, the kernel ends the rest.
 ISOLATED = "unshare", "-nmpf" + "r" * bool(os.getuid()), "--mount-proc", "--kill-child"
 # A session of its own, or the kernel hangs up on a paused driver if the shell that began it all

@@ -19,8 +19,8 @@ PROMISE = 30.0  # seconds from a fault to its error
 PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
 _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
-_CONSTANT = 64 * 2**20  # by which a worker may pass its memory_limit, from the README
-_CANCELLING = 10.0  # seconds within which cancelled work stops, from docs/failures.md
+_CONSTANT = 64 * 2**20  # by which a worker may pass its memory_limit, from README.md here
+_CANCELLING = 10.0  # seconds within which cancelled work stops, from docs/recovery.md
 _CUT_SHORT = "KeyboardInterrupt", "CancelledError"
 _UNKNOWN = {"hit": (), "doomed": (), "troubled": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
@@ -30,6 +30,7 @@ _WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limi
 _SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
 _SPARES_DISKS += "kill_worker_and_its_successor", "corrupt_chunks", "swap_chunks", "lose_two_disks"
 _SPARES_DISKS += "signal_driver", "signal_workers", "kill_saver"
+_CUTS_A_LINK = "cut_pair", "cut_link_for_a_while"
 _SPOILS_SPILL = "fill_spill", "damage_spill"
 _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
@@ -37,8 +38,9 @@ JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "st
 JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
 JOBS += "cancel", "diffuse", "hide_halos", "statistic", "gather", "beside_a_function"
 SPILL_JOBS = "churn", "within_limit"  # and these, if it has a lane for them
-_PATHS = {"suspect_falsely": "false alarms", "wake_beside_successor": "successors"}
+_PATHS = {"suspect_falsely": "false alarms", "wake_beside_replacement": "successors"}
 _PATHS |= {"starve": "lowered limits", "kill_beside_a_function": "successors beside pure functions"}
+_ELASTIC_PATHS = "crowded machines", "new spares", "moves", "moves by restart", "scaled"
 
 
 class Violation(NamedTuple):
@@ -241,15 +243,15 @@ def written(history: History) -> Iterator[str]:
             yield f"nobody looked at the target: {call}"
         if call.succeeded and call.begin["damage"] and not call.end.get("saw_damage"):
             yield f"a write from a damaged source returned: {call}"
-        for look in looks:
-            if look["holds"] not in _may_hold(call) and not _was_cut_at_its_end(call, look):
-                yield f"the target holds {look['holds']} at {look['time']}: {call}"
+        for poll in looks:
+            if poll["holds"] not in _may_hold(call) and not _was_cut_at_its_end(call, poll):
+                yield f"the target holds {poll['holds']} at {poll['time']}: {call}"
 
 
 def _writes(history: History) -> Iterator[tuple[Call, list[Event]]]:
     looks = [event for event in history.events if event["kind"] == "file"]
     for call in history.of("write_file"):
-        yield call, [look for look in looks if look["seed"] == call.begin["seed"]]
+        yield call, [poll for poll in looks if poll["seed"] == call.begin["seed"]]
 
 
 def _may_hold(call: Call) -> list[list[str] | None]:
@@ -260,11 +262,13 @@ def _may_hold(call: Call) -> list[list[str] | None]:
     return [None if "new" in call.begin["way"] else ["old"]]
 
 
-def _was_cut_at_its_end(call: Call, look: Event) -> bool:
-    """Ctrl-C or the driver's death may come once all is written. docs/data.md says that a whole
-    draft may then be all that is left of an overwrite."""
+def _was_cut_at_its_end(call: Call, poll: Event) -> bool:
+    """Ctrl-C or the driver's death may come once all is written. docs/writing.md says that a whole
+    staged write may then be all that is left of an overwrite."""
     is_cut = not call.end or call.end["raised"] in _CUT_SHORT
-    is_whole = look["holds"] == ["right"] or (look["holds"] is None and look["has_whole_draft"])
+    is_whole = poll["holds"] == ["right"] or (
+        poll["holds"] is None and poll["has_whole_staged_write"]
+    )
     return is_cut and is_whole and not call.begin["damage"]
 
 
@@ -282,12 +286,27 @@ def never_hangs(history: History) -> Iterator[str]:
         if seconds > PROMISE:
             yield f"an error after {seconds:.1f} s: {call}"
     for fault in history.faults:
-        has_left = fault.get("left") or fault.get("lingering") or fault["strays"]
-        if has_left or fault.get("ended", 0) > fault["time"] + PROMISE:
+        is_late = fault.get("left") or fault.get("ended", 0) > fault["time"] + PROMISE
+        is_late = is_late and not _waited_for_a_link(history, fault)
+        if is_late or fault.get("lingering") or fault["strays"]:
             yield f"workers outlived their mesh: {fault}"
     for event in history.events:
         if event["kind"] == "stuck":
             yield f"waited in vain at {event['time']} for {event['waiting_for']}"
+
+
+def _waited_for_a_link(history: History, fault: Event) -> bool:
+    """Whether the workers that a fault left were all still their mesh's, as its next list shows.
+
+    A mesh lists them only once its replacement has caught up. That must wait while a link is cut,
+    and a lane heals the link only after it has looked for these workers.
+    """
+    due, left = fault["time"] + PROMISE, set(fault.get("left", ()))
+    cuts = (x for x in history.faults if x["harm"] in _CUTS_A_LINK and x["hit"])
+    later = [e for e in history.events if e["kind"] == "workers" and e["time"] > fault["time"]]
+    lists = (next((e for e in later if e["driver"] == x), {}) for x in fault["doomed"])
+    kept = {pid for event in lists for pid, _ in event.get("workers", ())}
+    return bool(left) and left <= kept and any(x["time"] < due < x["until"] for x in cuts)
 
 
 def failed_is_silent(history: History) -> Iterator[str]:
@@ -489,13 +508,14 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
-    logged = [x for name, x in lanes.items() if "mpi" not in name]  # MPI has no successors.
+    logged = [x for name, x in lanes.items() if "mpi" not in name]  # MPI has no replacements.
     paths = {_PATHS.get(x["harm"]) for history in logged for x in history.faults if x["hit"]}
     paths |= {"reserves" for name in lanes if "local" in name and "successors" in paths}
-    paths |= {"shared checkpoints" for name in lanes if "pure" in name}
+    paths |= {f"{x} checkpoints" for x in ("shared", "joined") for name in lanes if "pure" in name}
     emptied = (x for name, y in lanes.items() if "cluster" in name for x in y.faults if x["hit"])
     paths |= {"repairs" for x in emptied if x["harm"] == "empty_disk"}
-    paths |= {"resumed" for name in lanes if "resume" in name}
+    paths |= {x for name in lanes if "elastic" in name for x in _ELASTIC_PATHS}
+    paths |= {x for x in ("resumed", "resumed writes") for name in lanes if "resume" in name}
     for path in sorted(paths - {None, *_paths(logged)}) if jobs else ():
         yield Violation("unreached", f"no mesh took this path: {path}")
 
@@ -539,6 +559,8 @@ def summary(histories: Sequence[History]) -> str:
         event for history in histories for event in history.events if event["kind"] == "queued"
     )
     excuses += ("a new mesh queued for its machines while one was lost" for _ in queued)
+    waits = [x for history in histories for x in history.faults if _waited_for_a_link(history, x)]
+    excuses += ["survivors waited beside a replacement for a cut link"] * len(waits)
     lines.append(f"excused: {dict(Counter(filter(None, excuses)))}")
     lines.append(f"paths of recovery: {dict(_paths(histories))}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")

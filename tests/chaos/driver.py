@@ -36,6 +36,7 @@ from tests.chaos.record import Reader, Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
 _NEWS = {"noticed": "skerry: recovering the mesh", "replaced": "skerry: replacing the workers of"}
+_WRITES = "write_file", "long_write"
 _LONGEST_REST = 0.5
 _LONGEST_JOB = 60  # minutes, in the tests' Slurm
 _ROOMY = 2**30  # a memory limit under which nothing is spilled
@@ -60,8 +61,14 @@ class Driver:
         self.workers: list[Any] = []
         self.paths = Counter[str]()  # of recovery, that this mesh has been recorded to take
         # Names that are never saved over. A driver takes over those of the one that it replaces.
-        saves = History(Reader(options.folder).events()).of("save")
+        history = History(Reader(options.folder).events())
+        saves = history.of("save")
         self.lasting = [x.begin["name"] for x in saves if x.succeeded and self.is_lasting(x.begin)]
+        own = [x for x in history.calls if x.begin["driver"] == options.name]
+        self.succeeded = {x.begin["job"] for x in own if x.succeeded}  # names of jobs
+        # The arguments of the last write of each job's, if that did not finish.
+        last = {x.begin["job"]: x for x in own if x.begin["job"] in _WRITES}
+        self.unfinished = {job: x.begin for job, x in last.items() if not x.succeeded}
         self.opened = 0.0
         self.archive = options.files and f"{options.files}/archive-{options.name}.zarr"
         if self.archive:
@@ -126,6 +133,7 @@ class Driver:
         if write := job is files.write_file and files.Write(**arguments):
             write.prepare()
         self.write("begin", job=job.__name__, automatic=self.automatic, **arguments)
+        self.unfinished |= {job.__name__: arguments} if job.__name__ in _WRITES else {}
         faulthandler.dump_traceback_later(100)
         cancels = self.cancels
         try:
@@ -144,9 +152,11 @@ class Driver:
             return type(error)("")  # its traceback would keep the job's arrays alive
         if self.cancels > cancels:  # work from before the measurement may have run during it
             found.pop("memory", None)
-        if path := found.pop("path", None):
+        for path in found.pop("paths", ()):
             self.write("path", name=path)
         self.write("end", raised=None, **found)
+        self.succeeded.add(job.__name__)
+        self.unfinished.pop(job.__name__, None)
         if write:
             self.look_at(write)
         if write and "saw_damage" not in found:  # the lane looks again at the others
@@ -157,8 +167,8 @@ class Driver:
         return None
 
     def look_at(self, write: files.Write) -> None:
-        for look in write.looks():
-            self.write("file", **look)
+        for poll in write.looks():
+            self.write("file", **poll)
         write.make_room()
         self.changed += [write.source] * bool(write.change)
         if len(self.changed) > 5:  # by when nothing that was opened from it is likely to be alive
@@ -194,6 +204,12 @@ class Driver:
     def release(self, mesh: sk.Mesh, found: jobs.Found) -> None:
         """As when its lease runs out. The next job brings the workers back."""
         mesh.release()
+
+    def scale(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
+        """Mostly to all its cores, so that a fault seldom finds it on one machine."""
+        before, cores = mesh.workers, max(2, mesh.size - random.Random(seed).choice([0, 0, 0, 2]))
+        mesh.scale(cores)
+        found["paths"] = ["scaled"] * (mesh.workers != before)
 
     def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
         options = self.options
@@ -262,6 +278,14 @@ class Driver:
         room = None if damage or change else rng.choice([None, int(2 ** rng.uniform(10, 24))])
         written |= {"damage": damage, "change": change, "room": room}
         written |= {"is_wide": not is_roomy and rng.random() < 0.4}
+        long = {"path": f"{options.files}/long-{options.name}.zarr", "seed": seed}
+        if cut := self.unfinished.get("long_write"):
+            return analyses.long_write, long | {"seed": cut["seed"]}
+        if (request := options.folder / f"write-{options.name}").exists():
+            request.unlink()
+            return analyses.long_write, long
+        if options.persistent and (cut := self.unfinished.get("write_file")):
+            return files.write_file, {key: cut[key] for key in written} | {"seed": seed}
         again = options.seed + seed % 40 if "resume" in self.settings else seed
         choices = [
             (10, jobs.random_program, {"seed": again}),
@@ -290,8 +314,12 @@ class Driver:
             (2 * options.large, spilling.within_limit, {"seed": seed, "address": self.address}),
             (0.3, self.settle, {"seed": seed}),
             (0.3, self.release, {}),
+            (0.5 * ("min_cores" in self.settings), self.scale, {"seed": seed}),
             (0.05, self.close, {}),
         ]
+        owed = [x for x in choices[:-1] if x[0] and x[1].__name__ not in self.succeeded]
+        if options.persistent and owed and rng.random() < 0.2:
+            return rng.choice(owed)[1:]
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
 
     def run(self) -> None:
@@ -344,6 +372,11 @@ if __name__ == "__main__":
     # This lets kills lower the memory limit; the gain was not measured. It is off since it takes
     # memory, and the lane that wants it asks for it. See journal/killed-for-memory.md.
     parser.add_argument("--ballast", action="store_true", help="hold much, once, in each mesh")
+    # With this, a brief run tries every job that the checker demands. It is off since the short
+    # campaign demands none, and the other lanes ask for it. See journal/final-checks-faults.md.
+    parser.add_argument(
+        "--persistent", action="store_true", help="favour jobs and writes that have not succeeded"
+    )
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--only-save", action="store_true", help="a few names, and then end")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")

@@ -31,6 +31,7 @@ _WIDE, _WIDE_CHUNKS = (36, 200, 390), (6, 25, 65)
 _BEFORE = 30  # maps that are there before an append. That ends within most chunks
 _MARK = "changed"  # a file in a source that has been changed
 _OLD = -(2**62)  # no analysis gives this, and it is not the fill value
+_FIRST_RECEIPTS = 150  # bytes. Those of one block take fewer.
 _ANALYSES = (
     lambda xp, x: x * 3,
     lambda xp, x: x - xp.sum(x, axis=0),
@@ -80,18 +81,18 @@ class Write(NamedTuple):
 
     def prepare(self) -> None:
         if not self._original.exists():
-            draft = Path(self.folder, f"draft-{self.seed}")
+            staged_write = Path(self.folder, f"draft-{self.seed}")
             codecs = zarr.codecs.Crc32cCodec() if self.damage == "flipped" else "auto"
-            _create(draft, _data(self._shape), self._source_chunks, compressors=codecs)
+            _create(staged_write, _data(self._shape), self._source_chunks, compressors=codecs)
             if self.damage:
-                chunk = random.Random(self.seed).choice(sorted(draft.glob("sst/c/*/*/*")))
+                chunk = random.Random(self.seed).choice(sorted(staged_write.glob("sst/c/*/*/*")))
                 content = bytearray(chunk.read_bytes())
                 content[len(content) // 2] ^= 1
                 chunk.write_bytes(content if self.damage == "flipped" else content[:-40])
             try:
-                draft.rename(self._original)
+                staged_write.rename(self._original)
             except OSError:  # another driver was quicker
-                shutil.rmtree(draft)
+                shutil.rmtree(staged_write)
         if self.change:
             shutil.copytree(self._original, self.source)
         if self.room:
@@ -179,16 +180,18 @@ class Write(NamedTuple):
 
     def looks(self) -> Iterator[dict[str, Any]]:
         """`holds` says which kinds of element the target has, and is None if it does not open."""
-        drafts = [path.parent for path in self.target.glob("sst/skerry-new-*/zarr.json")]
-        drafts += self.target.glob("skerry-new-*/sst")
-        has_whole_draft = any(self._holds(_open(path)) == ["right"] for path in drafts)
-        look = {"seed": self.seed, "has_whole_draft": has_whole_draft}
+        staged_writes = [path.parent for path in self.target.glob("sst/skerry-new-*/zarr.json")]
+        staged_writes += self.target.glob("skerry-new-*/sst")
+        has_whole_staged_write = any(
+            self._holds(_open(path)) == ["right"] for path in staged_writes
+        )
+        poll = {"seed": self.seed, "has_whole_staged_write": has_whole_staged_write}
         if "netcdf" in self.way:
-            yield look | {"holds": self._holds_in_netcdf(self.target / "sst.nc")}
+            yield poll | {"holds": self._holds_in_netcdf(self.target / "sst.nc")}
         else:
-            yield look | {"holds": self._holds(_open(self.target / "sst"))}
+            yield poll | {"holds": self._holds(_open(self.target / "sst"))}
         if self.way in _CONSOLIDATED:
-            yield look | {"holds": self._holds(_listed(self.target)), "is_consolidated": True}
+            yield poll | {"holds": self._holds(_listed(self.target)), "is_consolidated": True}
 
     def _holds_in_netcdf(self, path: Path) -> list[str] | None:
         if not path.exists():
@@ -242,6 +245,14 @@ def write_file(mesh: sk.Mesh, found: dict[str, Any], **arguments: Any) -> None:
         if not _is_explained(write, error):
             raise
         found |= {"saw_damage": True, "message": repr(error)[:300]}
+
+
+def could_resume(path: Path) -> bool:
+    """Whether a worker of `analyses.long_write` has receipts for more than its first block, which
+    a rerun computes in any case."""
+    with contextlib.suppress(FileNotFoundError):  # A write that ends removes them.
+        return any(x.stat().st_size > _FIRST_RECEIPTS for x in path.glob("*/*receipts/*"))
+    return False
 
 
 def _is_explained(write: Write, error: Exception) -> bool:

@@ -139,8 +139,8 @@ def starve(at: Target) -> Iterator[Effect]:
     yield effect._replace(troubled=["recover"], afresh=True)
 
 
-def kill_successors_agent(at: Target) -> Iterator[Effect]:
-    """A local mesh that recovers loses a worker, and its successor's agent as that takes over."""
+def kill_replacements_agent(at: Target) -> Iterator[Effect]:
+    """A local mesh that recovers loses a worker, and its replacement's agent as that takes over."""
 
     def agents() -> set[psutil.Process]:
         with contextlib.suppress(psutil.NoSuchProcess):
@@ -161,7 +161,7 @@ def kill_successors_agent(at: Target) -> Iterator[Effect]:
 
 
 def sicken_machine(at: Target) -> Iterator[Effect]:
-    """A mesh that recovers has its workers on one machine killed, and then their successors."""
+    """A mesh that recovers has its workers on one machine killed, and then their replacements."""
     at = at._replace(driver="recover")
     signal_all(victims := at.world.workers(at.driver, at.machine), signal.SIGKILL)
     until(lambda: not victims or bool({*at.world.workers(at.driver, at.machine)} - {*victims}), 15)
@@ -210,7 +210,7 @@ def slow_machine(at: Target) -> Iterator[Effect]:
 
 
 def suspect_falsely(at: Target) -> Iterator[Effect]:
-    """A pause that starts successors, and is well short of the deadline. They must then end.
+    """A pause that starts replacements, and is well short of the deadline. They must then end.
     A driver or a pilot may keep one reserve."""
 
     def agents() -> set[psutil.Process]:
@@ -232,7 +232,7 @@ def suspect_falsely(at: Target) -> Iterator[Effect]:
     yield Effect(victims, harmless=True, strays=strays())
 
 
-def wake_beside_successor(at: Target) -> Iterator[Effect]:
+def wake_beside_replacement(at: Target) -> Iterator[Effect]:
     """One mesh's part of a machine sleeps until that mesh has given it up."""
     world, began = at.world, time.time()
 
@@ -621,7 +621,7 @@ ANYWHERE: list[Harm] = [
     *(kill_worker, kill_worker, kill_worker_and_its_successor, pause_worker, kill_driver),
     *(kill_machine, pause_machine, slow_machine, pause_driver, cut_off, cut_one_way),
     *(interrupt, interrupt, signal_driver, signal_workers),
-    *(suspect_falsely, wake_beside_successor, kill_saver, kill_successors_agent),
+    *(suspect_falsely, wake_beside_replacement, kill_saver, kill_replacements_agent),
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),
@@ -630,6 +630,7 @@ ON_OWN_DISKS: list[Harm] = [
 ON_A_BUCKET: list[Harm] = [pause_bucket, cut_bucket]
 ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon, damage_link]
 WITH_SPARES: list[Harm] = [sicken_machine, give_notice] * 2
+ELASTIC: list[Harm] = [kill_machine, give_notice, slow_machine] * 3
 ON_SLURM: list[Harm] = [time_out, intrude]
 ON_SPILL: list[Harm] = [fill_spill, damage_spill] * 3
 ON_A_SPILL_THAT_FREEZES: list[Harm] = [slow_spill, hang_spill] * 3

@@ -137,7 +137,7 @@ def memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
     They come by datagram, and any that is lost is NaN. As a result, they could not be replayed.
     """
 
-    def look(comm: Any) -> None:
+    def poll(comm: Any) -> None:
         with open("/proc/self/status") as status, open("/proc/self/clear_refs", "w") as marks:
             words = status.read().split()
             marks.write("5")
@@ -151,7 +151,7 @@ def memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
                 inbox.bind((address, random.randrange(9000, 16000)))
         inbox.settimeout(0.5)
         driver = inbox.getsockname()
-        sk.local_map(look, placements=(sk.Replicate(),) * mesh.ndim)
+        sk.local_map(poll, placements=(sk.Replicate(),) * mesh.ndim)
         with contextlib.suppress(TimeoutError):
             while np.isnan(figures).any():
                 rank, kib = map(int, inbox.recv(100).split())

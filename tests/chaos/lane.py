@@ -20,7 +20,17 @@ from skerry.tools import cli
 from tests.chaos import files, harms
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, Resuming, Slurm, Spilling, WithSpares, World, until
+from tests.chaos.worlds import (
+    Bucket,
+    Cluster,
+    Elastic,
+    Resuming,
+    Slurm,
+    Spilling,
+    WithSpares,
+    World,
+    until,
+)
 from tests.support import run_queue
 from tests.support.processes import is_alive
 
@@ -31,6 +41,7 @@ KINDS = {
     "cluster": (Cluster, "tcp"),
     "cluster-mpi": (Cluster, "mpi"),
     "cluster-spares": (WithSpares, "tcp"),
+    "cluster-elastic": (Elastic, "tcp"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
     "pure": (World, "tcp"),  # functions are vouched for, and workers are killed as for memory
@@ -38,6 +49,7 @@ KINDS = {
     "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
 _QUEUEING = 60.0  # seconds, by when the other meshes have recovered and so stay where they are
+_WRITING = 30.0  # seconds for which a fault waits for a long write
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
     "raise": {"on_failure": "raise"},
@@ -81,6 +93,7 @@ class Lane:
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
             words = ["--writes=100"] * (plan.kind == "files")
+            words += ["--persistent"] * (not plan.only)
             mesh |= {"pure": True} if plan.kind == "pure" else {}
             words += ["--ballast"] * (plan.kind == "pure" and name == "recover")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
@@ -115,8 +128,8 @@ class Lane:
         for call in history.of("write_file"):
             has_failed = not call.succeeded or call.end.get("saw_damage")
             if has_failed or call.begin["seed"] not in seen:
-                for look in files.Write(*map(call.begin.get, files.Write._fields)).looks():
-                    self.write("file", **look)
+                for poll in files.Write(*map(call.begin.get, files.Write._fields)).looks():
+                    self.write("file", **poll)
 
     def leftovers(self) -> list[str]:
         """With no driver left, a repaired store holds one version of each name, and no more."""
@@ -147,6 +160,7 @@ class Lane:
         usual += [harms.cut_link_for_a_while] * (KINDS[self.plan.kind][1] == "tcp")
         usual += [harms.lose_head] * 2 * (type(world) is Cluster)
         usual += harms.WITH_SPARES * isinstance(world, WithSpares)
+        usual += harms.ELASTIC * isinstance(world, Elastic)
         usual += [harms.kill_driver] * 8 * (self.plan.kind == "resume")
         usual += [harms.starve, harms.kill_beside_a_function] * 3 * (self.plan.kind == "pure")
         if isinstance(world, Slurm) and world.has_users:
@@ -188,7 +202,7 @@ class Lane:
                 return False
         loaded = loaded and self.await_loads(time.time())
         for blow in blows:
-            # If a successor has failed since, the workers beside it must have ended too.
+            # If a replacement has failed since, the workers beside it must have ended too.
             self.await_ending(blow, asleep, "survivors_ended")
             self.write("settled", fault=blow.number)
         return loaded
@@ -209,6 +223,11 @@ class Lane:
         if self.plan.kind == "files":
             until(lambda: world.last(driver).get("job") == "write_file", 5, pause=0.02)
             time.sleep(rng.uniform(0, 0.1))
+        if self.plan.kind == "resume" and harm is harms.kill_driver and rng.random() < 0.6:
+            driver = "recover" if driver == "spill" else driver  # Spilled work gets no receipts.
+            (world.folder / f"write-{driver}").touch()
+            target = world.folder / f"files/long-{driver}.zarr"
+            until(lambda: files.could_resume(target), _WRITING, pause=0.05)
         workers = {name: world.workers(name) for name in world.drivers}
         began, target = time.time(), harms.Target(world, machine, driver, self.deadline, rng)
         facts = {"harm": harm.__name__, "machine": machine, "target": driver, "beyond": beyond}
@@ -221,7 +240,8 @@ class Lane:
 
     def await_ending(self, blow: Blow, asleep: set[psutil.Process], kind: str) -> None:
         def kept() -> set[int]:
-            """Those that a mesh which recovers by itself now lists beside successors, if unhurt."""
+            """Those that a mesh which recovers by itself now lists beside replacements, if
+            unhurt."""
             events = [x for x in self.world.reader.events() if x["kind"] == "workers"]
             newest = {x["driver"]: x["workers"] for x in events if x["time"] > blow.began}
             lists = [x for name, x in newest.items() if _DRIVERS[name]["on_failure"] == "recover"]

@@ -15,7 +15,8 @@ import pytest
 
 import skerry as sk
 from skerry import cli
-from skerry.driver.recovery import lineage, supervisor
+from skerry.driver.program import lineage
+from skerry.driver.recovery import supervisor
 from tests.support.stores import begun
 
 ROWS = (sk.Shard(0),)

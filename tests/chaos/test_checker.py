@@ -24,8 +24,8 @@ def write(way, time, holds, damage=None, **found):
     begun = call(
         "write_file", time, time + 0.1, {"seed": time, "way": way, "damage": damage}, **found
     )
-    look = {"kind": "file", "time": time + 0.2, "seed": time, "has_whole_draft": False}
-    return [*begun, look | {"holds": holds}]
+    poll = {"kind": "file", "time": time + 0.2, "seed": time, "has_whole_staged_write": False}
+    return [*begun, poll | {"holds": holds}]
 
 
 def blow(number, harm, time, **effect):
@@ -149,7 +149,7 @@ PLANTS = [
     ("written", "new, damaged", {"holds": ["right", "wrong"]}),
     ("written", "r+, damaged", {"holds": ["old", "wrong"]}),
     ("written", "r+, damaged", {"holds": ["unreadable"]}),
-    ("written", "overwrite, damaged", {"holds": None, "has_whole_draft": True}),
+    ("written", "overwrite, damaged", {"holds": None, "has_whole_staged_write": True}),
     ("written", "overwrite, damaged", {"holds": ["old", "right"]}),
     ("written", "new, failed", {"holds": ["right"]}),
     ("written", "new, interrupted", {"holds": ["right", "wrong"]}),
@@ -236,6 +236,31 @@ def test_a_campaign_must_reach_every_sort_of_job():
     refused = write("xarray new", 80, None, raised="StoreError")
     assert unreached("local", jobs, refused) == ["this never succeeded: write_file xarray new"]
     assert unreached("spill", jobs) == ["this never succeeded: churn"]
+
+
+@pytest.mark.parametrize(
+    ("harm", "healed", "left", "lists", "is_sound"),
+    [
+        ("cut_pair", 440, [1, 2], [[1, 2, 9]], True),
+        ("cut_pair", 440, [1, 2], [[1, 8, 9]], False),
+        ("cut_pair", 440, [1, 2], [[], [1, 2, 9]], False),
+        ("cut_pair", 440, [1, 2], [], False),
+        ("cut_pair", 440, [], [[1, 2, 9]], False),  # They ended, but late.
+        ("cut_pair", 425, [1, 2], [[1, 2, 9]], False),
+        ("slow_disk", 440, [1, 2], [[1, 2, 9]], False),
+    ],
+)
+def test_only_workers_that_stay_in_their_mesh_may_wait_for_a_link(
+    harm, healed, left, lists, is_sound
+):
+    cut = blow(20, harm, 400, hit=[1])
+    cut[1]["time"] = healed
+    ended = {"kind": "workers_ended", "time": 432, "fault": 21, "left": left}
+    before = told("workers", 399, workers=[[pid, "0"] for pid in (1, 2, 3)])
+    after = [told("workers", 434 + k, workers=[[x, "0"] for x in y]) for k, y in enumerate(lists)]
+    step = [*call("step", 400.5, 438, driver="b"), told("noticed", 402)]
+    story = [before, *cut, *blow(21, "kill_worker", 401, doomed=["b"]), *step, ended, *after]
+    assert broken(sound() | {"story": story}) == (set() if is_sound else {"never_hangs"})
 
 
 def test_one_drivers_mishap_does_not_excuse_anothers_failure():

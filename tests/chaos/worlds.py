@@ -74,8 +74,8 @@ class Disk:
 
     def become(self, folder: Path) -> None:
         before = self.link.resolve()
-        (draft := self.link.with_name("draft")).symlink_to(folder)
-        draft.replace(self.link)
+        (staged_write := self.link.with_name("draft")).symlink_to(folder)
+        staged_write.replace(self.link)
         if before != self.link:
             shutil.rmtree(before, ignore_errors=True)
 
@@ -323,6 +323,16 @@ class WithSpares(Cluster):
     def _configure(self) -> None:
         super()._configure()
         self.mesh["spares"] = 1
+
+
+class Elastic(Cluster):
+    """Meshes make do with the cores that there are, are scaled, and have no spare."""
+
+    shapes = (2, 2), (2, 3), (3, 3)
+
+    def _configure(self) -> None:
+        super()._configure()
+        self.mesh["min_cores"] = 2
 
 
 class Slurm(Cluster):

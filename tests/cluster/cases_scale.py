@@ -64,7 +64,7 @@ def a_sound_disk_is_not_given_up_because_many_workers_call_it():
 
 @case("promise")
 def a_stand_in_disk_takes_more_links_than_the_soft_limit_on_files():
-    """README, "Saved". A load onto 16 x 32 workers needs more than the usual soft limit of 1,024
+    """Guarantee 3. A load onto 16 x 32 workers needs more than the usual soft limit of 1,024
     open files in a disk's server. The case scales both down, to 48 workers and a limit of 64.
     """
     field = save_and_lose_a_machine()
@@ -137,7 +137,7 @@ def an_all_to_all_of_tiny_shards_among_hundreds_of_workers_passes_the_floor():
 
 @case("promise", measured=True)
 def the_first_of_each_group_keeps_to_the_memory_limit():
-    """README promise 5: what does not fit is spilled or refused. docs/reliability.md: a worker's
+    """Guarantee 5: what does not fit is spilled or refused. tests/chaos/README.md: a worker's
     growth stays "within the limit and 64 MiB". That includes what we make it import."""
     import xarray as xr
 

@@ -289,8 +289,9 @@ def zarr_write_deletes_no_folder_that_is_swapped_for_its_store():
 
 @case("lost", seconds=120)
 def explanation_deletes_no_folder_that_is_given_one_of_its_names():
-    """Ann's job makes a draft, a hard link or a temporary folder, and the sandbox has a folder of
-    its own. Her closed folder is given each of those names, during the explanation or after it."""
+    """Ann's job makes a staged write, a hard link or a temporary folder, and the sandbox has a
+    folder of its own. Her closed folder is given each of those names, during the explanation or
+    after it."""
     jobs = [
         "os.mkdir('draft'); pause('draft'); os.replace('draft', 'out')",
         "os.replace(pause(tempfile.mkdtemp(dir='.')), 'out')",
@@ -470,7 +471,8 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
 @case("lost", seconds=90)
 def failed_write_deletes_no_closed_folder_when_its_owner_is_out_of_the_group():
     """Ann's job lacks the group of her folder of results. Bob cannot delete the closed folder in
-    that, and moving both into the draft of a write that then fails must not do it for him."""
+    that, and moving both into the staged write of a write that then fails must not do it for
+    him."""
     with Lab() as lab:
         group, results = lab.group_folder("project"), lab.group_folder("project/results")
         for folder in group, results:
@@ -571,7 +573,8 @@ def write(name, mode, on_mesh):
 
 @case("security", seconds=60)
 def netcdf_write_opens_no_other_file():
-    """Bob puts a folder of his own in place of the draft's, and gains no access to Ann's files."""
+    """Bob puts a folder of his own in place of the staged write's, and gains no access to Ann's
+    files."""
     need("netCDF4")
     with Lab() as lab:
         group = lab.group_folder("project")
@@ -590,18 +593,18 @@ def netcdf_write_opens_no_other_file():
 
 @case("security", seconds=90)
 def netcdf_draft_is_not_made_in_an_open_folder_that_is_swapped_for_its_own():
-    """Bob gives the name of her draft's folder, just as she has made it, to an empty one of hers
-    that the group may write in. He must not be able to leave a link there."""
+    """Bob gives the name of her staged write's folder, just as she has made it, to an empty one of
+    hers that the group may write in. He must not be able to leave a link there."""
     with Lab() as lab:
         group = lab.group_folder("project")
         lab.shell(ANN, f"echo text > .profile; mkdir -m 770 {group}/pins; chgrp {LAB} {group}/pins")
         code = """
-            from skerry.io.formats.netcdf import drafts as file_drafts
+            from skerry.io.formats.netcdf import staged_writes as staged
             def mkdir(name, *args, real=os.mkdir, **options):
                 real(name, *args, **options)
                 print(name); input()
             os.mkdir = mkdir
-            with file_drafts.draft_of_file("out.nc", copy=False) as draft:
+            with staged.staged_write_of_file("out.nc", copy=False) as draft:
                 print(); input()
                 open(draft, "w").close()
             """
@@ -622,21 +625,21 @@ def netcdf_template_keeps_no_file_that_a_link_leads_to():
         lab.shell(ANN, "mkdir -m 700 thesis; echo a secret > thesis/one.tex")
         code = """
             import contextlib
-            from skerry.io.formats.netcdf import drafts as file_drafts
+            from skerry.io.formats.netcdf import staged_writes as staged
             def link(*args, real=os.link, **options):
                 print(); input()
                 if not has_links:
                     raise PermissionError
                 real(*args, **options)
-            def copy_permissions(*args, real=file_drafts._copy_permissions):
+            def copy_permissions(*args, real=staged._copy_permissions):
                 print("back"); input()
                 real(*args)
-            def draft(*args, real=file_drafts.draft_of_file):
+            def draft(*args, real=staged.staged_write_of_file):
                 print("back"); input()
                 return real(*args)
             os.link, has_links = link, input() == "True"
-            file_drafts._copy_permissions, file_drafts.draft_of_file = copy_permissions, draft
-            with contextlib.suppress(OSError), file_drafts.template_at("out.nc", copy=False):
+            staged._copy_permissions, staged.staged_write_of_file = copy_permissions, draft
+            with contextlib.suppress(OSError), staged.template_at("out.nc", copy=False):
                 raise OSError("the disk is full")
             """
         for has_links in True, False:
@@ -658,7 +661,7 @@ def netcdf_template_keeps_no_file_that_a_link_leads_to():
 
 @case("security", seconds=60)
 def private_netcdf_file_is_private_while_it_is_written():
-    """Nobody else can read the draft of a file of mode 600."""
+    """Nobody else can read the staged write of a file of mode 600."""
     need("netCDF4")
     with Lab() as lab:
         os.chmod("ann", 0o755)
@@ -748,9 +751,9 @@ def strangers_junk_does_not_stop_the_store():
 
 BOBS = """
 from skerry.io.store.cluster import store_at
-from skerry.io.store.disks.keys import key_of
+from skerry.io.store.format.keys import key_of
 catalog = (opened := store_at(URL).catalog()).__enter__()
-fleet, roster = catalog.fleet, catalog.view().roster
+fleet, roster = catalog.disk_pool, catalog.view().membership
 disks, key, stamp = list(fleet.addresses), key_of("a", "bob"), f"{time.time_ns():016x}-00000000"
 version = f"{key}-{stamp}"
 def commit(shape, dtype, block, readers):

@@ -348,11 +348,12 @@ def zarr_cannot_be_written_on_a_cluster_that_is_set_up_by_the_manual():
 
     The folder is open to a group that both are in. Expected: `to_zarr` writes there, as `sk.save`
     and `to_netcdf` do. Got: `StoreError`, whatever the analyst's umask. With 022 the workers cannot
-    write in the draft. With 002 the script cannot move the workers' folders out of it, and is left
-    with files that it cannot delete. xarray's modes "w", "a", "r+" and appends all fail too.
+    write in the staged write. With 002 the script cannot move the workers' folders out of it, and
+    is left with files that it cannot delete. xarray's modes "w", "a", "r+" and appends all fail
+    too.
 
-    Cause: the drafts of io/formats/zarr/publish, and the folders that the workers make in them,
-    follow each process's own umask. The store has `rights.inherit` for this.
+    Cause: the staged writes of io/formats/zarr/publish, and the folders that the workers make in
+    them, follow each process's own umask. The store has `rights.inherit` for this.
     """
     node, analyst, lab = 62100, 62101, 62110
     show_python_to_other_accounts()
@@ -532,7 +533,7 @@ def driver_suspended_past_its_time_limit_loses_its_mesh():
     Expected: the next operation submits another job, as it does after a lease has run out. Got:
     `MeshError`, though the array could be computed again.
 
-    Cause: `TimeLimit.look` in driver/recovery/time_limit.py runs in the driver, and `was_evicted`
+    Cause: `TimeLimit.poll` in driver/recovery/time_limit.py runs in the driver, and `was_evicted`
     in cluster/remote/launcher.py counts only a lease, and not a time limit.
     """
     driver = start_limited_job()

@@ -1,4 +1,4 @@
-"""A successor borrows the cores of workers that wait for it."""
+"""A replacement borrows the cores of workers that wait for it."""
 
 import os
 
@@ -7,8 +7,8 @@ import numpy as np
 import skerry as sk
 from skerry.cluster import local
 from tests.driver.recovery.test_blows import ROWS, lose, recovering
-from tests.driver.recovery.test_successors import nothing_by_the_clock as nothing_by_the_clock
-from tests.driver.recovery.test_successors import paths, until
+from tests.driver.recovery.test_replacements import nothing_by_the_clock as nothing_by_the_clock
+from tests.driver.recovery.test_replacements import paths, until
 
 
 def test_a_successor_has_the_waiting_workers_cores_until_it_has_caught_up(tmp_path, monkeypatch):
@@ -30,7 +30,7 @@ def test_a_successor_has_the_waiting_workers_cores_until_it_has_caught_up(tmp_pa
         want = float(y.std())
         lose(mesh, 1)
         assert float((y + 0).std()) == want and paths(mesh) == (1, 0)
-        until(lambda: not mesh._supervisor.current.successions.pending)
+        until(lambda: not mesh._supervisor.current.coordinator.pending)
         float(y.max())
         cores = (tmp_path / str(mesh.workers[1].pid)).read_text()
         assert cores[0] + cores[-1] == "41"

@@ -24,12 +24,12 @@ def reading(rank, doing, busy):
 def test_only_a_wait_that_nobody_is_working_to_end(ranks, cycle):
     deadlocks = Deadlocks(3.0)
 
-    def look(busy):
+    def poll(busy):
         readings = [reading(rank, doing, busy) for rank, doing in enumerate(ranks)]
         return [own.rank for own in deadlocks.find(readings, 1.0)]
 
-    assert not any(map(look, range(9)))  # they get on between looks
-    assert [look(9) for _ in range(4)] == [[], [], [], cycle]
+    assert not any(map(poll, range(9)))  # they get on between looks
+    assert [poll(9) for _ in range(4)] == [[], [], [], cycle]
 
 
 def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
@@ -50,8 +50,8 @@ def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
 @pytest.mark.parametrize("turns", [[0, 0, 2, 2, 4], [0, 50, 100, 150, 200]])
 def test_a_call_is_overdue_on_time_however_the_turns_fall_between_looks(turns):
     deadlocks, overdue = Deadlocks(4.0), []
-    for look, count in enumerate(turns):
-        caller = reading(0, 1, 0)._replace(turns=10 * look, callee=1, call=1)
+    for poll, count in enumerate(turns):
+        caller = reading(0, 1, 0)._replace(turns=10 * poll, callee=1, call=1)
         callee = reading(1, "works", 0)._replace(turns=count)
         overdue.append(deadlocks.find_unanswered([caller, callee], 1.0) == caller)
     assert overdue == [False, False, False, False, True]

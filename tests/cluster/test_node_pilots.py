@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.cluster.remote import seating, secret
+from skerry.cluster.remote import rank_assignment, secret
 from skerry.cluster.remote.protocol import NODE, Offer, StartPilot, connect
 from skerry.system.watchdog import comes_true
 from tests.support.clusters import command, family, free_ports, has, wait_for
@@ -30,7 +30,9 @@ def test_a_mesh_is_seated_as_the_last_and_its_pilots_end_with_it(tmp_path, monke
             nodes.append(stack.enter_context(node))
         wait_for(head, has(*"ab"))
         with monkeypatch.context() as patched:
-            patched.setattr(seating, "seated", lambda seats, *_: list(seats)[::-1])
+            patched.setattr(
+                rank_assignment, "assigned", lambda positions, *_: list(positions)[::-1]
+            )
             sk.Mesh(2, cluster=head).close()
         with sk.Mesh(2, cluster=head) as mesh:
             assert [worker.machine for worker in mesh.workers] == [*"ba"]

@@ -21,14 +21,14 @@ from skerry.system.watchdog import comes_true
 def test_a_trial_begins_sooner_if_it_alone_would_mend_the_pace(shares, expected):
     """Each machine has loaded for 10 s, and then computes for its share of every second."""
 
-    def look(second):
+    def poll(second):
         blank = Reading(*[0] * 16)._replace(read=10)
         readings = [blank._replace(rank=k, busy=10 + second * x) for k, x in enumerate(shares)]
         return stragglers.find(agents, readings)
 
     shares, stragglers = [*shares, *[0.3] * 6], Stragglers()
     agents = [AgentInfo(k, 0, "", {k: None}, "", {}) for k in range(len(shares))]
-    assert next(((x.machine, k) for k in range(200) if (x := look(k))), None) == expected
+    assert next(((x.machine, k) for k in range(200) if (x := poll(k))), None) == expected
 
 
 def test_a_worker_that_runs_between_short_stops_does_not_count_as_stopped():
@@ -37,7 +37,7 @@ def test_a_worker_that_runs_between_short_stops_does_not_count_as_stopped():
         assert comes_true(lambda: stat_of(worker.pid)[0] == "ST"[is_to_stop], within=120)
 
     def seems_stopped():
-        return monitor.look(ProcessTree()).readings[0].stopped
+        return monitor.poll(ProcessTree()).readings[0].stopped
 
     monitor = WorkerMonitor(0, "", 600, memoryview(mmap.mmap(-1, mmap.PAGESIZE)))
     with subprocess.Popen(["sleep", "600"]) as worker:

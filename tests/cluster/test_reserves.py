@@ -1,4 +1,4 @@
-"""What is kept ready for a successor."""
+"""What is kept ready for a replacement."""
 
 import contextlib
 import os
@@ -22,8 +22,8 @@ from skerry.system.threads import in_background
 from skerry.units import MiB
 from tests.cluster.test_start_up import SETTINGS
 from tests.driver.recovery.test_blows import bits, lose, recovering, start, stir
-from tests.driver.recovery.test_successors import calm, machine_of, paths, until
-from tests.driver.recovery.test_successors import nothing_by_the_clock as nothing_by_the_clock
+from tests.driver.recovery.test_replacements import calm, machine_of, paths, until
+from tests.driver.recovery.test_replacements import nothing_by_the_clock as nothing_by_the_clock
 from tests.support.processes import is_alive
 
 
@@ -123,3 +123,22 @@ def test_ballast_gives_way_as_a_process_grows(monkeypatch):
         thread.join(60)
         assert not held.blocks
         os.write(process.stdin.fileno(), b"\n")
+
+
+@pytest.mark.parametrize("has_balloon", [False, True])
+def test_ballast_precedes_a_process_if_the_host_takes_pages(tmp_path, monkeypatch, has_balloon):
+    (tmp_path / ("virtio0" if has_balloon else "uevent")).touch()
+    for name, value in ("BLOCK", 8 * MiB), ("_BALLOONS", tmp_path), ("_GROWING", 100):
+        monkeypatch.setattr(ballast, name, value)
+    monkeypatch.setattr(os, "sched_setscheduler", lambda *_: None)  # No core may ever be idle.
+    script = "print(flush=True); input(); x = b'x' * 2**27; input()"
+    held, pipes = ballast.Ballast(), {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], bufsize=0, **pipes) as process:
+        process.stdout.readline()
+        thread = in_background(held.precede, 96 * MiB, [process.pid])
+        until(lambda: len(held.blocks) >= 8 if has_balloon else not thread.is_alive())
+        assert len(held.blocks) in ((8, 9) if has_balloon else (0,))
+        process.stdin.write(b"\n")
+        until(lambda: not thread.is_alive())
+        assert not held.blocks and process.poll() is None
+        process.stdin.write(b"\n")

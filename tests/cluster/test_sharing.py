@@ -18,8 +18,8 @@ import pytest
 import skerry as sk
 from skerry.cluster import session
 from skerry.cluster.remote import secret
-from skerry.io.store.disks.keys import CHECKPOINTS
-from skerry.io.store.places import open_store
+from skerry.io.store.format.keys import CHECKPOINTS
+from skerry.io.store.locations import open_store
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all
 from tests.support.processes import assert_all_end, script
@@ -174,7 +174,7 @@ def test_forty_drivers(tmp_path):
     words = "--machines=4", "--cores=3", f"--data={tmp_path}", f"--port={free_ports(800)}"
     with command("up", *words, stdout=subprocess.PIPE) as up:
         address = re.search(r'cluster="(.*)"', up.stdout.readline())[1]
-        benchmark = Path(__file__).parents[2] / "benchmarks" / "forty_drivers.py"
+        benchmark = Path(__file__).parents[2] / "benchmarks/cluster/forty_drivers.py"
         subprocess.run(
             [sys.executable, benchmark, address, "--seconds=60", "--steps=20"], check=True
         )

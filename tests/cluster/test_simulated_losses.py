@@ -17,7 +17,14 @@ from tests.cluster.simulator.faults import (
     slow_down,
 )
 from tests.cluster.simulator.running import run
-from tests.cluster.simulator.scenarios import DEADLINE, NEWEST, NO_RESTART, WAIT, Fault, Scenario
+from tests.cluster.simulator.scenarios import (
+    DEADLINE,
+    NEWEST,
+    NO_RESTART,
+    WAIT,
+    Fault,
+    Scenario,
+)
 from tests.cluster.simulator.script import FINISHED
 from tests.cluster.simulator.workers import EXCHANGE, LOCAL
 
@@ -123,7 +130,10 @@ def test_the_third_lost_successor_in_a_row_restarts_everyone():
 
 def test_no_successor_is_put_beside_a_suspect():
     """There is no spare. Every machine has room, and the first would be chosen."""
-    lines, faults = [], (Fault(pause_machine, 0, _AT, 12), Fault(kill_agent, 2, _AT + 6))
+    lines, faults = (
+        [],
+        (Fault(pause_machine, 0, _AT, 12), Fault(kill_agent, 2, _AT + 6)),
+    )
     assert not run(Scenario(4, faults, room=2, promise=NO_RESTART), 0, lines.append).violation
     (launch,) = (x for x in lines if x.endswith("(2,): launch"))
     assert "n0" not in launch
@@ -147,7 +157,7 @@ def test_a_restart_is_not_put_down_to_a_slow_machine_whose_successor_died():
 def test_a_sick_machine_is_left_at_its_second_death():
     result = run(Scenario(4, (Fault(sicken, 1, _AT),), spares=1, promise=NO_RESTART))
     assert not result.violation and len(result.promoted_at) == 2
-    assert {"sick machines", "a successor starts on a spare"} <= result.paths
+    assert {"sick machines", "a replacement starts on a spare"} <= result.paths
 
 
 def test_a_machine_with_two_deaths_is_kept_if_no_other_has_room():

@@ -11,6 +11,7 @@ import pytest
 
 from skerry.cluster.agent import Agent
 from skerry.cluster.coordinator import Coordinator
+from skerry.cluster.failover.balance import Balance
 from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.partitions import Partitions
 from skerry.cluster.failover.replacements import Replacements
@@ -20,8 +21,9 @@ from skerry.cluster.relay import Relay
 from skerry.cluster.remote.spares import Spares
 from tests.cluster.simulator import paths
 from tests.cluster.simulator.running import run_seed
+from tests.cluster.simulator.scenarios import ELASTIC
 
-SEEDS = range(-100, 500)
+SEEDS = [*range(-100, 500), *range(ELASTIC, ELASTIC + 48)]
 
 
 def test_every_seed_keeps_the_rules_and_every_path_is_reached():
@@ -66,8 +68,8 @@ BUGS = {
         *(Replacements._agents_with, " if agent.key != own.old.key", ""),
         "or has two",
     ),
-    "a successor is never counted": (
-        *(Relay.promote, "for child in successors:", "for child in ():"),
+    "a replacement is never counted": (
+        *(Relay.promote, "for child in replacements:", "for child in ():"),
         "are not counted",
     ),
     "the old agent is still counted": (
@@ -140,7 +142,7 @@ BUGS = {
         *(Spares.stand_by, "self._expected is None", "True"),
         "two reserves",
     ),
-    "a lost successor is still waited for": (
+    "a lost replacement is still waited for": (
         *(Replacements.lose_member, "own.team.lose(key)", "pass"),
         "'no restart' was broken",
     ),
@@ -157,14 +159,33 @@ BUGS = {
         "'ranks move before their machine goes' was broken",
     ),
     "a machine is overfilled": (
-        *(Spares._share_out, "needed * (ranks[x.id] + 1)", "needed"),
+        *(Spares._memory, "return offer.memory if", "return 2 * offer.memory if"),
         "is overfilled",
+    ),
+}
+ELASTIC_BUGS = {
+    "the limit is not lowered on a crowded machine": (
+        *(Spares._note_room, "if not self._is_closed", "if False"),
+        "is overfilled",
+    ),
+    "the limit is not raised again": (
+        *(Spares.dismiss, "self._note_room()", "pass"),
+        "the limit stays lowered",
+    ),
+    "a machine that comes is left idle": (
+        *(Failover._obey, "self._start.keeps_logs and self.is_settled", "False"),
+        "'no machine stays crowded' was broken",
+    ),
+    "a slow machine passes for a sound one": (
+        *(Balance.confirm, "if x < 1 and", "if False and"),
+        "'a slow machine sheds ranks' was broken",
     ),
 }
 
 
-@pytest.mark.parametrize("bug", BUGS)
+@pytest.mark.parametrize("bug", BUGS | ELASTIC_BUGS)
 def test_a_planted_bug_is_caught(monkeypatch, bug):
-    *change, complaint = BUGS[bug]
+    *change, complaint = (BUGS | ELASTIC_BUGS)[bug]
     plant(monkeypatch, *change)
-    assert any(complaint in (run_seed(seed).violation or "") for seed in SEEDS)
+    seeds = SEEDS[::-1] if bug in ELASTIC_BUGS else SEEDS  # which finds each of them sooner
+    assert any(complaint in (run_seed(seed).violation or "") for seed in seeds)

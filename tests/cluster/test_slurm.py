@@ -146,8 +146,8 @@ def a_spare_takes_over(lost):
     slurm.lab.tap = lambda packet: b"\x45" + bytes(19) if number in packet[15:20:4] else packet
     assert f"machine {lost}" in failure(own)
     own("mesh.recover()")  # which needs no controller
-    seats = "n1 n1 n2 n2".replace(lost, "n3")
-    assert own("machines()") == seats and own(CHECK) == "True"
+    positions = "n1 n1 n2 n2".replace(lost, "n3")
+    assert own("machines()") == positions and own(CHECK) == "True"
 
     slurm.start_controller()
     until(slurm.jobs)
@@ -432,7 +432,7 @@ def a_requeued_driver_carries_on():
     own(f"sys.path.append({str(benchmarks)!r}); import reanalysis")
     own("sk.init_store('saves'); mesh = sk.Mesh((1, 2), store='saves')")
     own("sk.save(reanalysis.inputs(sk, 'small', 0), 'inputs')")
-    command = f"srun -n1 {sys.executable} -u {benchmarks}/requeued_job.py 1x2 saves"
+    command = f"srun -n1 {sys.executable} -u {benchmarks}/cluster/requeued_job.py 1x2 saves"
     sbatch = f"sbatch --parsable --requeue -c2 --open-mode=append -o log --wrap '{command}'"
     job = own(f"os.system({sbatch!r})")
     assert "from cycle 0" in until(lambda: log.exists() and log.read_text().partition("\n")[0])

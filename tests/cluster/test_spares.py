@@ -1,4 +1,4 @@
-"""Successors on the spares of a real Ray and a real Slurm, and beside other workers."""
+"""Replacements on the spares of a real Ray and a real Slurm, and beside other workers."""
 
 import contextlib
 import os
@@ -10,10 +10,12 @@ import pytest
 import skerry as sk
 from skerry.cluster import session
 from skerry.cluster.failover import notices, state_machine
+from skerry.cluster.failover.balance import Balance
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.protocol import Offer
 from skerry.cluster.remote.spares import Spares
+from skerry.driver.ledger import Ledger
 from tests.cluster.test_ray import bits, program
 from tests.cluster.test_slurm import CHECK, notebook
 from tests.support.clusters import command, family, free_ports, has, init_store, wait_for
@@ -44,7 +46,8 @@ def test_where_the_ranks_of_a_lost_machine_go(spares, limit, in_place, broken, e
         (AgentSettings(k, (*range(4 * k, 4 * k + 4),), "", b"", 1, (), x.name), x, None)
         for k, x in enumerate(offers[:2])
     ]
-    hosts = Spares(placed, lambda: offers, {}, set(), lambda _: None, start, {}, lambda: limit)
+    (ledger := Ledger(limit)).peak = limit
+    hosts = Spares(placed, lambda: offers, {}, set(), lambda _: None, start, {}, ledger, Balance())
     with contextlib.nullcontext() if expected else pytest.raises(sk.MeshError, match="no machine"):
         agents = hosts.start((0, 0), 1, in_place)
         assert {x.name: len(x.workers) for x in agents} == expected
@@ -69,7 +72,7 @@ def cluster_of(names, tmp_path, monkeypatch, *options):
 
 @pytest.mark.parametrize("has_logs", [True, False], ids=["successors", "restarts"])
 def test_a_machine_whose_workers_are_killed_twice_is_left(tmp_path, monkeypatch, has_logs):
-    monkeypatch.setattr(session, "HAS_SUCCESSORS", has_logs)
+    monkeypatch.setattr(session, "HAS_REPLACEMENTS", has_logs)
     with cluster_of("abcd", tmp_path, monkeypatch) as (head, _):
         options = {"machines": 2, "spares": 1, "on_failure": "recover", "shard_above": 0}
         with sk.Mesh((2, 2), cluster=head, **options) as mesh:
@@ -121,9 +124,9 @@ def a_spare_and_then_a_survivor_take_ranks():
     options = "spares=1, on_failure='recover', memory_limit='200 MiB', job={'mem': '1900M'}"
     own = notebook(slurm, options)
     own("from skerry.cluster.failover import state_machine as m; m._REPLACEMENT_WAIT = 60")
-    for lost, seats in ("n2", "n1 n1 n3 n3"), ("n3", "n1 n1 n1 n1"):
+    for lost, positions in ("n2", "n1 n1 n3 n3"), ("n3", "n1 n1 n1 n1"):
         signal_all(slurm.processes(lost), signal.SIGKILL)
-        assert own(CHECK).endswith("True") and own("machines()").endswith(seats)
+        assert own(CHECK).endswith("True") and own("machines()").endswith(positions)
     assert own("print(*map(mesh.recovery_counts.get, ['successors', 'restarts']))") == "2 None"
     own("mesh.close()")
 

@@ -55,7 +55,7 @@ def with_nans_of_both_signs(shape, share):
 
 @case("wrong", seconds=240)
 def first_and_last_rows_are_swapped_on_a_long_mesh_axis():
-    """README, "Right": integers, data movement and `+ - * /` match NumPy bit for bit."""
+    """Guarantee 1: integers, data movement and `+ - * /` match NumPy bit for bit."""
     rng = np.random.default_rng(0)
     daily = rng.integers(0, 99, (6500, 40)).astype(float)
     field = rng.integers(0, 99, (50, 6500)).astype(float)
@@ -73,7 +73,7 @@ def first_and_last_rows_are_swapped_on_a_long_mesh_axis():
 
 @case("crash")
 def an_empty_piece_under_a_stencil_ends_the_mesh():
-    """README, "Right": this is plain NumPy, and `fuse=False` runs it."""
+    """Guarantee 1: this is plain NumPy, and `fuse=False` runs it."""
     rng = np.random.default_rng(0)
     sst, area = rng.random((12, 360, 720)), rng.random((360, 720))
 
@@ -143,7 +143,7 @@ def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
 
 @case("promise")
 def the_same_where_gives_other_nans_the_second_time():
-    """README, "Repeatable": "the same bits, whatever the timing, the fusion or the transport"."""
+    """Guarantee 2: "the same bits, whatever the timing, the fusion or the transport"."""
     data = with_nans_of_both_signs((100, 1000), 0.1)
     with sk.Mesh(2):
         single, double = sk.asarray(data.astype(np.float32)), sk.asarray(data)
@@ -153,14 +153,14 @@ def the_same_where_gives_other_nans_the_second_time():
 
 @case("promise")
 def the_sign_of_a_rolling_sums_nan_depends_on_fusion():
-    """README, "Repeatable". This is seed 27701100."""
+    """Guarantee 2. This is seed 27701100."""
     data = with_nans_of_both_signs((600, 1000), 0.1)
     same_bits(*fused_and_not(lambda: sliding_window_view(sk.asarray(data), 5, 1).sum(-1)[:, 3:101]))
 
 
 @case("promise")
 def the_signs_of_a_transforms_nans_depend_on_fusion():
-    """README, "Repeatable"."""
+    """Guarantee 2."""
     data = with_nans_of_both_signs((301, 1500), 0.001)
     data[np.random.default_rng(1).random(data.shape) < 0.001] = np.inf
     same_bits(*fused_and_not(lambda: np.fft.irfft(sk.asarray(data), axis=1)[::3].copy()))
@@ -210,7 +210,7 @@ def sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards():
 @case("promise")
 def an_error_outlives_the_elements_that_had_it():
     """docs/accuracy.md: an error in the data comes at a read "of anything computed from it". The
-    README says that fusion changes nothing.
+    second guarantee says that fusion changes nothing.
     """
     with sk.Mesh(2):
         x = np.linalg.inv(sk.zeros((4000, 3, 3)))

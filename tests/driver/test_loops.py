@@ -106,7 +106,7 @@ def test_later_turns_need_no_new_step_or_schedule(meshes, monkeypatch, turn):
                 steps = len(mesh._program.step_keys)
                 monkeypatch.setattr(schedule, "observers", [lambda *made: planned.append(made[0])])
             assert turn(x, t) == turn(expected, t)
-    # The mesh's own errands may add a few.
+    # The mesh's own deferred tasks may add a few.
     assert len(mesh._program.step_keys) - steps < 20
     assert planned.count("liveness") < 20
 
@@ -146,7 +146,9 @@ def test_a_list_of_scalars_is_read_in_one_round_trip():
         batches = mesh._supervisor.current.sent
         scalars[0].to_numpy()[...] = -1
         assert list(map(float, scalars)) == DATA[:, 3].tolist()
-        assert mesh._supervisor.current.sent - batches < 20  # which are the mesh's own errands
+        assert (
+            mesh._supervisor.current.sent - batches < 20
+        )  # which are the mesh's own deferred tasks
 
 
 def test_an_error_in_one_scalar_is_raised_by_its_read_alone(mesh):

@@ -83,7 +83,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
 
     methods = "trouble", "was_evicted", "note_failure", "stop", "end_last_session"
     idle = dict.fromkeys(methods, nothing) | {
-        "cut_ends": (),
+        "partition_ends": (),
         "hosts": Hosts([]),
         "deaths": Deaths(),
     }

@@ -17,7 +17,7 @@ from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format import shards
 from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.places import StandIns
+from skerry.io.store.locations import StandIns
 from skerry.io.store.protocol.voter import Refused, Voter
 from skerry.net import rpc, wire
 from skerry.net.channel import Channel
@@ -105,7 +105,7 @@ def file_of(data, inner=4):
     for chunk in data.reshape(-1, inner):
         encoder.add(chunk, room)
     content = bytes(encoder.piece(room))
-    return saved.marked({(0,): (encoder.size, encoder.mark)}).file((0,)), content
+    return saved.marked({(0,): (encoder.size, encoder.mark, ())}).file((0,)), content
 
 
 def damaged(sound):

@@ -51,7 +51,7 @@ def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
                 assert not sound.startswith(content)  # being cut short can always be told
                 assert_array_equal(found, netcdf_gives(path))
         except sk.MeshError as error:
-            # Nothing can check HDF5's index of chunks but HDF5. See docs/data.md.
+            # Nothing can check HDF5's index of chunks but HDF5. See docs/reading.md.
             assert version == 4 and "killed by signal" in str(error)
             with pytest.raises(RuntimeError, match="crashed"):
                 reader_process.call(netcdf_gives, path)

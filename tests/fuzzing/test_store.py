@@ -10,7 +10,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from skerry.io.store.repair import repair
 from skerry.net.channel import Channel
 from skerry.net.rpc import Request
@@ -55,7 +55,7 @@ def test_any_file_on_one_disk(trials, tmp_path):
                     repair(catalog, deep=True)
             finally:
                 if "versions" in path.parts or not path.name.isalpha():
-                    path.write_bytes(sound)  # a roster is written anew by the repair
+                    path.write_bytes(sound)  # a membership is written anew by the repair
                 stray.rmdir() if stray.is_dir() else stray.unlink()
 
 
@@ -93,7 +93,7 @@ def test_whatever_an_s3_server_answers(trials, s3, monkeypatch, tmp_path):
         def check(rng):
             harm[:] = [lambda answer: spoil(answer, rng), *[bytes] * rng.randrange(6)]
             with store.catalog() as catalog, contextlib.suppress(OSError):
-                catalog.fleet.call("store", "versions")
+                catalog.disk_pool.call("store", "versions")
                 assert catalog.find("x") == sound
                 assert catalog.versions() in ([sound], [])  # a listing has no checksum
 

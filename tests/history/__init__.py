@@ -1,1 +1,1 @@
-"""A record of requests and faults, checked against docs/promises.md. README.md describes it."""
+"""A record of requests and faults, checked against promises.md. README.md describes it."""

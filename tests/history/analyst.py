@@ -281,9 +281,9 @@ class Analyst(Client):
     def note_guest(self, write, answer, **fields):
         self.record.add("guest", who=self.who, **{"kinds": []} | write | answer | fields)
 
-    def look(self, file):
+    def poll(self, file):
         with self.away():
-            began, seen = time.monotonic(), writes.look(file["path"])
+            began, seen = time.monotonic(), writes.poll(file["path"])
         self.record.add("look", who=self.who, path=file["path"], began=began, **seen)
         return "sst" in seen["found"]
 
@@ -320,9 +320,9 @@ class Analyst(Client):
         with self.away():
             self.call("write", work, **write, dry=dry, may_raise=REFUSED)
         self.tidy()
-        if self.look(file):
+        if self.poll(file):
             self.write(self.new_write(file, mode))
-            self.look(file)
+            self.poll(file)
 
     @episode(6)
     def harmed_write(self):
@@ -345,9 +345,9 @@ class Analyst(Client):
             self.write_plainly(self.new_write(file, "region"))
         self.tidy()
         self.attempt("wait", lambda: {"sum": float(sk.ones(9).sum())})
-        if self.look(file):
+        if self.poll(file):
             self.write(self.new_write(file, "w" if suffix == "nc" else self.draw("w", "region")))
-            self.look(file)
+            self.poll(file)
 
     def template(self, write):
         """With `compute=False`. It gives what would write the rest, if the mesh is still there."""
@@ -357,7 +357,7 @@ class Analyst(Client):
 
         delayed, mesh = [], self.mesh
         self.attempt("write", work, **write, part="template")
-        return delayed[0] if self.look(write) and delayed and self.mesh is mesh else None
+        return delayed[0] if self.poll(write) and delayed and self.mesh is mesh else None
 
     def fill(self, delayed, write, **fields):
         def work():
@@ -384,7 +384,7 @@ class Analyst(Client):
             if suffix == "zarr" and mode in ("r+", "region") and kind in ("ctrl_c", "alarm"):
                 self.write_plainly(self.new_write(file, "region"))  # These values must stay.
                 self.attempt("wait", lambda: {"sum": float(sk.ones(9).sum())})
-            self.look(file)
+            self.poll(file)
 
     @episode(2)
     def template_and_a_second_writer(self):
@@ -399,9 +399,9 @@ class Analyst(Client):
             with self.away():
                 answer = guest.receive()
             self.note_guest(other, answer, may_raise=CONTESTED * (mode == "w"))
-            if mode == "w" and answer["outcome"] == "ok" and self.look(file):
+            if mode == "w" and answer["outcome"] == "ok" and self.poll(file):
                 self.fill(delayed, write, is_replaced=True, may_raise=CONTESTED)
-            self.look(file)
+            self.poll(file)
 
     @episode(5)
     def two_writers(self):
@@ -421,7 +421,7 @@ class Analyst(Client):
         self.tidy()
         with self.away():
             self.note_guest(other, guest.receive(), may_raise=CONTESTED)
-        self.look(file)
+        self.poll(file)
 
     @episode(2)
     def writer_that_stops(self):
@@ -440,7 +440,7 @@ class Analyst(Client):
             if seconds is None:
                 guest.kill()
                 self.note_guest(other, guest.receive(), is_killed=True)
-                self.look(file)
+                self.poll(file)
             else:
                 send(processes, signal.SIGSTOP)
                 time.sleep(seconds)
@@ -453,7 +453,7 @@ class Analyst(Client):
                 self.note_guest(other, guest.receive(), may_raise=[*CONTESTED, "MeshError"])
                 if seconds:  # Its mesh may have failed.
                     guest.kill()
-        self.look(file)
+        self.poll(file)
 
     def write_on_a_machine_that_sleeps(self):
         """The nemesis asks for this. It pauses a machine in the first write, until the second."""
@@ -461,15 +461,15 @@ class Analyst(Client):
         with self.when(self.progress(file, "stored"), (self.folder / "pause-now").touch):
             self.write(self.new_write(file, mode, half=0), is_bait=True)
         self.tidy()
-        if self.look(file):
+        if self.poll(file):
             self.write(self.new_write(file, mode if mode != "region" else "r+"))
             self.tidy()
-            self.look(file)
+            self.poll(file)
         with self.away():
             (asleep := self.folder / "wake-wanted").touch()
             until(lambda: not asleep.exists(), 60)
             time.sleep(4)
-        self.look(file)
+        self.poll(file)
 
     # Dry runs beside real saves
 
@@ -881,7 +881,7 @@ class Analyst(Client):
         if way == "close":
             self.close()
         self.tidy()
-        self.look(file)
+        self.poll(file)
 
     @episode(recovers=False)
     def long_plan(self):

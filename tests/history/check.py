@@ -1,4 +1,4 @@
-"""Checks records against the numbered promises of docs/promises.md. It reads nothing else.
+"""Checks records against the numbered rows of promises.md. It reads nothing else.
 
     python -m tests.history.check DIR/WORLD ...
 
@@ -83,7 +83,7 @@ class History:
         return self.where("write") + guests
 
     def went_on(self, who, worker, fault):
-        """Whether a mesh that recovers was next seen with this worker, beside successors. The
+        """Whether a mesh that recovers was next seen with this worker, beside replacements. The
         struck ones must have been replaced."""
         if not self.recovers.get(who) or fault["event"] != "fault":
             return False
@@ -143,8 +143,8 @@ def right_values(history):
             promise = call.get("promise") or promises.get(call["op"], "P1")
             yield promise, call, "a value that is not NumPy's"
     first = {}
-    for call in history.where("rounding", "ok"):
-        if not call["off"] <= TOLERANCE:
+    for call in history.where("rounding", "ok") + history.where("planned", "ok"):
+        if call["op"] == "rounding" and not call["off"] <= TOLERANCE:
             yield "P1", call, "outside the tolerance"
         if first.setdefault((call["seed"], *call["shape"]), call["bits"]) != call["bits"]:
             yield "P2", call, "other bits than before on this mesh shape"
@@ -159,7 +159,7 @@ def whole_versions(history):
             if not save or save["name"] != load["name"] or save["t"] > load["end"]:
                 yield "P8", load, "a version that nobody had saved under this name"
             elif load.get("got", save["digest"]) != save["digest"]:
-                yield "P8", load, "a version that is not whole"
+                yield save.get("promise", "P8"), load, "a version that is not whole"
 
 
 @rule
@@ -268,8 +268,8 @@ def told_in_time(history):
 
 @rule
 def workers_stop(history):
-    """Those of a doomed mesh, unless they go on beside successors; those that a mesh has given up;
-    and those of one that has closed or whose driver has gone."""
+    """Those of a doomed mesh, unless they go on beside replacements; those that a mesh has given
+    up; and those of one that has closed or whose driver has gone."""
     gone = defaultdict(list)  # A later worker of the same driver may have the same number.
     for x in history.of["gone"]:
         gone[x["who"], *x["worker"]].append(x["t"])
@@ -285,7 +285,12 @@ def workers_stop(history):
             end = min((t for t in gone[who, *worker] if t >= seen[-1]["t"]), default=history.last)
             near = history.faults_near({"t": start, "end": end}, before=0)
             paused = {x["machine"] for x in near if x["kind"] in PAUSES}
-            if history.awake(who, start, end) > TOLD and worker[0] not in paused:
+            # Beside a paused worker of Dask's, all is stopped. The time counts from its waking.
+            naps = (x for x in near if (x["kind"], x.get("way")) == ("lose_dask_worker", "pause"))
+            since = max(
+                [start, *(x["t"] + x["seconds"] for x in naps if x["machine"] == worker[0])]
+            )
+            if history.awake(who, since, end) > TOLD and worker[0] not in paused:
                 yield "P6", cause, f"worker {worker} of {who} lived for {end - start:.1f} s more"
 
 
@@ -295,7 +300,7 @@ def sleepers_end_once_awake(history):
         own = (x for x in history.of["gone"] if x["t"] > fault["t"] and x["who"] == fault["who"])
         end = next((x["t"] for x in own if x["worker"] == fault["worker"]), history.last)
         if history.awake(fault["who"], fault["end"], end) > TOLD:
-            yield "P132", fault, "a worker stayed beside its successor"
+            yield "P132", fault, "a worker stayed beside its replacement"
 
 
 @rule
@@ -311,6 +316,38 @@ def loans_are_recalled(history):
     for event in history.of["recalled"]:
         if event["waited"] is None or event["waited"] > TOLD:
             yield "P140", event, "a borrower kept an older mesh waiting"
+
+
+@rule
+def meshes_keep_to_their_cores(history):
+    for call in history.where("scale", "ok"):
+        if not call["least"] <= call["cores"] <= call["wanted"]:
+            yield "P241", call, f"it asked for {call['wanted']} cores, and has {call['cores']}"
+    tenants = {x["who"]: x for x in history.of["client"] if "min_cores" in x}
+    for event in (x for x in history.of["workers"] if x["who"] in tenants and x["workers"]):
+        tenant, machines = tenants[event["who"]], {name for name, _ in event["workers"]}
+        if len(machines) * tenant["width"] < tenant["min_cores"]:
+            yield "P241", event, "it ran on fewer cores than min_cores"
+
+
+@rule
+def warned_nodes_leave(history):
+    for event in history.of["left"]:
+        if event["seconds"] > event["grace"] + TOLD:
+            yield "P240", event, f"a node stayed for {event['seconds']:.0f} s after its notice"
+
+
+@rule
+def limits_are_lowered_for_kills(history):
+    """The first read of each episode shows the limit that its mesh began with."""
+    first = {}
+    for call in history.where("starved", "ok"):
+        own = (x for x in history.faults if call["who"] in x.get("dooms", ()))
+        kills = sum(call["began"] < x["t"] < call["end"] for x in own)
+        if call["held"] > call["most"] + 24 * 2**20:
+            yield "P249", call, "a worker held more than its limit"
+        if call["most"] < first.setdefault(call["began"], call["most"]) and kills < 3:
+            yield "P249", call, f"the limit was lowered after {kills} kills"
 
 
 @rule
@@ -431,7 +468,8 @@ def errors_have_causes(history):
             yield "P15" if "ctrl_c" in own else "P21", call, "the mesh failed, and nothing had"
         elif "MeshError" in kinds and (history.recovers[who] or call["op"] == "recover"):
             if not history.are_many_out(call):
-                yield "P14", call, "the job did not carry on"
+                promise = next((x["outlived_by"] for x in near if "outlived_by" in x), "P14")
+                yield promise, call, "the job did not carry on"
         elif "StoreError" in kinds and not history.are_many_out(call):
             if history.recovers[who]:
                 yield "P14", call, "the job did not carry on"
@@ -471,12 +509,13 @@ def drivers_survive(history):
 def files_are_whole(history):
     """After a write: the new array. After one that failed: that, or whatever was there."""
     allowed, writes, settled = defaultdict(lambda: {None}), history.where("zarr"), {}
+    promises = {x["path"]: x.get("promise", "P54") for x in writes}
     for x in sorted(writes + history.of["file"], key=lambda x: x["t"]):
         if x["event"] == "file":
             if x["got"] not in allowed[x["path"]]:
-                yield "P54", x, "neither the old array nor the new"
-            elif x.get("is_draft") and settled.get(x["path"]):
-                yield "P54", x, "the write returned, and its array is only in a draft"
+                yield promises.get(x["path"], "P54"), x, "neither the old array nor the new"
+            elif x.get("is_staged_write") and settled.get(x["path"]):
+                yield "P54", x, "the write returned, and its array is only in a staged write"
         else:
             settled[x["path"]] = x["event"] == "ok"
             old = set() if x["event"] == "ok" else allowed[x["path"]]
@@ -489,17 +528,17 @@ def writes_add_up(history):
     writes, spoilt = defaultdict(list), set()
     for write in history.writes():
         writes[write["path"]].append(write)
-    for look in history.of["look"]:
-        made = [x for x in writes[look["path"]] if x["t"] < look["began"]]
-        if look["path"] not in spoilt and not files.is_explained(look, made):
-            spoilt.add(look["path"])
+    for poll in history.of["look"]:
+        made = [x for x in writes[poll["path"]] if x["t"] < poll["began"]]
+        if poll["path"] not in spoilt and not files.is_explained(poll, made):
+            spoilt.add(poll["path"])
             keys = "dry", "habit", "mode", "part", "harm", "event"
             story = [
                 " ".join(x[key] for key in keys if key in x)
                 for x in sorted(made, key=lambda x: x["t"])[1:]
             ]
-            why = f"{Path(look['path']).suffix} is not what these leave: {', '.join(story)}"
-            yield promise_of(made), look, why
+            why = f"{Path(poll['path']).suffix} is not what these leave: {', '.join(story)}"
+            yield promise_of(made), poll, why
 
 
 def promise_of(writes):

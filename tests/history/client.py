@@ -5,6 +5,7 @@ It judges nothing: with each value it records the digests that would be right, f
 
 import faulthandler
 import gc
+import importlib
 import itertools
 import json
 import logging
@@ -65,8 +66,10 @@ class Client:
         signal.signal(signal.SIGINT, self.on_ctrl_c)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "is_stopping", True))
         self.noting, self.counted = threading.Lock(), (None, Counter())
-        for watch in self.show_stacks, self.watch_for_successors:
+        for watch in self.show_stacks, self.watch_for_replacements:
             threading.Thread(target=watch, daemon=True).start()
+        if (address := settings["mesh"].get("cluster", "")).startswith("tcp://"):
+            settings["mesh"]["cluster"] = importlib.import_module("distributed").Client(address)
 
     def show_stacks(self):
         """Of a slow call, in the log. `dump_traceback_later` lacks the GIL, and so can crash."""
@@ -76,7 +79,7 @@ class Client:
                 faulthandler.dump_traceback()
 
     def note_warning(self, entry):
-        """No rule reads the lesser entries, which say why a successor was given up."""
+        """No rule reads the lesser entries, which say why a replacement was given up."""
         event = "log" if entry.levelno >= logging.WARNING else "remark"
         self.record.add(event, who=self.who, text=entry.getMessage()[:600])
 
@@ -118,7 +121,7 @@ class Client:
                 self.workers = workers
                 self.record.add("workers", who=self.who, workers=workers)
 
-    def watch_for_successors(self):
+    def watch_for_replacements(self):
         """They take over in the middle of a call."""
         while self.settings["mesh"].get("on_failure") == "recover" and not time.sleep(0.05):
             self.note_workers(only_if_some_stay=True)
@@ -266,8 +269,15 @@ class Client:
             with self.keeping(want):
                 sk.save({key: on.put(x) * 1 for key, x in arrays.items()}, name, **options)
 
-        want = jobs.digest(*arrays.values())
-        self.call("save", work, name=name, number=number, digest=want)
+        def with_labels():
+            sk.save(jobs.labelled({key: on.put(x) * 1 for key, x in arrays.items()}, number), name)
+
+        if name.startswith(jobs.LABELLED):
+            want = jobs.labelled_digest(jobs.labelled(arrays, number))
+            self.call("save", with_labels, name=name, number=number, digest=want, promise="P245")
+        else:
+            want = jobs.digest(*arrays.values())
+            self.call("save", work, name=name, number=number, digest=want)
 
     def keeping(self, want):
         return checking_what_is_kept(
@@ -293,10 +303,13 @@ class Client:
         def work():
             placements = {"field": self.placed().placements(2, may_copy=name != WIDE)}
             try:
-                loaded = sk.load(name, placements=placements)
+                loaded = sk.load(name, placements=None if has_labels else placements)
             except FileNotFoundError:
                 return {"number": None}
-            found, number = time.monotonic(), int(loaded["number"].to_numpy()[0])
+            found, number = time.monotonic(), int(loaded["number"].to_numpy().flat[0])
+            if has_labels:
+                self.record.add("path", who=self.who, name=f"loaded a {type(loaded).__name__}")
+                return {"number": number, "found": found, "got": jobs.labelled_digest(loaded)}
             if keeps:  # and its other arrays are read later
                 self.held = loaded, number
                 return {"number": number, "found": found}
@@ -305,6 +318,7 @@ class Client:
 
         keeps = name is None and self.held is None
         name = name or self.pick_name(is_new=False)
+        has_labels = name.startswith(jobs.LABELLED)
         return self.call("load", work, name=name, **fields)
 
     def read_held(self):
@@ -327,7 +341,7 @@ class Client:
         self.call("remove", work, name=name)
 
     def look_at(self, path):
-        """What another program finds there, or in a draft that was left for it."""
+        """What another program finds there, or in a staged write that was left for it."""
         for place in path, *sorted(path.glob("skerry-new-*")), *sorted(path.glob("skerry-old-*")):
             try:
                 got = jobs.digest(zarr.open_array(place, mode="r")[...])
@@ -335,7 +349,7 @@ class Client:
                 continue
             except Exception as error:
                 got = repr(error)
-            return self.record.add("file", path=path.name, got=got, is_draft=place != path)
+            return self.record.add("file", path=path.name, got=got, is_staged_write=place != path)
         return self.record.add("file", path=path.name, got=None)
 
     def write_zarr(self):

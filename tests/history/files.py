@@ -90,19 +90,19 @@ def fits(rows, allowed):
     return len(rows) == len(allowed) and all(row in own for row, own in zip(rows, allowed))
 
 
-def is_explained(look, writes):
+def is_explained(poll, writes):
     """A replacement that failed may leave no array that opens, but then a whole hidden one.
 
     That excuse ends once a later write has returned.
     If its script was killed, no error says where that is. So it must not be named as litter.
     """
-    found, possible = look["found"], list(states(writes))
+    found, possible = poll["found"], list(states(writes))
     if "sst" not in found:
         returned = [x["t"] for x in writes if x["event"] == "ok" and not x.get("dry")]
         failed = [x["end"] for x in writes if x["mode"] in REPLACING and x["event"] != "ok"]
         has_failed = any(end > max(returned, default=0) for end in failed)
         is_killed = any("is_killed" in x for x in writes)
-        hidden = look["hidden"] + ([] if is_killed else look.get("litter", []))
+        hidden = poll["hidden"] + ([] if is_killed else poll.get("litter", []))
         return has_failed and any(fits(x, y["sst"]) for x in hidden for y in possible)
     return any(
         found.keys() == state.keys() and all(fits(found[name], state[name]) for name in state)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.history.world import DRIVERS, LONG, family, is_alive, send, until
+from tests.history.world import DRIVERS, LONG, NODES_WANTED, family, is_alive, send, until
 
 
 def lose_rack(nemesis, k, rng):
@@ -70,6 +70,59 @@ def lose_head(nemesis, _, rng):
         nemesis.wait_until_whole()
 
 
+def lose_dask_worker(nemesis, k, rng):
+    """It is killed alone or with all that it has started, told to stop, or paused with them."""
+    world, way = nemesis.world, rng.choice(["kill", "kill_all", "terminate", "pause"])
+    processes = family((daemon := world.daemons[k]).pid)
+    struck = [x for own in list(nemesis.workers.values()) for x in own if x[2] in processes]
+    fields = {"way": way, "may_fail": True, "struck": bool(struck), "outlived_by": "P248"}
+    fields |= {"dooms": sorted({x[0] for x in struck}), "machine": struck and struck[0][1][0]}
+    with nemesis.fault("lose_dask_worker", seconds=LONG * (way == "pause"), **fields):
+        if way == "pause":
+            with stopped(nemesis, processes):
+                time.sleep(LONG)
+        else:
+            number = signal.SIGTERM if way == "terminate" else signal.SIGKILL
+            send(processes[: None if way == "kill_all" else 1], number)
+            until(lambda: daemon.poll() is not None, LONG)
+            time.sleep(rng.choice([0, 8]))
+        if daemon.poll() is not None:
+            world.power_on(k)
+        nemesis.wait_until_whole()
+
+
+def give_notice(nemesis, _, worker, **fields):
+    """A node that has workers gets SIGTERM, as a spot machine does."""
+    world, k = nemesis.world, int(worker[0][1])
+    first = world.processes(k)[1]  # It ends with its child, the node.
+    node = min(first.children(), key=psutil.Process.create_time)
+    with nemesis.fault("give_notice", machine=worker[0], may_fail=True, outlived_by="P240"):
+        began = time.monotonic()
+        node.terminate()
+        until(lambda: not is_alive(node), world.grace + LONG)
+        nemesis.record.add("left", seconds=time.monotonic() - began, grace=world.grace)
+        with nemesis.switched_off(k):
+            time.sleep(3)
+    (world.folder / NODES_WANTED).unlink()
+
+
+def lose_nodes(nemesis, _, who, seed, **fields):
+    """Two nodes that have workers of this mesh are killed together."""
+    world, used = nemesis.world, sorted({int(x[1][0][1]) for x in nemesis.live_workers(who)})
+    pair = random.Random(seed).sample(used, min(2, len(used)))
+    with contextlib.ExitStack() as back:
+        for k in pair:
+            back.enter_context(nemesis.loss_of(k, "lose_nodes", outlived_by="P242"))
+        send([world.processes(k)[1] for k in pair], signal.SIGKILL)
+        for k in pair:
+            world.power_off(k)
+        until(lambda: len(nemesis.live_workers(who)) == 6, 2 * LONG)
+        for k in pair:
+            world.power_on(k)
+        nemesis.wait_until_whole()
+    (world.folder / NODES_WANTED).unlink()
+
+
 @contextlib.contextmanager
 def stopped(nemesis, processes):
     nemesis.paused.update(processes)
@@ -104,6 +157,18 @@ def kill_host(nemesis, victim, **fields):
         send(host_of(victim), signal.SIGKILL)
 
 
+def kill_hosts(nemesis, _, who, seed, **fields):
+    """Two of a mesh's machines at once, or all."""
+    rng = random.Random(seed)
+    hosts = {pair[0]: (pair, host_of(x)) for _, pair, x in nemesis.live_workers(who)}
+    chosen = rng.sample(sorted(hosts), len(hosts))[: rng.choice([2, 2, None])]
+    fields = {"who": who, "dooms": [who], "struck": len(chosen) > 1, "outlived_by": "P242"}
+    with contextlib.ExitStack() as faults:
+        for name in chosen:
+            faults.enter_context(nemesis.fault("kill_hosts", worker=hosts[name][0], **fields))
+        send([x for name in chosen for x in hosts[name][1]], signal.SIGKILL)
+
+
 def kill_saver(nemesis, victim, who, **fields):
     """The others are stopped as a save takes its lease, so it dies with its own part done."""
 
@@ -124,7 +189,8 @@ def kill_saver(nemesis, victim, who, **fields):
 
 
 def kill_twice(nemesis, victim, who, **fields):
-    """The second is a survivor, before or after the successor has taken over, or that successor."""
+    """The second is a survivor, before or after the replacement has taken over, or that
+    replacement."""
 
     def newcomers():
         return [x for x in nemesis.live_workers(who) if x not in before]
@@ -152,7 +218,7 @@ def doze(nemesis, victim, **fields):
 
 
 def oversleep(nemesis, victim, who, **fields):
-    """Its host wakes once a successor has its ranks. What would end it wakes a little later."""
+    """Its host wakes once a replacement has its ranks. What would end it wakes a little later."""
 
     def is_replaced():
         return (listed := nemesis.workers[who]) and victim not in [x[2] for x in listed]
@@ -170,7 +236,7 @@ def oversleep(nemesis, victim, who, **fields):
             until(lambda: not (nemesis.world.folder / f"sleep-on-{who}").exists(), LONG)
             has_survivors = any(x in others for x in nemesis.live_workers(who))
             if is_replaced() and has_survivors and is_alive(victim):
-                nemesis.record.add("path", name="woke beside its successor")
+                nemesis.record.add("path", name="woke beside its replacement")
         time.sleep(2)
 
 
@@ -184,6 +250,6 @@ def dawdle(nemesis, victim, **fields):
             time.sleep(0.01)
 
 
-OF_MACHINES = {x.__name__: x for x in (lose_rack, lose_two, lose_head)}
+OF_MACHINES = {x.__name__: x for x in (lose_rack, lose_two, lose_head, lose_dask_worker)}
 WISHES = {x.__name__: x for x in (kill_sharer, kill_host, kill_twice, doze, oversleep, dawdle)}
-WISHES["kill_saver"] = kill_saver
+WISHES |= {x.__name__: x for x in (kill_saver, kill_hosts, give_notice, lose_nodes)}

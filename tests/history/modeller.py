@@ -66,7 +66,7 @@ class Modeller(Analyst):
         self.attempt("advance_model", work, want=[jobs.digest(data[::stride])], promise=promise)
 
     def keep_model(self):
-        """A successor may begin at a save, and may have to finish one."""
+        """A replacement may begin at a save, and may have to finish one."""
 
         def work():
             sk.save(self.state[0], name)
@@ -108,7 +108,7 @@ class Modeller(Analyst):
         with self.when(self.progress(file, "stored"), lambda: self.strike(kind)):
             self.write(write, harm=kind)
         self.tidy()
-        if is_readable := self.look(file):
+        if is_readable := self.poll(file):
             self.write(self.new_write(file, "w" if suffix == "nc" else "region"), is_bait=True)
             self.tidy()
         asleep.unlink()
@@ -116,10 +116,10 @@ class Modeller(Analyst):
             for _ in range(10 if kind == "oversleep" else 2):
                 time.sleep(1)
                 self.attempt("wait", lambda: self.mesh.wait())
-            self.look(file)
+            self.poll(file)
 
     def slow_machine(self):
-        """No successor is tried if it would have to repeat a function of the user's."""
+        """No replacement is tried if it would have to repeat a function of the user's."""
 
         def toil(xp, x, _):
             return (xp.sort(xp.roll(x, 1, 0), axis=1) + x) % 1009

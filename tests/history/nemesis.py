@@ -27,6 +27,7 @@ HUNG = 300  # seconds in one call, after which a driver is killed so that the ru
 # Each of these has a method of its own.
 LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
 LONGER_FAULTS += "pause_writer", "second_store", "lost_manifests"
+ANALYSTS = "analyst", "modeller", "tenant", "librarian"  # programs that play episodes
 MANIFESTS = "manifests/*/*"
 
 
@@ -368,8 +369,10 @@ class Nemesis:
         with self.fault(kind, machine=world.name(k), touches_store=True, files=pattern):
             saves = committed(disks := world.disk(k).parent)  # A lease may outlast its commit.
             damaged = spoil(k, pattern)
-            drafts = {x.name for x in disks.glob("*/leases/*")} - saves
-            damaged = {path: x for path, x in damaged.items() if drafts.isdisjoint(path.parts)}
+            staged_writes = {x.name for x in disks.glob("*/leases/*")} - saves
+            damaged = {
+                path: x for path, x in damaged.items() if staged_writes.isdisjoint(path.parts)
+            }
             time.sleep(rng.choice([0, 5]))
             is_whole = world.tool("verify")
             self.record.add("verified", is_whole=is_whole, damaged=len(damaged), left=left())
@@ -460,7 +463,7 @@ class Nemesis:
         clients = [
             x
             for role, x in list(self.world.clients.items())
-            if (PROGRAMS.get(role) in ("analyst", "modeller")) == is_analyst
+            if (PROGRAMS.get(role) in ANALYSTS) == is_analyst
             if role not in (*self.spared, "borrower")
         ]
         if not clients:
@@ -515,7 +518,7 @@ class Nemesis:
         until(lambda: not world.clients, HUNG + 30)
         world.prepare_for_audit()
         self.wait_until_whole()
-        units = world.racks or [[k] for k in range(world.machines)]
+        units = world.racks or [[k] for k in range(world.machines) if world.has_disks]
         self.record.add("audit", machines=len(units))
         world.tool("verify", is_final=True)
         for k, unit in (None, []), *enumerate(units):

@@ -48,7 +48,7 @@ class Forger:
         write |= {"outcome": outcome, "kinds": [], "may_raise": fields.get("kinds", [])}
         self.add("guest", 3, began=self.now + 3 - lasted, end=self.now + 3, **write | fields)
 
-    def look(self, path="n.zarr", litter=(), **found):
+    def poll(self, path="n.zarr", litter=(), **found):
         seen = {"found": found, "hidden": [], "litter": list(litter)}
         self.add("look", 2, path=path, began=self.now + 1, **seen)
 
@@ -257,7 +257,7 @@ def a_half_written_file(f):
 @plants("P54")
 def a_write_that_returns_and_leaves_only_a_draft(f):
     f.call("zarr", path="n.zarr", digest="1")
-    f.add("file", path="n.zarr", got="1", is_draft=True)
+    f.add("file", path="n.zarr", got="1", is_staged_write=True)
 
 
 @plants("P54")
@@ -265,7 +265,7 @@ def the_same_after_a_replacement_that_failed(f):
     f.write("create", 1)
     f.write("w", 2, "error", kinds=["KeyboardInterrupt"])
     f.write("w", 3)
-    f.look(litter=[rows(3)])
+    f.poll(litter=[rows(3)])
 
 
 @plants("P7")
@@ -320,7 +320,7 @@ def a_function_with_stale_settings(f):
 def a_dry_run_that_writes(f):
     f.write("create", 1)
     f.write("w", 2, dry="explain")
-    f.look(sst=["fill"] * 4)
+    f.poll(sst=["fill"] * 4)
 
 
 @plants("P47")
@@ -338,7 +338,7 @@ def a_repair_that_never_ends(f):
 def a_replacement_that_leaves_nothing(f):
     f.write("create", 1)
     f.write("w", 2, "error", kinds=["KeyboardInterrupt"])
-    f.look()
+    f.poll()
 
 
 @plants("P56")
@@ -346,7 +346,7 @@ def two_appends_that_return_and_one_that_is_there(f):
     f.write("create", 1)
     f.write("append", 2)
     f.write("append", 3, lasted=5)
-    f.look(sst=rows(1) + rows(3), kept=rows(1))
+    f.poll(sst=rows(1) + rows(3), kept=rows(1))
 
 
 @plants("P57")
@@ -358,14 +358,14 @@ def a_persisted_array_that_needs_its_file(f):
 def a_row_that_is_neither_old_nor_right(f):
     f.write("create", 1)
     f.write("r+", 2, "error", kinds=["MeshError"])
-    f.look(sst=[*rows(2)[:2], "junk", rows(1)[3]], kept=rows(1))
+    f.poll(sst=[*rows(2)[:2], "junk", rows(1)[3]], kept=rows(1))
 
 
 @plants("P69")
 def a_refused_append_that_lengthens(f):
     f.write("create", 1)
     f.write("append", 2, "error", kinds=["StoreError"])
-    f.look(sst=rows(1) + rows(2), kept=rows(1))
+    f.poll(sst=rows(1) + rows(2), kept=rows(1))
 
 
 @plants("P70")
@@ -373,7 +373,7 @@ def a_region_that_undoes_another(f):
     f.write("create", 1)
     f.write("region", 2, rows=2, start=0)
     f.write("region", 3, rows=2, start=2, lasted=5)
-    f.look(sst=rows(1)[:2] + rows(3)[:2], kept=rows(1))
+    f.poll(sst=rows(1)[:2] + rows(3)[:2], kept=rows(1))
 
 
 @plants("P71")
@@ -381,21 +381,21 @@ def a_worker_that_wakes_and_writes(f):
     f.write("create", 1)
     f.write("r+", 2, "error", kinds=["MeshError"], is_bait=True)
     f.write("r+", 3)
-    f.look(sst=rows(3)[:3] + rows(2)[3:], kept=rows(1))
+    f.poll(sst=rows(3)[:3] + rows(2)[3:], kept=rows(1))
 
 
 @plants("P72")
 def a_netcdf_write_that_drops_a_variable(f):
     f.write("create", 1, path="n.nc")
     f.write("r+", 2, path="n.nc")
-    f.look("n.nc", sst=rows(2))
+    f.poll("n.nc", sst=rows(2))
 
 
 @plants("P76")
 def a_template_that_holds_the_data_already(f):
     f.write("create", 1)
     f.write("w", 2, part="template")
-    f.look(sst=rows(2))
+    f.poll(sst=rows(2))
 
 
 @plants("P76")
@@ -403,7 +403,7 @@ def a_filling_that_writes_nothing(f):
     f.write("create", 1)
     f.write("w", 2, part="template")
     f.write("w", 2, part="filling")
-    f.look(sst=["fill"] * 4)
+    f.poll(sst=["fill"] * 4)
 
 
 @plants("P76")
@@ -411,7 +411,7 @@ def a_failed_filling_that_leaves_blanks_for_a_netcdf_file(f):
     f.write("create", 1, path="n.nc")
     f.write("w", 2, path="n.nc", part="template")
     f.write("w", 2, "error", path="n.nc", part="filling", kinds=["MeshError"])
-    f.look("n.nc", sst=["fill"] * 4)
+    f.poll("n.nc", sst=["fill"] * 4)
 
 
 @plants("P56")
@@ -420,7 +420,7 @@ def a_filling_that_goes_into_another_programs_store(f):
     f.write("w", 2, part="template")
     f.write("w", 3)
     f.write("w", 2, part="filling", is_replaced=True)
-    f.look(sst=rows(2))
+    f.poll(sst=rows(2))
 
 
 @plants("P56")
@@ -429,14 +429,14 @@ def a_refused_filling_that_spoils_another_programs_store(f):
     f.write("w", 2, part="template")
     f.write("w", 3)
     f.write("w", 2, "error", part="filling", is_replaced=True, kinds=["StoreError"])
-    f.look(sst=rows(2)[:1] + rows(3)[1:])
+    f.poll(sst=rows(2)[:1] + rows(3)[1:])
 
 
 @plants("P77")
 def a_killed_script_whose_only_copy_is_litter(f):
     f.write("create", 1)
     f.write("w", 2, "died", is_killed=True)
-    f.look(litter=[rows(2)])
+    f.poll(litter=[rows(2)])
 
 
 @plants("P15")
@@ -489,6 +489,109 @@ def a_mesh_that_fails_with_its_head(f):
 @plants("P140")
 def a_loan_that_is_not_given_back(f):
     f.add("recalled", waited=31)
+
+
+@plants("P239")
+def a_move_that_changes_a_value(f):
+    f.call("advance_model", want=["1"], got="0", promise="P239")
+
+
+@plants("P240")
+def a_node_that_stays_after_its_notice(f):
+    f.add("left", seconds=51, grace=20)
+
+
+@plants("P240")
+def a_notice_that_ends_a_job(f):
+    f.fault("give_notice", may_fail=True, outlived_by="P240")
+    f.call("advance_model", "error", recovers=True, kinds=["MeshError"])
+
+
+@plants("P241")
+def a_mesh_that_gives_no_core_back(f):
+    f.call("scale", least=3, wanted=4, cores=6)
+
+
+@plants("P241")
+def a_mesh_that_runs_on_too_few_cores(f):
+    f.add("client", recovers=True, min_cores=3, width=2)
+    f.add("workers", workers=[["n0", k] for k in range(6)])
+
+
+@plants("P241")
+def a_mesh_that_waits_for_all_its_cores(f):
+    f.call("open", seconds=61, limit=60, promise="P241")
+
+
+@plants("P242")
+def two_losses_that_end_a_job(f):
+    for machine in "n0", "n1":
+        f.fault("lose_nodes", machine=machine, may_fail=True, outlived_by="P242")
+    f.call("advance_model", "error", recovers=True, kinds=["MeshError"])
+
+
+@plants("P243")
+def an_edited_function_whose_old_result_is_used(f):
+    f.call("resumed_turn", want=["1"], got="0", promise="P243")
+
+
+@plants("P244")
+def a_resumed_write_that_keeps_a_stale_chunk(f):
+    f.call("zarr", "error", path="out.zarr", digest="1", promise="P244", kinds=["MeshError"])
+    f.call("zarr", path="out.zarr", digest="2", promise="P244")
+    f.add("file", path="out.zarr", got="some of each")
+
+
+@plants("P245")
+def a_dataset_with_another_versions_labels(f):
+    f.call("save", name="labelled/n", number=31, digest="31", promise="P245")
+    f.call("load", name="labelled/n", number=31, got="0")
+
+
+@plants("P246")
+def another_programs_plan(f):
+    f.call("planned", want=["1"], got="0", promise="P246", seed="plain", shape=[9], bits="1")
+
+
+@plants("P2")
+def a_kept_plan_that_rounds_otherwise(f):
+    for bits in "12":
+        f.call("planned", seed="plain", shape=[9], bits=bits)
+
+
+@plants("P247")
+def a_read_that_mixes_two_versions_of_an_archive(f):
+    f.call("read_archive", want=["1"], got="0", promise="P247", may_raise=["StoreError"])
+
+
+@plants("P14")
+def an_unchanged_archive_that_is_refused(f):
+    f.call("read_archive", "error", recovers=True, kinds=["StoreError"], may_raise=[])
+
+
+@plants("P248")
+def a_job_that_ends_with_a_worker_of_dasks(f):
+    f.fault("lose_dask_worker", may_fail=True, outlived_by="P248")
+    f.call("chain", "error", recovers=True, kinds=["MeshError"])
+
+
+@plants("P6")
+def a_worker_that_stays_once_its_worker_of_dasks_has_woken(f):
+    f.add("seen", workers=[["n0", 1]])
+    f.fault("lose_dask_worker", way="pause", seconds=36, machine="n0", dooms=["forged"])
+    f.add("gone", 36 + 30, worker=["n0", 1])
+
+
+@plants("P249")
+def a_limit_that_is_lowered_for_one_kill(f):
+    f.call("starved", began=(began := f.now), held=2**27, most=2**30)
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("starved", began=began, held=2**26, most=2**26)
+
+
+@plants("P249")
+def a_lowered_limit_that_is_not_kept(f):
+    f.call("starved", began=f.now, held=2**27, most=2**26)
 
 
 @plants("unreached")

@@ -36,26 +36,30 @@ def field(version):
 
 
 class Resumer(Client):
+    inputs, ingredients = INPUTS, INGREDIENTS
+    promise, reuse = "P137", "resumed"  # and the path's name
+
     def __init__(self, settings):
         super().__init__(settings)
         self.name = settings["role"]
         (place := self.folder / "files" / self.name).mkdir(exist_ok=True)
-        self.place, self.plan = place, dict.fromkeys(INGREDIENTS, 1) | {"runs": 0, "stale": INPUTS}
+        self.place, self.plan = place, dict.fromkeys([*self.ingredients, "shape"], 1)
+        self.plan |= {"runs": 0, "stale": self.inputs}
         with contextlib.suppress(FileNotFoundError):
             self.plan = json.loads((place / "plan").read_text())
 
     def keep_plan(self, **changes):
         self.plan |= changes
-        (draft := self.place / "draft").write_text(json.dumps(self.plan))
-        draft.replace(self.place / "plan")
+        (staged_write := self.place / "draft").write_text(json.dumps(self.plan))
+        staged_write.replace(self.place / "plan")
 
     def edit(self):
         """Each ingredient in its turn, with some runs that change nothing."""
-        deck = [*INGREDIENTS, None, None, None]
+        deck = [*self.ingredients, None, None, None]
         rounds, place = divmod(self.plan["runs"], len(deck))
         random.Random(f"{self.settings['world_seed']} {self.name} {rounds}").shuffle(deck)
         changes = {what: self.plan[what] + 1} if (what := deck[place]) else {}
-        stale = [x for x in INPUTS if x in (what, *self.plan["stale"])]
+        stale = [x for x in self.inputs if x in (what, *self.plan["stale"])]
         self.keep_plan(runs=self.plan["runs"] + 1, stale=stale, **changes)
         return what or "nothing"
 
@@ -134,18 +138,18 @@ class Resumer(Client):
         def part(x):
             return x if turn == TURNS else x.sum(axis=0)
 
-        def look():
+        def poll():
             if not self.mesh.stats().bytes_moved:
-                self.record.add("path", name="resumed")
-                self.record.add("path", name=f"resumed, with a change of {changed}")
+                self.record.add("path", name=self.reuse)
+                self.record.add("path", name=f"{self.reuse}, with a change of {changed}")
 
         twin = None
         for turn in range(last + 1):
             want = [jobs.digest(part(twin := self.step(np, twin, turn)))]
-            fields = {"want": want, "promise": "P137", "way": f"turn {turn}, {changed} changed"}
-            if self.call("resumed_turn", work, **fields) is None:
+            fields = {"want": want, "way": f"turn {turn}, {changed} changed"}
+            if self.call("resumed_turn", work, promise=self.promise, **fields) is None:
                 return False
-            if turn == 1 and self.call("stats", look) is None:  # A sort would have moved some.
+            if turn == 1 and self.call("stats", poll) is None:  # A sort would have moved some.
                 return False
         return True
 

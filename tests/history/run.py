@@ -1,4 +1,4 @@
-"""Runs drivers under faults, and checks their record against docs/promises.md. It needs root.
+"""Runs drivers under faults, and checks their record against promises.md. It needs root.
 
     python -m tests.history.run --minutes 10 --seed 1 --out DIR
 

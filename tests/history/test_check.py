@@ -56,23 +56,23 @@ def test_two_appends_at_once_may_land_in_either_order(sound, order):
     sound.write("create", 1)
     sound.write("append", 2)
     sound.write("append", 3, lasted=5)
-    sound.look(sst=rows(1) + rows(order[0]) + rows(order[1]), kept=rows(1))
+    sound.poll(sst=rows(1) + rows(order[0]) + rows(order[1]), kept=rows(1))
     assert not check.violations(sound.events)
 
 
 def test_a_failed_write_in_place_may_leave_old_rows_and_new(sound):
     sound.write("create", 1)
     sound.write("r+", 2, "error", kinds=["MeshError"])
-    sound.look(sst=rows(2)[:1] + rows(1)[1:], kept=rows(1))
+    sound.poll(sst=rows(2)[:1] + rows(1)[1:], kept=rows(1))
     assert not check.violations(sound.events)
 
 
 def test_a_template_is_blank_and_a_failed_filling_may_leave_some_of_it_so(sound):
     sound.write("create", 1)
     sound.write("append", 2, part="template")
-    sound.look(sst=rows(1) + ["fill"] * 4, kept=rows(1))
+    sound.poll(sst=rows(1) + ["fill"] * 4, kept=rows(1))
     sound.write("append", 2, "error", part="filling", kinds=["MeshError"])
-    sound.look(sst=rows(1) + rows(2)[:1] + ["fill"] * 3, kept=rows(1))
+    sound.poll(sst=rows(1) + rows(2)[:1] + ["fill"] * 3, kept=rows(1))
     assert not check.violations(sound.events)
 
 
@@ -92,7 +92,7 @@ def test_a_survivor_may_go_on_beside_a_successor(sound):
 def test_a_failed_replacement_may_leave_a_whole_draft(sound):
     sound.write("create", 1)
     sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])
-    sound.look(litter=[rows(2)])
+    sound.poll(litter=[rows(2)])
     assert not check.violations(sound.events)
 
 

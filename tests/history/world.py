@@ -33,10 +33,19 @@ ROLES = {
     "borrower": {"on_failure": "raise", "machines": 1},
     "resumer": {"on_failure": "raise"},
     "recovering_resumer": {"on_failure": "recover"},
+    "tenant": {"on_failure": "recover", "min_cores": 3},
+    "purist": {"on_failure": "recover", "pure": True},
+    "librarian": {"on_failure": "recover"},
+    "pure_resumer": {"on_failure": "raise", "pure": True},
+    "writer": {"on_failure": "recover", "pure": True, "memory_limit": "60 MiB"},
+    "planner": {"on_failure": "recover", "memory_limit": "256 MiB"},
 }
 PROGRAMS = dict.fromkeys(("analyst", "recovering_analyst"), "analyst")  # The rest are clients.
 PROGRAMS |= dict.fromkeys(("modeller", "sharer", "borrower"), "modeller")
 PROGRAMS |= dict.fromkeys(("resumer", "recovering_resumer"), "resumer")
+PROGRAMS |= dict.fromkeys(("pure_resumer", "writer", "planner"), "scripts")
+PROGRAMS |= {"tenant": "tenant", "purist": "tenant", "librarian": "librarian"}
+NODES_WANTED = "nodes-wanted"  # A file that is there from a tenant's wish until its nodes are back.
 SLURM = """\
 ClusterName=history
 SlurmctldHost={host}(10.7.0.1)
@@ -109,6 +118,7 @@ class Folder:
     racks = thrice = ()  # each rack's machines; and how the names begin that have three copies
     paths = ()  # of recovery, which a run must reach
     bucket = None  # If there is one, the analysts' Zarr stores are in it.
+    has_disks = True  # False if the store is elsewhere than on the machines
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
@@ -140,10 +150,16 @@ class Folder:
         settings |= {"shapes": self.shapes, "store": self.store, **more}
         settings |= {"bucket": self.bucket, "episodes": self.episodes, "inherited": self.inherited}
         settings = {"thrice": self.thrice, "world_seed": self.seed} | settings
-        self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
+        least = {"min_cores": mesh["min_cores"], "width": self.width} if role == "tenant" else {}
+        self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover", **least)
         module = f"tests.history.{PROGRAMS.get(role, 'client')}"
         words = sys.executable, "-m", module, json.dumps(settings)
         self.clients[role] = who, self.spawn(words, who)
+
+    def serve_a_bucket(self):
+        os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:9000", AWS_REGION="us-east-1")
+        os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
+        self.spawn([sys.executable, "-c", S3], "s3")
 
     def tool(self, *words, **fields):
         """Runs `skerry store ...`, and records all that it prints. True if all is whole."""
@@ -177,7 +193,8 @@ class Folder:
 
     def begin_store(self):
         """Its machines or its bucket may still be starting."""
-        words = *SKERRY, "store", "init", *self.store, f"--machines={self.machines or 1}"
+        disks = self.machines * self.has_disks or 1
+        words = *SKERRY, "store", "init", *self.store, f"--machines={disks}"
         if not until(lambda: not subprocess.call(words), 180):
             raise TimeoutError("`skerry store init` never succeeded")
 
@@ -208,9 +225,7 @@ class Bucket(Folder):
 
     def __init__(self, folder, seed):
         super().__init__(folder, seed)
-        os.environ.update(AWS_ENDPOINT_URL="http://127.0.0.1:9000", AWS_REGION="us-east-1")
-        os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
-        self.spawn([sys.executable, "-c", S3], "s3")
+        self.serve_a_bucket()
         self.store = ["s3://ocean/store"]
         self.mesh = {"machines": 3, "store": self.store[0]}
 
@@ -284,7 +299,7 @@ class StandIns(Folder):
         self.declare_new_drive(k)
 
     def declare_new_drive(self, k):
-        """As own-disks.md says. A server would take it for a drive that is not mounted."""
+        """As store.md says. A server would take it for a drive that is not mounted."""
         if self.has_network:
             (self.disk(k) / "versions").mkdir(exist_ok=True)
 
@@ -479,13 +494,13 @@ class Heads(Cluster):
     machines, newcomers, head_count, shapes = 6, 0, 2, [[2, 3], [3, 2]]
     roles, faults = ("raise", "recover", "modeller"), ("lose_head", "rest", "rest", "rest")
     # A sleeper outlives its replacement only where what would end it can sleep too, as a node can.
-    paths = "outlived a lost head", "successors", "woke beside its successor", "reserves"
+    paths = "outlived a lost head", "successors", "woke beside its replacement", "reserves"
 
     def options_of(self, k):
         return ["--cores=1", "--memory=1GiB"] * (k < self.head_count)
 
     def start_client(self, role, **more):
-        """One's successors go to a spare, and the other's beside its other workers."""
+        """One's replacements go to a spare, and the other's beside its other workers."""
         spare = {"spares": 1} if role == "modeller" else {}
         super().start_client(role, spare, **more)
 
@@ -523,6 +538,75 @@ class Reruns(Servers):
     roles, paths = ("resumer", "recovering_resumer"), ("resumed", "kill_script")
 
 
+class Scripts(StandIns):
+    """Its drivers use what their last run left."""
+
+    roles, shapes = ("pure_resumer", "writer", "planner"), [[2, 2], [1, 2]]
+    paths = "reused a pure function", "resumed write", "kept plan"
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.mesh["machines"] = 2
+
+
+class Library(StandIns):
+    """It has archives in a folder and in a bucket."""
+
+    roles, shapes, bucket = ("librarian", "purist"), [[2, 2], [2, 3]], Bucket.bucket
+    paths = "loaded a Dataset", "loaded a DataArray", "unlisted folder", "unlisted bucket"
+    paths += "repeated a pure function", "kill_hosts", "lowered limits"
+    is_whole = Bucket.is_whole
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.serve_a_bucket()
+
+
+class Elastic(Cluster):
+    """Spot machines of two cores, with a shared folder as store. Its driver asks for the faults."""
+
+    machines, newcomers, has_disks, width, grace = 4, 0, False, 2, 20
+    roles, shapes, faults = ("tenant",), [[2, 3], [3, 2]], ("rest",)
+    paths = "shrank", "grew", "started small", "spread out", "notices", "lose_nodes"
+
+    def configure(self):
+        super().configure()
+        self.store = [f"file://{self.folder}/files/store"]
+        self.mesh = {"cluster": self.heads, "store": self.store[0], "queue_timeout": 150}
+
+    def options_of(self, k):
+        return [f"--cores={self.width}", f"--grace={self.grace}"]
+
+
+class OnDask(Folder):
+    """The machines are four workers of Dask's, and each driver has a `Client`."""
+
+    machines, has_disks, scheduler = 4, False, "tcp://127.0.0.1:8786"
+    roles, faults = ("raise", "recover"), ("lose_dask_worker",)
+    paths = "lose_dask_worker", "successors"
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        words = "--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"
+        self.spawn([sys.executable, "-m", "dask", "scheduler", *words], "scheduler")
+        self.mesh |= {"cluster": self.scheduler, "queue_timeout": 90}
+        self.daemons = {}
+        for k in range(self.machines):
+            self.power_on(k)
+
+    def power_on(self, k):
+        words = f"--name=n{k}r{next(self._lives)}", "--nthreads=4", "--memory-limit=4GiB"
+        words += "--no-nanny", "--no-dashboard", "--host=127.0.0.1"
+        command = sys.executable, "-m", "dask", "worker", self.scheduler, *words
+        self.daemons[k] = self.spawn(command, f"n{k}")
+
+    def is_whole(self):
+        import distributed
+
+        with distributed.Client(self.scheduler, timeout=120) as client:
+            return len(client.nthreads()) == self.machines
+
+
 class Slurm(Folder):
     """Each mesh is a job of one minute on a real Slurm, which has one node."""
 
@@ -551,4 +635,5 @@ class Slurm(Folder):
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
 WORLDS |= {"pair": Pair, "slurm": Slurm, "bucket": Bucket, "rivals": Rivals, "crowd": Crowd}
 WORLDS |= {"models": Models, "reruns": Reruns, "racks": Racks, "hall": Hall}
-WORLDS |= {"heads": Heads, "queue": Queue}
+WORLDS |= {"heads": Heads, "queue": Queue, "elastic": Elastic, "dask": OnDask}
+WORLDS |= {"scripts": Scripts, "library": Library}

@@ -115,7 +115,7 @@ def labels_of(data):
     ]
 
 
-def look(path):
+def poll(path):
     """What another program finds there. If that is no array, the arrays that lie beside it."""
     found, hidden, litter, trouble = {}, [], [], None
     try:

@@ -36,7 +36,7 @@ def dask_operand_whose_tasks_read_a_mesh_scalar_does_not_deadlock():
 
 @case("wrong")
 def dask_operand_from_a_replaced_store_is_not_decoded_with_the_old_scale():
-    """P53, and data.md: a dataset that moves from Dask raises if its file has been replaced."""
+    """P53, and reading.md: a dataset that moves from Dask raises if its file has been replaced."""
 
     def publish(value, scale, start):
         sst = xr.DataArray(np.full(6, value), {"time": xr.date_range(start, periods=6)}, name="sst")
@@ -66,7 +66,7 @@ def dask_operand_from_a_replaced_store_is_not_decoded_with_the_old_scale():
 
 @case("crash")
 def dask_operand_that_is_too_large_for_the_script_is_refused():
-    """P19, and data.md: a Dask array of over 40% of the free memory gives `PlanError`."""
+    """P19, and reading.md: a Dask array of over 40% of the free memory gives `PlanError`."""
     count, shape = itertools.count(1), (2000, 10**4, 10**4)
 
     def read(block):

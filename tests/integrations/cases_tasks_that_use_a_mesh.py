@@ -38,7 +38,7 @@ def slow_read(block):
 
 @case("promise")
 def dask_array_that_holds_a_scalar_of_ours_can_be_moved():
-    """data.md: a Dask array is read at once."""
+    """reading.md: a Dask array is read at once."""
     import dask.array as da
 
     with sk.Mesh(1):

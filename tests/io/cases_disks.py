@@ -27,7 +27,7 @@ import zarr
 
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.publishing import publish_steps
 from skerry.plan.steps import Task
 from skerry.worker import shields
 from skerry.worker.spill import Spill, pages_of

@@ -106,7 +106,7 @@ def a_link_that_comes_back_for_a_moment_is_not_given_up_on_an_older_kernel():
         command = f"tc qdisc replace dev lo root tbf rate {rate} burst 2k latency {queue}"
         subprocess.run(command.split(), check=True)
 
-    def look():
+    def poll():
         for _ in watchdog.attempts(math.inf, watchdog.TICK):
             watchdog.retry_in_time(near, 20)
 
@@ -116,7 +116,7 @@ def a_link_that_comes_back_for_a_moment_is_not_given_up_on_an_older_kernel():
     listener = socket.create_server(("127.0.0.1", 0))
     near = socket.create_connection(address := listener.getsockname())
     far = listener.accept()[0]
-    in_background(send), in_background(look)
+    in_background(send), in_background(poll)
     far.recv(2**17, socket.MSG_WAITALL)
     for _ in range(2):
         network.drop(f"dport {address[1]}")

@@ -75,6 +75,22 @@ def test_what_was_offered_arrives_once_however_much_was_taken(linked: sk.Mesh) -
     assert all(on_every_rank(linked, offering, [*SIZES, 12 * MiB, 5]).values())
 
 
+def insisting(worker: Any, size: int) -> bool:
+    """Rank 0 offers one long message again and again, while rank 3 takes it."""
+    everyone_to_everyone(worker, [1])
+    data = np.random.default_rng(0).integers(0, 256, size, np.uint8)
+    if worker.rank == 0 and not any(worker.offer(3, data) or time.sleep(0.001) for _ in range(20)):
+        worker.transfer([(3, data)], ())
+    if worker.rank == 3:
+        worker.transfer((), [(0, got := np.empty_like(data))])
+    return everyone_to_everyone(worker, [5]) and (worker.rank != 3 or bool((got == data).all()))
+
+
+@pytest.mark.parametrize("size", [9 * MiB + 1, 70 * MiB])
+def test_an_offer_goes_on_from_where_it_stopped(linked: sk.Mesh, size: int) -> None:
+    assert all(on_every_rank(linked, insisting, size).values())
+
+
 def stream(worker: Any, size: int, count: int, pause: float) -> bool | None:
     """Ranks 1 and 3 are slow to receive, and every sender overwrites its buffer at once."""
     buffer, right = np.zeros(size, np.uint8), True

@@ -13,7 +13,7 @@ from skerry.net.transport import Endpoint, Peers, Tag
 def test_a_peer_that_refused_a_call_is_not_cut_off_once_it_is_only_busy(comes_back):
     """Its kernel takes the next call, but one long call of NumPy's keeps it from answering."""
 
-    def on_cut(cut, doubted):
+    def on_partition(cut, doubted):
         reports.append(cut)
         if comes_back:
             theirs.listen()
@@ -24,7 +24,7 @@ def test_a_peer_that_refused_a_call_is_not_cut_off_once_it_is_only_busy(comes_ba
         theirs.bind(("127.0.0.1", 0))
         ends = [Endpoint(k, 0, theirs.getsockname(), "", False) for k in range(2)]
         reports, peers = [], Peers(0, ends, bytes(32), deadline=2)
-        transport = SocketTransport(peers, [], lambda _: None, on_cut, awaits_links=True)
+        transport = SocketTransport(peers, [], lambda _: None, on_partition, awaits_links=True)
         with pytest.raises(EOFError):
             transport.transfer(Tag(1, 0), [], [(1, np.empty(1))])
     assert reports[-1] == (None if comes_back else 1)

@@ -14,7 +14,7 @@ import pytest
 import skerry as sk
 from skerry.net import values
 from skerry.net.wire import Garbled
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import DeferredError
 from tests.fuzzing.harm import damaged
 
 PLAIN = [
@@ -68,7 +68,7 @@ ERRORS = [
 @pytest.mark.parametrize("error", ERRORS, ids=lambda error: type(error).__name__)
 def test_an_exception_is_rebuilt_without_running_its_constructor(error):
     error.add_note("on rank 3")
-    made, found = Picky.made, values.decode(values.encode(Fault(1, 2, error))).error
+    made, found = Picky.made, values.decode(values.encode(DeferredError(1, 2, error))).error
     assert (type(found), str(found), vars(found)) == (type(error), str(error), vars(error))
     assert Picky.made == made
 

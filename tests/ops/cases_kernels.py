@@ -202,7 +202,7 @@ def a_program_that_fits_in_21_mb_is_refused_in_27():
     that 23.5 MiB is held already.
 
     Likely cause: with that much room the two large results are stored unasked. `_evict_unasked` in
-    driver/memory/residency.py should give them up, but `_files_behind` knows only the `Read` of a
+    driver/program/residency.py should give them up, but `_files_behind` knows only the `Read` of a
     file, and so finds no way to make again what comes from a load.
 
     Elsewhere: `may_give_way`, by which writes in place are admitted, asks the same function.
@@ -336,7 +336,7 @@ def writes_to_a_streamed_array_take_ever_longer():
     Expected each turn to cost the driver about the same. The last hundred of 800 take over ten
     times as long as the first hundred, though nothing is computed, so the loop is quadratic.
 
-    Cause: `_admit_by_plan` in driver/memory/writes.py plans a sum of the whole chain at every turn.
+    Cause: `_admit_by_plan` in driver/writes.py plans a sum of the whole chain at every turn.
 
     Elsewhere: the same function's walk over all ancestors, for assignments to windows of a file.
     """

@@ -1,8 +1,8 @@
 """The memory promises, measured as docs/memory.md says: by each worker's VmHWM.
 
 "The bound" is the brief's: "Peak memory per worker during any redistribution stays under twice its
-shard size". "The limit" is README promise 5: "What does not fit in memory is spilled to disk, or
-refused before it runs". A worker may pass `memory_limit` by 64 MiB (docs/reliability.md).
+shard size". "The limit" is Guarantee 5: "What does not fit in memory is spilled to disk, or
+refused before it runs". A worker may pass `memory_limit` by 64 MiB (tests/chaos/README.md).
 """
 
 import contextlib
@@ -21,7 +21,7 @@ import zarr
 import skerry as sk
 from skerry.plan.steps import Task
 from skerry.system import linux
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 
 MiB = 2**20
 MARGIN = 64 * MiB
@@ -102,7 +102,7 @@ def a_diagonal_stores_all_of_an_operand_that_does_not_fit():
 
 @case("promise", seconds=90, measured=True)
 def a_plain_redistribution_passes_one_and_a_half_shards():
-    """README promise 5: "`x = x.redistribute(...)` peaks under 1.5 shards", with huge pages."""
+    """Guarantee 5: "`x = x.redistribute(...)` peaks under 1.5 shards", with huge pages."""
     need_huge_pages()
     for shape, side in (((2, 4), 5909), ((3, 4), 8605)):
         with sk.Mesh(shape) as mesh:
@@ -117,7 +117,7 @@ def a_plain_redistribution_passes_one_and_a_half_shards():
 
 @case("promise", seconds=90, measured=True)
 def a_redistribution_just_after_other_work_holds_two_shards():
-    """The README's 1.5 shards, on a worker that has freed a shard in the last second."""
+    """Guarantee 5's 1.5 shards, on a worker that has freed a shard in the last second."""
     with sk.Mesh((2, 2), machines=2) as mesh:
         base, shard = idle(mesh), 8 * 8000 * 2000
         x, y = noise((8000, 8000), ROWS), noise((8000, 8000), ROWS, seed=1)
@@ -831,10 +831,9 @@ def adding_a_transpose_on_two_by_eight_passes_two_shards():
     assert max(measured, planned) < 2, f"{measured:.2f} shards, of {planned:.2f} that were planned"
 
 
-@known_bug
 @case("promise")
 def lagged_products_send_several_times_what_one_move_would():
-    """P82. Each lag sends its own shift, where one move to whole series would serve them all."""
+    """P82. One move to whole series serves all the lags."""
 
     def moved(placements):
         with sk.Mesh(16, dry_run=True, sandbox=False) as mesh:
@@ -844,6 +843,34 @@ def lagged_products_send_several_times_what_one_move_would():
             return mesh.stats().bytes_moved
 
     assert (ratio := moved(ROWS[:1]) / moved(COLUMNS[:1])) < 1.25, ratio
+
+
+@known_bug
+@case("promise")
+def singles_are_widened_before_they_move():
+    """P82. To widen them on arrival would send half as much."""
+
+    def moved(work):
+        with sk.Mesh(16, dry_run=True, sandbox=False) as mesh:
+            a = noise((8760, 40_000), ROWS[:1]).astype("f4").persist()
+            _total = work(a, noise((8760, 40_000), COLUMNS[:1], seed=1).persist())
+            mesh.wait()
+            return mesh.stats().bytes_moved
+
+    by_hand = moved(lambda a, b: a.redistribute(COLUMNS[:1]).astype("f8") + b)
+    assert (ratio := moved(lambda a, b: a.astype("f8") + b) / by_hand) < 1.25, ratio
+
+
+@known_bug
+@case("promise")
+def widened_upload_that_was_kept_unasked_leaves_room_for_its_write():
+    """P61. Under 11 MB the doubles are never whole. Under 13 they are kept, and stay."""
+    values = np.arange(9000 * 128).reshape(9000, 128).astype("i2")
+    with sk.Mesh(1, memory_limit=13_000_000 if TRIGGER else 11_000_000, spill=False):
+        x = sk.asarray(values).astype("f8")
+        assert float(x.sum()) == values.sum() and float((x - 1).max()) == values.max() - 1
+        sk.to_zarr(x, "x.zarr", chunks=(2250, 128), compressors=None)
+    assert np.array_equal(zarr.open_array("x.zarr")[...], values)
 
 
 if __name__ == "__main__":

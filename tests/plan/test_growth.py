@@ -1,12 +1,16 @@
 """Ten times the operands or the turns take no more than about ten times the work."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
 
 import skerry as sk
+from skerry.driver.data import transfers
 from skerry.driver.passes import schedule
+from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange
 from skerry.scipy import stats
 from tests.driver.passes.support import steps, watching
@@ -67,6 +71,52 @@ def test_a_loop_over_the_days_of_a_file_is_not_planned_again_and_again(tmp_path,
             total = total + day
         np.testing.assert_array_equal(total.to_numpy(), data.sum(0))
     assert max(planned) < days
+
+
+@pytest.mark.parametrize("groups", ["time.month", "time.year", "time.dayofyear"])
+def test_a_loop_of_group_bys_over_forty_years_uploads_no_codes(mesh, groups):
+    """Each upload ends a batch. Only days of the year change too often to go in an instruction."""
+    data = np.random.default_rng(0).random((14_611, 7))
+    plain = xr.DataArray(
+        data, {"time": xr.date_range("1979-03-09", periods=len(data))}, ("time", "x")
+    )
+    ours = plain.copy(data=sk.asarray(data))
+    with mock.patch.object(transfers, "_filled", wraps=transfers._filled) as upload:
+        found = [(ours * k).groupby(groups).max() for k in range(3)]
+    assert upload.called == (groups == "time.dayofyear")
+    for k, x in enumerate(found):
+        np.testing.assert_array_equal(x, (plain * k).groupby(groups).max())
+
+
+def test_the_days_of_a_batch_are_listed_together(tmp_path, monkeypatch):
+    zarr.create_array(tmp_path / "days", shape=(1200, 6), chunks=(1, 6), dtype="f8", fill_value=1)
+    monkeypatch.setattr(blocks, "unless_silent", threads := mock.Mock(wraps=blocks.unless_silent))
+    with sk.Mesh(2) as mesh, mesh._program.lock:
+        days = sk.open_zarr(tmp_path / "days")
+        np.testing.assert_array_equal(sum(days[k] for k in range(100)).to_numpy(), [100] * 6)
+    assert 0 < threads.call_count < 10
+
+
+def kalman_filter(x, observations):
+    for column, value in observations:
+        seen = x[:, column]
+        spread = seen - seen.mean()
+        variance = spread @ spread / (len(x) - 1) + 0.1
+        gain = spread @ (x - x.mean(0)) / (len(x) - 1) / variance
+        x = x + gain * (value - seen.mean()) - np.outer(spread, gain) / 2
+    return x
+
+
+@pytest.mark.parametrize("placements", [(S(1), S(1)), (S(0), S(1)), (R, R)])
+def test_a_loop_over_observations_is_planned_only_at_first(mesh, monkeypatch, placements):
+    rng, planned = np.random.default_rng(0), []
+    data, count = rng.random((12, 600)), 400
+    observations = list(zip(rng.integers(0, 600, count).tolist(), rng.random(count)))
+    monkeypatch.setattr(schedule, "observers", [lambda name, *_: planned.append(name)])
+    with watching(mesh) as batches, mesh._program.lock:
+        found = kalman_filter(sk.asarray(data, placements=placements), observations).to_numpy()
+    np.testing.assert_allclose(found, kalman_filter(data, observations), 1e-9)
+    assert planned.count("building") <= 8 < len(batches) // 2
 
 
 @pytest.mark.parametrize("method", ["linear", "nearest"])

@@ -98,8 +98,8 @@ def test_planning_on_a_long_mesh_does_not_look_into_each_of_hundreds_of_panels(m
 
     looks = []
     for kind, name in (Narrowing, "moved"), (Forwarding, "__init__"):
-        look = getattr(kind, name)
-        monkeypatch.setattr(kind, name, lambda *x, look=look: looks.append(look) or look(*x))
+        poll = getattr(kind, name)
+        monkeypatch.setattr(kind, name, lambda *x, poll=poll: looks.append(poll) or poll(*x))
     with sk.Mesh(4096, dry_run=True, sandbox=False, memory_limit="7 GiB"):
         a, b = (sk.random.default_rng(k).random((320_000,) * 2).persist() for k in range(2))
         (a.T @ b).persist()

@@ -8,7 +8,7 @@ import zarr
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from skerry.driver.memory import writes
+from skerry.driver import writes
 from skerry.units import MiB
 from tests.support.stores import begun
 

@@ -1,4 +1,4 @@
-"""The expected failures, the journal and the README's known issues say the same."""
+"""The expected failures, the journal and docs/known-issues.md say the same."""
 
 import re
 
@@ -27,8 +27,8 @@ def test_each_bug_that_is_not_fixed_has_an_expected_failure():
     assert [entry for entry in sorted(UNFIXED) if not failing_cases_of(entry)] == []
 
 
-def test_the_readme_lists_the_bugs_that_are_not_fixed():
-    page = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+def test_the_manual_lists_the_bugs_that_are_not_fixed():
+    page = (ROOT / "docs/known-issues.md").read_text()
     assert set(re.findall(r"journal/bugs/([\w-]+\.md)", page)) == UNFIXED
 
 

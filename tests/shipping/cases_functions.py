@@ -415,9 +415,10 @@ def successor_imports_a_constant_that_was_edited_while_the_job_ran():
     """P14, P40 and P130: a recovery ends with the same bits. An ordinary fault, after the analyst
     has edited a constant in a declared module of their own, ready for the next run.
 
-    The script has not reloaded it, and nor have the workers that survive. The successor of a killed
-    worker imports the new text. Expected: the script's gain, or the refusal that an edited function
-    gets. Got: half of the result from each. It takes over 2 s, so only one block is audited.
+    The script has not reloaded it, and nor have the workers that survive. The replacement of a
+    killed worker imports the new text. Expected: the script's gain, or the refusal that an edited
+    function gets. Got: half of the result from each. It takes over 2 s, so only one block is
+    audited.
 
     Cause: `version_of` in shipping/pickling/fingerprints.py knows a module of the user's only by
     the code of its functions, and by nothing else in its source.
@@ -523,7 +524,7 @@ def resolver_of_pyyaml_does_not_reach_the_workers():
 
 @case("wrong", seconds=60)
 def default_audit_passes_any_function_that_adds_a_little_noise():
-    """K15. P1 and P112. Plain use; docs/numpy-functions.md admits it as a limit.
+    """K15. P1 and P112. Plain use; docs/own-functions.md admits it as a limit.
 
     As above, but every element is wrong. The function also adds unseeded noise of about 0.01, as a
     jitter does. Expected: 1000, or a refusal. Got: 5000.

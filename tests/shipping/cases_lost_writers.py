@@ -1,5 +1,6 @@
 """A worker is lost after its blocks have written files of their own."""
 
+import contextlib
 import os
 import signal
 import time
@@ -11,7 +12,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 def dying_once(use_files):
@@ -87,10 +88,9 @@ def function_that_marks_its_blocks_as_done_outlives_a_worker():
     assert_outlives_a_worker(mark_as_done)
 
 
-@known_bug
 @case("promise")
 def function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker():
-    """P20. Cause: only its folder dates an absence, and the lost worker's file has changed that."""
+    """P20. Only its folder dates an absence, and the lost worker's file has changed that."""
 
     def note_unless_stopped(number):
         open(f"notes/{number}", "a").close()
@@ -100,6 +100,31 @@ def function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker():
     with sk.Mesh(1, on_failure="recover") as mesh:
         mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
         assert dying_once(note_unless_stopped).mean() == 1
+
+
+@case("wrong")
+def file_that_the_script_deletes_beside_a_lost_workers_is_missed():
+    """It is deleted after the call: before any block has run, or as the worker is lost."""
+
+    def note_and_ask(number):
+        open(f"notes/{number}", "a").close()
+        if number == 1 and os.path.exists("notes/stop"):
+            os.kill(script, signal.SIGUSR1)
+            while os.path.exists("notes/stop"):
+                time.sleep(0.01)
+        return number < 2 or os.path.exists("notes/stop")
+
+    script = os.getpid()
+    signal.signal(signal.SIGUSR1, lambda *_: os.remove("notes/stop"))
+    with sk.Mesh(1, on_failure="recover") as mesh:
+        mesh._program._long_calls.add(None)  # No block starts before the read, however slow.
+        for is_early in True, False:
+            os.makedirs(f"{is_early}/notes"), os.chdir(str(is_early)), Path("notes/stop").touch()
+            y = dying_once(note_and_ask)
+            if is_early:
+                os.remove("notes/stop")
+            with contextlib.suppress(RuntimeError):
+                assert y.mean() == 1 or not TRIGGER
 
 
 def weights(_):

@@ -3,7 +3,7 @@
 A file named `cases_*.py` holds them. They suit whatever depends on being a user's script, changes
 its whole process, or may hang. Past its time limit a case has hung, which is a failure.
 
-    @known_bug          # until it is fixed; the README's known issues must describe it
+    @known_bug          # until it is fixed; docs/known-issues.md must describe it
     @case("lost", seconds=60)
     def a_save_outlives_its_machine(): ...
 
@@ -11,6 +11,8 @@ its whole process, or may hang. Past its time limit a case has hung, which is a 
         main()
 
 A case that consults `TRIGGER` leaves its trigger out under `CONTROL=1`, and must then pass.
+
+A case quotes the manual as it read when the case was written. The numbered promises are what binds.
 
 pytest collects them without importing their file; see `tests.support.collecting`.
 """

@@ -25,7 +25,7 @@ ROOT = Path(__file__).parents[2]
 IN_MEMORY = {"chaos", "driver", "driver/recovery"}
 ABOUT_DISKS = {
     *("cases_copies_and_logs", "cases_kept_copies", "cases_recoveries", "cases_reruns"),
-    *("cases_reruns_elsewhere", "cases_room_for_saves", "cases_successors"),
+    *("cases_reruns_elsewhere", "cases_room_for_saves", "cases_replacements"),
 }
 _ROOM_IN_MEMORY = 8 * 2**30  # A container's /dev/shm is often tiny.
 

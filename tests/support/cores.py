@@ -18,6 +18,7 @@ CAMPAIGNS = 4
 BY_PATH = {
     # These lie among the tests of faults, but compute in one process and have no deadline.
     "chaos/test_checker.py": SHARED,
+    "cluster/test_balance.py": SHARED,
     "cluster/test_simulator.py": SHARED,
     "history/test_check.py": SHARED,
     "io/store/test_format.py": SHARED,

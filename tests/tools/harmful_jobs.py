@@ -80,7 +80,7 @@ def in_a_thread(*call):
         pool.submit(*call).result()
 
 
-def replace_with_draft(name):
+def replace_with_staged_write(name):
     try:
         os.replace("draft", name)
     finally:
@@ -150,7 +150,7 @@ PYTHONS_CHANGES = [
     "in_a_thread(lambda: (2 * DATASET).to_netcdf('old.nc'))",
     "in_a_thread(lambda: (2 * DATASET).to_zarr('old.zarr', mode='w'))",
     "Path('old.txt').unlink()",
-    "Path('draft').write_text('new'); replace_with_draft('old.txt')",
+    "Path('draft').write_text('new'); replace_with_staged_write('old.txt')",
 ]
 _COMMANDS = [
     "rm -rf out old.*",

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import dis
 import importlib
-import itertools
 import operator
 import re
 import sys
@@ -43,7 +42,6 @@ else:
 
 
 _IMPLICIT_READ = 64 * MiB
-_TO_PANDAS_TEST = 4  # frames, from its look at `_typ` to the function that wants to know
 # The warning gives only the type's name, and Dask's and JAX's arrays are called `Array` too.
 TYPE_NAME = "skerry.Array"
 _WARNING = f"you are shuffling a '{TYPE_NAME}' object"
@@ -303,18 +301,6 @@ class Array(Handle, Methods):
             raise TypeError("len() of unsized object")
         _refuse_numpys_shuffle()
         return self.shape[0]
-
-    @property
-    def _typ(self) -> str | None:
-        """pandas knows only NumPy's arrays and its own, which it tells by this. It would take our
-        masks for positions or labels, and our integers for truth values beside `&`."""
-        for frame, _ in itertools.islice(traceback.walk_stack(caller()), _TO_PANDAS_TEST):
-            place = frame.f_globals.get("__package__"), frame.f_code.co_name
-            if place == ("pandas.core", "is_bool_indexer") and self.dtype == bool and self.ndim:
-                return "extension"
-            if place == ("pandas.core.ops", "logical_op") and self.dtype.kind in "iu":
-                return "extension" if frame.f_locals["left"].dtype.kind in "iu" else None
-        return None
 
     def __iter__(self) -> Iterator[Array]:
         if self.ndim == 1 and is_called_by("pandas"):  # Its `isin` misses what it cannot hash.

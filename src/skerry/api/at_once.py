@@ -9,7 +9,7 @@ from skerry.driver import current, foreign
 from skerry.driver.data import transfers
 from skerry.driver.program.program import running
 from skerry.errors import PlanError, StoreError
-from skerry.io.formats.reading import sliced
+from skerry.io.formats import sliced
 from skerry.units import GiB
 
 
@@ -45,9 +45,9 @@ def computed_together(arrays: list[Any], mesh: Any = None, is_moved: bool = Fals
         scheduler = None
     call = partial(sliced.computed, arrays, scheduler)
     if program:
-        return foreign.watched(call, program.look)
+        return foreign.watched(call, program.poll)
     if mesh := mesh or current.innermost():
-        return foreign.watched(call, mesh._program.look_for_failure, is_mesh_free=True)
+        return foreign.watched(call, mesh._program.raise_if_failed, is_mesh_free=True)
     return call()
 
 

@@ -176,10 +176,10 @@ def _dtype_of(call: Positioned, arrays: Sequence[Array], dtype: Any, meta: Any) 
     if dtype is not None or meta is not None:
         return np.dtype(meta.dtype if dtype is None else dtype)
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
-    look = arrays[0]._program.look_for_failure if arrays else bool
+    poll = arrays[0]._program.raise_if_failed if arrays else bool
     first = functools.partial(_first_result, call)
     captured = captured_for(arrays[0] if arrays else None, first, name_of(call))
-    (tried,) = trial(captured, dtypes, shapes, 1, "dtype", look)
+    (tried,) = trial(captured, dtypes, shapes, 1, "dtype", poll)
     return tried.dtype
 
 

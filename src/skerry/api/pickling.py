@@ -13,7 +13,7 @@ from skerry.api.functions.creation import asarray
 from skerry.api.time_array import ticks_of, with_dtype
 from skerry.driver.data import sources
 from skerry.driver.program import program
-from skerry.driver.recovery.lineage import reads_files
+from skerry.driver.program.lineage import reads_files
 
 _REFUSAL = "an array on a mesh cannot be pickled; use sk.save, or to_numpy()"
 _Window = tuple[Any, ...]  # a file, and what is selected of it

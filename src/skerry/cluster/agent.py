@@ -199,7 +199,7 @@ class Agent:
                     self._from_aside(self._asides[fd])
                 elif stop := self._from_above(fd):
                     return stop
-            if failure := self._memory.look():
+            if failure := self._memory.poll():
                 for monitor in self._monitors.values():
                     os.kill(monitor.pid, signal.SIGKILL)
                 self._tell(failure)
@@ -370,7 +370,7 @@ class Agent:
 
     def _look_at_workers(self) -> list[Heartbeat | Failed]:
         processes = ProcessTree()
-        reports = [x.look(processes) for x in self._monitors.values()]
+        reports = [x.poll(processes) for x in self._monitors.values()]
         self._reap_orphans()
         return reports
 
@@ -403,7 +403,7 @@ class Agent:
     def _tell(self, message: object) -> None:
         if isinstance(message, Failed):
             message = message._replace(about=message.about or self._settings.key)
-            # If another machine is to have a successor, these workers must still be here.
+            # If another machine is to have a replacement, these workers must still be here.
             if message.about == self._settings.key or not self._keeps_logs:
                 self._grace = self._grace or Watchdog(_GRACE)
             if self._may_be_adopted:
@@ -421,7 +421,7 @@ class Agent:
         return stop
 
     def stop(self, stop: Stop) -> None:
-        """If this one may have a successor, the agents below end only on the driver's order."""
+        """If this one may have a replacement, the agents below end only on the driver's order."""
         self._relay.broadcast(stop, self._monitors if self._keeps_logs else None)
         self._end_workers(stop)
 

@@ -47,7 +47,7 @@ class AgentProcess(helpers.Helper):
         """With no `settings` it starts early: it imports `preload`, and waits for `take_on`."""
         self._settings, self._environment = settings, _environment(settings, variables)
         # This is called every second while it starts, and may raise to end the wait.
-        self.look: Callable[[], object] = bool
+        self.check: Callable[[], object] = bool
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", *preload, env=self._environment, process_group=0)
         if settings:
@@ -80,7 +80,9 @@ class AgentProcess(helpers.Helper):
         from skerry.cluster.messages import AgentInfo, Failed  # It is slow to import.
 
         try:
-            answer = self.first_word(AgentInfo | Failed, patience, lambda: (self.look(), on_life()))
+            answer = self.first_word(
+                AgentInfo | Failed, patience, lambda: (self.check(), on_life())
+            )
         except OSError as error:
             answer = Failed(str(error))
         if isinstance(answer, Failed):
@@ -100,10 +102,16 @@ def _environment(settings: "AgentSettings | None", variables: Mapping[str, str])
 _early: list[tuple[AgentProcess, object, float]] = []  # one at most, what it inherited, and when
 
 
+def modules_for_files() -> tuple[str, ...]:
+    """Return those that reading and writing need, if the script's own imports make that likely."""
+    ours = "skerry.io.formats.reading.blocks", "skerry.io.formats.writing.writers"
+    return ("zarr", *ours) if "zarr" in sys.modules or "xarray" in sys.modules else ()
+
+
 def start_early(*preload: str) -> None:
     """Start an agent for the first local mesh. It ends by itself if none opens soon."""
     with contextlib.suppress(OSError):  # The mesh will try again, and report it.
-        inherited = _inheritance()
+        inherited, preload = _inheritance(), preload + modules_for_files()
         _early.append((AgentProcess(None, preload=preload), inherited, time.monotonic()))
         atexit.register(end_early)
 

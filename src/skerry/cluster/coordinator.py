@@ -185,7 +185,9 @@ class Coordinator:
     def _launch(self, launch: do.Launch) -> None:
         generation, callee, channels = launch.generation, None, {}
         try:
-            agents = self._hosts.start(launch.old, generation, launch.in_place, launch.doubted)
+            agents = self._hosts.start(
+                launch.old, generation, launch.in_place, launch.doubted, launch.may_crowd
+            )
             for agent in agents:
                 callee = agent.key
                 channels[callee] = self._relay.dial(agent)

@@ -19,7 +19,7 @@ class Deadlocks:
         # By rank and call: the seconds for which both ends have listened, and the seconds in all.
         self._unanswered: dict[tuple[int, int], tuple[float, float]] = {}
 
-    def look(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
+    def poll(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
         if cycle := self.find(readings, elapsed):
             waits = "; ".join(f"rank {x.rank} waits for rank {x.peer}" for x in cycle[:4])
             reason = (

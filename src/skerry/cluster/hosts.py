@@ -1,12 +1,21 @@
-"""Where successors run. A launcher has one of these for each start."""
+"""Where replacements run. A launcher has one of these for each start."""
 
 import itertools
 import threading
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings
+from skerry.cluster.messages import AgentInfo, AgentKey, AgentSettings, Reading
 from skerry.cluster.runtime import REAL
 from skerry.errors import MeshError
+
+
+class Move(NamedTuple):
+    """A better assignment of the ranks."""
+
+    counts: dict[str, int]  # by machine's id
+    agents: tuple[AgentKey, ...]  # whose replacement would bring it about, if any would
+    is_held: bool  # The allocation has all the cores for it.
 
 
 class Hosts:
@@ -25,22 +34,40 @@ class Hosts:
         return self._settings[0, 0]._replace(ranks=())
 
     def stand_by(self, nbytes: int) -> None:
-        """Get ready for successors whose workers will each hold so much. This returns at once."""
+        """Get ready for replacements whose workers will each hold so much. This returns at once."""
+
+    def watch(self, agents: Sequence[AgentInfo], readings: Sequence[Reading], tries: bool) -> None:
+        """Note each machine's pace. Call this every tick, with no agents while any is moving.
+        `tries` says whether a slow machine's replacement would be tried on a spare."""
+
+    def cores(self) -> int:
+        """Count the cores of a cluster that the workers have now."""
+        return 0
+
+    def better_assignment(self) -> Move | None:
+        """Return an assignment that would make the mesh clearly faster, if there is one."""
+        return None
 
     def start(
-        self, old: AgentKey, generation: int, in_place: bool, doubted: Sequence[AgentKey] = ()
+        self,
+        old: AgentKey,
+        generation: int,
+        in_place: bool,
+        doubted: Sequence[AgentKey] = (),
+        may_crowd: bool = True,
     ) -> list[AgentInfo]:
         """New agents, which share an old one's ranks. Raises `MeshError` if none can be had.
 
         `in_place` says that its workers have died on a sound machine, which can have them again.
-        The computers of the agents that are `doubted` are used only if no other has room.
+        The computers of the agents that are `doubted` are used only if no other has room. Unless
+        it `may_crowd`, no machine gets more ranks for a core than the mesh was meant to have.
         """
         with self._lock:
             if self._is_closed:
                 raise MeshError("the mesh has ended")
             if generation in self._withdrawn:
                 raise MeshError("it is no longer wanted")
-            settings = self._place(self._settings[old], generation, in_place, doubted)
+            settings = self._place(self._settings[old], generation, in_place, doubted, may_crowd)
             self._settings |= {own.key: own for own in settings}
         try:
             outcomes = self.runtime.in_parallel(self._launch, settings)
@@ -89,7 +116,12 @@ class Hosts:
         raise NotImplementedError
 
     def _place(
-        self, old: AgentSettings, generation: int, in_place: bool, doubted: Sequence[AgentKey]
+        self,
+        old: AgentSettings,
+        generation: int,
+        in_place: bool,
+        doubted: Sequence[AgentKey],
+        may_crowd: bool,
     ) -> list[AgentSettings]:
         raise NotImplementedError
 

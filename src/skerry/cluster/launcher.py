@@ -5,8 +5,9 @@ from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 
+from skerry.cluster.failover.balance import Balance
 from skerry.cluster.failover.deaths import Deaths
-from skerry.cluster.hosts import Hosts
+from skerry.cluster.hosts import Hosts, Move
 from skerry.cluster.messages import AgentInfo, Failed
 from skerry.errors import MeshError
 
@@ -15,6 +16,23 @@ Homes = Callable[[str], Collection[int]]  # the ranks whose chunks are on a mach
 
 class FalseStart(MeshError):
     """A worker, a machine or the head was lost before the mesh was ready. It can be tried again."""
+
+
+class MemoryPlan:
+    """The part of the driver's `Ledger` that says where ranks fit."""
+
+    room = math.inf  # bytes for each worker of the most crowded machine. Any thread may set it.
+
+    @property
+    def high_water(self) -> int:
+        """The bytes that a worker has needed so far, and must have wherever it is moved."""
+        return 0
+
+    @property
+    def is_overfull(self) -> bool:
+        """Whether a batch needs more than crowded machines have. It was planned before they were
+        crowded, or could not have run with less."""
+        return False
 
 
 class Launcher:
@@ -27,15 +45,18 @@ class Launcher:
     instruction_set: str | None = None
     ends = math.inf  # when the engine will take the machines back, by the monotonic clock
     can_renew = False  # the driver will outlive that, and can ask again
+    is_elastic = False  # It looks for the cores that it lacks, so that ranks can move there.
     recovers_unasked = False  # it is started again after a failure that the user has not heard of
     is_futile = False  # if the time ran out now, the next job would get no further than this one
-    cut_ends: tuple[str, ...] = ()  # the machines at both ends of each cut that has ended a session
+    partition_ends: tuple[
+        str, ...
+    ] = ()  # the machines at both ends of each cut that has ended a session
     # A start calls this at least once a second, and is ended by whatever it raises.
-    look: Callable[[], object] = bool
+    poll: Callable[[], object] = bool
     end_last_session: Callable[[], object] = bool  # Each session calls it, and then sets its own.
-    # These are for successors. The mesh sets the last two.
+    # These are for replacements. The mesh sets the last two.
     hosts = Hosts([])  # of the last start
-    memory_limit = 0  # of each worker
+    ledger = MemoryPlan()
     disk_of: Callable[[int | str], str | None] = staticmethod(lambda machine: None)
 
     @cached_property
@@ -46,6 +67,10 @@ class Launcher:
     @cached_property
     def deaths(self) -> Deaths:
         return Deaths()
+
+    @cached_property
+    def balance(self) -> Balance:
+        return Balance()
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""
@@ -76,6 +101,21 @@ class Launcher:
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
 
+    def probe(self) -> None:
+        """Time the machines while their workers are idle, and tell `balance` their speeds."""
+
+    def prepare(self, move: Move) -> None:
+        """Have the next start make this move."""
+
+    def want(self, cores: int) -> int:
+        """Ask for so many cores from now on, and return how many were asked for until now."""
+        raise NotImplementedError
+
+    def could_have_more(self) -> bool:
+        """Whether a new allocation would have more of the cores that are wanted."""
+        raise NotImplementedError
+
     def prefer(self, homes: Homes) -> bool:
-        """Seat the ranks by these from the next start on. Returns whether that would gain much."""
+        """Position the ranks by these from the next start on. Returns whether that would gain
+        much."""
         return False

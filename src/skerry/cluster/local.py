@@ -90,7 +90,7 @@ class _StandIns(Hosts):
         return "", cores_for(1) or min(self._size, usable_cores())
 
     def _place(
-        self, old: AgentSettings, generation: int, in_place: bool, doubted: Sequence[AgentKey]
+        self, old: AgentSettings, generation: int, in_place: bool, *_: object
     ) -> list[AgentSettings]:
         if in_place:
             self.dismiss(old.key)
@@ -141,7 +141,7 @@ class LocalLauncher(Launcher):
         for own in settings:
             with held_back():  # so that `stop` knows of every process
                 process = take_early(own, variables) or AgentProcess(own, variables=variables)
-                process.look = self.look
+                process.check = self.poll
                 self._processes.append(process)
         self.hosts = _StandIns(settings, self._processes, self._arithmetic)
         return self._arithmetic.admit(self._processes)

@@ -7,6 +7,7 @@ from skerry.net.connections import Address
 from skerry.net.logged import Choice
 from skerry.net.message_log import Tally
 from skerry.net.transport import Endpoint
+from skerry.shipping.checks.files.log import Entries
 from skerry.shipping.current_folder import OpenFolder
 from skerry.worker.repeating import Note
 
@@ -42,6 +43,7 @@ class AgentSettings(NamedTuple):
     hash_seed: int = 0  # the same for every agent, so that a set of strings has one order
     source: str = ""  # the driver's `numerics.SOURCE`, which the agent's must equal
     open_folders: tuple[OpenFolder, ...] = ()  # on `path`
+    ballast: int = 0  # bytes that its machine may touch while the mesh starts
     generation: int = 0  # see `Endpoint`
 
     @property
@@ -86,7 +88,7 @@ class Start(NamedTuple):
     awaits_links: bool = False  # see `failover.partitions`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
     keeps_logs: bool = False  # see `failover.replacements`
-    # These are for a successor.
+    # These are for a replacement.
     disk: str | None = None  # see `Worker.disk`
     number: int = 0  # the batch that its start-up counts as, so that the next is its first
 
@@ -231,4 +233,4 @@ class Stop(NamedTuple):
 
 
 FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue | Paused | Promote | Handover
-FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced | Entries

@@ -42,7 +42,7 @@ class WorkerMonitor:
         self._watchdog = Watchdog(deadline, slack=TICK)
         self._before, self._lately = (time.monotonic(), 0.0, 0.0, 0), 0.0
 
-    def look(self, processes: ProcessTree) -> Heartbeat | Failed:
+    def poll(self, processes: ProcessTree) -> Heartbeat | Failed:
         board = self.board
         run_state, work, memory = _from_kernel(self.pid)
         seen = board[Slot.BEATS], board[Slot.PROGRESS], work
@@ -133,7 +133,7 @@ class MemoryMonitor:
     def remaining(self) -> float:
         return max(0.0, self._due - watchdog.now())
 
-    def look(self) -> Failed | None:
+    def poll(self) -> Failed | None:
         if self.remaining():
             return None
         used = {w: max(0, _private_bytes(w.pid) - self._inherited) for w in self._workers}

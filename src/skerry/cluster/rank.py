@@ -41,7 +41,7 @@ from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
-from skerry.net.transport import LinkBroke, LinkCut, LinkFault, Peers, Transport
+from skerry.net.transport import LinkBroke, LinkFault, LinkPartitioned, Peers, Transport
 from skerry.net.wire import frame
 from skerry.shipping.checks.files import watcher
 from skerry.shipping.snapshots import Snapshot
@@ -115,8 +115,8 @@ def _report(monitor: WorkerMonitor, error: BaseException) -> Failed:
     if isinstance(error, MeshError):
         # Most such errors are only the effects of a failure elsewhere.
         secondhand = not (error.lasting or isinstance(error, LinkFault))
-        ends = error.ends if isinstance(error, (LinkCut, LinkBroke)) else ()
-        suspect = ends[1] if isinstance(error, LinkCut) else None
+        ends = error.ends if isinstance(error, (LinkPartitioned, LinkBroke)) else ()
+        suspect = ends[1] if isinstance(error, LinkPartitioned) else None
         failure = Failed(f"{monitor.name}: {error}", site, secondhand, error.lasting, suspect, ends)
     else:
         lines = "".join(traceback.format_exception(error))
@@ -159,7 +159,7 @@ def _serve(
                     standby = Standby(worker, worker.transport, settings.generation, aside, report)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
-                shows_files = int(watcher.prepare())
+                shows_files = int(watcher.prepare(channel.sock))
                 if message.setup:
                     _run_setup(message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
@@ -212,16 +212,20 @@ def _transport(
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
-    # A successor has only its peers' messages, and none of the pages that they share.
+    # A replacement has only its peers' messages, and none of the pages that they share.
     replicas.machines[:] = [] if start.keeps_logs else [x.machine for x in endpoints]
     connect = partial(
-        SocketTransport, peers, listeners, worker.note_wait, worker.note_cut, start.awaits_links
+        SocketTransport,
+        peers,
+        listeners,
+        worker.note_wait,
+        worker.note_partition,
+        start.awaits_links,
     )
     if start.keeps_logs:
         sharers = len(settings.ranks if settings.name else endpoints)  # Stand-ins have one disk.
-        logged = LoggedTransport(
-            connect, peers, worker.note_wait, partial(_log_file, sharers), worker.seconds_at_work
-        )
+        new_file = partial(_log_file, sharers, worker.board)
+        logged = LoggedTransport(connect, peers, worker.note_wait, new_file, worker.seconds_at_work)
         logged.sockets.polls = bool(settings.cores)
         return logged
     (sockets := connect()).polls = bool(settings.cores)
@@ -235,8 +239,11 @@ def _transport(
     return transport
 
 
-def _log_file(sharers: int) -> LogFile:
-    return LogFile(spill.folder or default_folder(), sharers)
+def _log_file(sharers: int, board: memoryview) -> LogFile:
+    def show_life() -> None:
+        board[Slot.PROGRESS] += 1
+
+    return LogFile(spill.folder or default_folder(), sharers, show_life)
 
 
 def _expanded(folder: str) -> str:

@@ -24,6 +24,7 @@ from skerry.cluster.runtime import REAL, Runtime
 from skerry.cluster.tree import QUIET, agents_below, describe, ranks_from
 from skerry.net.channel import Channel
 from skerry.net.wire import Bytes, Garbled, frame
+from skerry.shipping.checks.files.log import Entries
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
 
 
@@ -40,7 +41,7 @@ class Child:
     finished: int = -1  # the last batch that it has answered
     repeats: int = -1  # the last that it may answer again, if it was below a lost agent
     is_lost: bool = False  # and has been reported as such
-    # These are false for a successor, until it is promoted, and until it has had every batch.
+    # These are false for a replacement, until it is promoted, and until it has had every batch.
     is_counted: bool = True
     is_in_step: bool = True
 
@@ -98,13 +99,13 @@ class Relay:
         self._writing.discard(child.channel)
         child.channel.close()
 
-    def promote(self, order: Promote, successors: Sequence[Child] = ()) -> None:
+    def promote(self, order: Promote, replacements: Sequence[Child] = ()) -> None:
         """Pass the order on. Batches may then be `completed`."""
         for child in [x for x in self.agents if x.is_counted]:
             child.ranks = child.ranks.difference(order.workers)
             if child.key == order.old:
                 self.drop(child)
-        for child in successors:
+        for child in replacements:
             child.is_counted, self._counted = True, self._counted + 1
         self.broadcast(order)
 
@@ -143,7 +144,7 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue | Fenced]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue | Fenced | Entries]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)

@@ -1,6 +1,7 @@
 """What a mesh asks for, and the launcher that can get it."""
 
 import math
+import operator
 import os
 import socket
 import sys
@@ -41,6 +42,7 @@ class Resources(NamedTuple):
     memory_limit: int | None
     job: Mapping[str, object] | None
     spares: int
+    min_cores: int | None
 
 
 def store_cluster(cluster: Cluster) -> str | None:
@@ -73,6 +75,11 @@ def choose_launcher(
         raise ValueError(
             "spares must be 0 or more, and only a mesh on a cluster or on several stand-in "
             "machines can have any"
+        )
+    if asked.min_cores is not None and not 1 <= operator.index(asked.min_cores) <= _slots(asked):
+        raise ValueError(
+            f"min_cores must be from 1 to {_slots(asked)}, which is all that the mesh asks for; "
+            f"got {asked.min_cores}"
         )
     if asked.job is not None and cluster != SLURM:
         raise ValueError('job= gives options to Slurm, so it needs cluster="slurm"')
@@ -108,12 +115,16 @@ def job_script(asked: Resources) -> str:
     return script.script_for(request, commands.nodes_of(dict(request.job).get("partition"))).text
 
 
+def _slots(asked: Resources) -> int:
+    return max(asked.machines, -(-asked.ranks // asked.workers_per_core))
+
+
 def _request(asked: Resources) -> "Request":
     from skerry.cluster.remote import protocol
     from skerry.cluster.remote.slurm import script
 
     owner = f"{account_name()}@{socket.gethostname()} pid {os.getpid()}"
-    ranks, slots = asked.ranks, max(asked.machines, -(-asked.ranks // asked.workers_per_core))
+    ranks, slots = asked.ranks, _slots(asked)
     software = numerics.versions() | numerics.packages()
     return protocol.Request(
         *(owner, ranks, slots, b"", software, asked.machines, asked.spares),
@@ -121,4 +132,5 @@ def _request(asked: Resources) -> "Request":
         instruction_set=asked.instruction_set,
         job=script.job_options(asked.job or {}) if asked.cluster == SLURM else (),
         may_submit=bool(asked.job),
+        least=operator.index(asked.min_cores or 0),
     )

@@ -15,14 +15,25 @@ from skerry.cluster.coordinator import Coordinator
 from skerry.cluster.failover import events as on
 from skerry.cluster.failover.commands import Abort, Fail, Investigate
 from skerry.cluster.failover.state_machine import Failover
-from skerry.cluster.failover.states import CancelDeferred, Running
+from skerry.cluster.failover.states import CancelDeferred, Running, Suspect
 from skerry.cluster.launcher import FalseStart, Homes, Launcher
-from skerry.cluster.messages import DRIVER, AgentInfo, Done, Failed, Reading, Start, Stop, Work
+from skerry.cluster.messages import (
+    DRIVER,
+    AgentInfo,
+    AgentKey,
+    Done,
+    Failed,
+    Reading,
+    Start,
+    Stop,
+    Work,
+)
 from skerry.cluster.relay import Child, Relay
 from skerry.cluster.runtime import REAL, Runtime
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.net.wire import Garbled
+from skerry.shipping.checks.files.log import Entries
 from skerry.system import watchdog
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
@@ -34,9 +45,9 @@ RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
-# Without successors nothing is logged, and every fault restarts all the workers. That is only for
+# Without replacements nothing is logged, and every fault restarts all the workers. That is only for
 # tests of restarts, and for comparisons: see journal/successors.md.
-HAS_SUCCESSORS = True
+HAS_REPLACEMENTS = True
 
 
 class Onlooker(Protocol):
@@ -80,22 +91,23 @@ class Session:
         self.last_calls: Sequence[int] = ()  # to users' code, in the newest batch
         self._is_awaited = False  # The script is waiting for the workers.
         self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
+        self.on_entries: Callable[[Entries], object] = bool
         self.is_auditing: Callable[[], bool] = bool  # New workers would have that done again too.
         self._thread = runtime.thread(target=self._listen, name="skerry-session", daemon=True)
         launcher.end_last_session()
         launcher.end_last_session = self._end_if_unused
         try:
             agents = tuple(launcher.start(secret, deadline))
-            self.keeps_logs = HAS_SUCCESSORS and start.awaits_links and len(agents) > 1
+            self.keeps_logs = HAS_REPLACEMENTS and start.awaits_links and len(agents) > 1
             fan_out = start.fan_out or FAN_OUT
             start = start._replace(agents=agents, fan_out=fan_out, keeps_logs=self.keeps_logs)
             self.failover = Failover(
-                watchdog.now(), start, deadline, launcher.cut_ends, launcher.deaths
+                watchdog.now(), start, deadline, launcher.partition_ends, launcher.deaths
             )
-            self.successions = Coordinator(
+            self.coordinator = Coordinator(
                 self.failover, self._relay, launcher, self._end, self._doorbell.ring
             )
-            self.successions.handle(on.Started())
+            self.coordinator.handle(on.Started())
             if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -160,6 +172,19 @@ class Session:
         # Until a lost agent is replaced, its last heartbeat still tells of those below it.
         return list({x.rank: x for x in self._relay.latest().readings}.values())
 
+    @property
+    def awaited_ranks(self) -> set[int]:
+        """The ranks of silent or lost machines, whose replacements the others are waiting for."""
+        stalled = (x for x in self.failover.replacements if x.cause or x.verdict == Suspect())
+        return {rank for own in stalled for rank in own.old.workers}
+
+    @property
+    def replacement_readings(self) -> Sequence[Reading]:
+        """The workers that are catching up, as they were a second or so ago."""
+        keys = {agent.key for own in self.failover.replacements for agent in own.agents}
+        beats = (x.heartbeat for x in list(self._relay.agents) if x.key in keys)
+        return [reading for beat in beats if beat for reading in beat.readings]
+
     def note_secured(self) -> None:
         """New workers would start from what has just been saved."""
         self.secured, self.securings = self.worked, self.securings + 1
@@ -175,6 +200,11 @@ class Session:
         self.close(RELEASED)
         self.failure, self.lasting = RELEASED, False
         self.resume()
+
+    def move(self, agents: tuple[AgentKey, ...], seconds: float) -> None:
+        """Replace these agents while the job goes on, if that can be done in so many seconds."""
+        with held_back(), self._lock:
+            self.coordinator.handle(on.MoveAsked(agents, seconds))
 
     def would_gain_by(self, homes: Homes) -> bool:
         """Whether new workers would be much nearer to these chunks."""
@@ -201,15 +231,15 @@ class Session:
         packed = _packed(payloads)
         with self._lock:
             self.check()
-            self.successions.handle(on.Submitted(batch, packed, self.last_calls))
+            self.coordinator.handle(on.Submitted(batch, packed, self.last_calls))
 
     def begin_epoch(self, batch: bytes, payloads: Sequence[Payload]) -> bool:
-        """From now on a successor would run this, in place of all that has been sent. Returns
+        """From now on a replacement would run this, in place of all that has been sent. Returns
         whether that is so."""
         packed = _packed(payloads)
         with held_back(), self._lock:
             if may_begin := self.failover.may_begin_epoch and not self.failure:
-                self.successions.handle(on.EpochBegun(Work(self.sent, batch, packed)))
+                self.coordinator.handle(on.EpochBegun(Work(self.sent, batch, packed)))
             return may_begin
 
     def drop_logs(self) -> bool:
@@ -217,7 +247,7 @@ class Session:
         discarded. Workers delete theirs with the next batch."""
         with held_back(), self._lock:
             if may_go := self.failover.may_drop_logs:
-                self.successions.handle(on.LogsDropped())
+                self.coordinator.handle(on.LogsDropped())
             return may_go
 
     def wait(self) -> dict[int, Any]:
@@ -232,7 +262,7 @@ class Session:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with held_back(), self._lock:  # Ctrl-C must not leave a step's commands half performed.
             if self.failure is None:
-                self.successions.handle(on.CancelAsked())
+                self.coordinator.handle(on.CancelAsked())
                 self._ring()
 
     def inventories(self, grace: float) -> dict[int, Any] | None:
@@ -250,7 +280,7 @@ class Session:
 
     def resume(self) -> None:
         with self._lock:
-            self.successions.handle(on.Resumed())
+            self.coordinator.handle(on.Resumed())
             self._replies = {}
 
     @property
@@ -274,7 +304,7 @@ class Session:
             now = self._failed_idle and f"\n  noticed while running {self._describe_site(None)}"
             raise MeshError(self.failure + (now or ""))
 
-    def look(self) -> None:
+    def poll(self) -> None:
         """Raise whatever a wait for the workers would."""
         self._check_cancelled()
         self.check()
@@ -284,7 +314,7 @@ class Session:
         with self._lock:
             if self.failure is None:
                 self._launcher.note_failure(suspect)
-                self._launcher.cut_ends += self.failover.partitions.ends
+                self._launcher.partition_ends += self.failover.partitions.ends
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._ring()
@@ -320,7 +350,7 @@ class Session:
             return
         try:
             self._is_awaited = True
-            self._doorbell.ring()  # A successor may be held until now.
+            self._doorbell.ring()  # A replacement may be held until now.
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
                     self.on_wait()
@@ -336,7 +366,7 @@ class Session:
         until = watchdog.now() + _GLANCE
         while True:
             with self._lock:
-                self.look()
+                self.poll()
                 if self.finished >= number:
                     return True
             if (left := until - watchdog.now()) <= 0:
@@ -353,7 +383,7 @@ class Session:
         with self._listening:
             self._follow()
             with self._lock:
-                self.successions.close()
+                self.coordinator.close()
             self._launcher.stop()
 
     def _follow(self) -> None:
@@ -373,7 +403,7 @@ class Session:
                         self._tick(elapsed)
                     elif failover.awaits_deadline:
                         for failure in iter(relay.overdue, None):
-                            self.successions.handle(failure)
+                            self.coordinator.handle(failure)
                     if self.failure is None:
                         self._turn()
                     longest = relay.until_overdue() if failover.awaits_deadline else TICK
@@ -382,10 +412,10 @@ class Session:
             self.fail(f"the driver could not follow its workers: {error!r}")
 
     def _hear(self, child: Child) -> None:
-        handle, finished = self.successions.handle, child.finished
+        handle, finished = self.coordinator.handle, child.finished
         try:
             for message in self._relay.hear(child):
-                handle(message)
+                self.on_entries(message) if isinstance(message, Entries) else handle(message)
                 if isinstance(message, Done):
                     self._replies = message.replies
                     self._ring()
@@ -398,16 +428,21 @@ class Session:
     def _tick(self, elapsed: float) -> None:
         self.worked += elapsed * (self.busy or self.is_auditing())
         if reason := self._launcher.trouble():
-            self.successions.handle(Failed(reason))
+            self.coordinator.handle(Failed(reason))
         while isinstance(news := self._relay.tick(), Failed):
-            self.successions.handle(news)
-        self.successions.handle(on.Tick(elapsed, news, self.worked - self.secured))
+            self.coordinator.handle(news)
+        self.coordinator.handle(on.Tick(elapsed, news, self.worked - self.secured))
+        if self._launcher.is_elastic:
+            agents, epoch = self.agents if self.failover.is_settled else (), self.failover.epoch
+            self._launcher.hosts.watch(
+                agents, news.readings, bool(epoch and not epoch.users_batches)
+            )
 
     def _turn(self) -> None:
-        self.successions.take_outcomes()
-        self.successions.handle(on.Turn(at_risk := self.worked - self.secured))
+        self.coordinator.take_outcomes()
+        self.coordinator.handle(on.Turn(at_risk := self.worked - self.secured))
         if self._is_awaited and self.failover.awaits_script and self.failure is None:
-            self.successions.handle(on.Turn(at_risk, self.successions.needed_calls()))
+            self.coordinator.handle(on.Turn(at_risk, self.coordinator.needed_calls()))
 
     def _end(self, command: Investigate | Fail | Abort) -> on.Findings | None:
         """Perform a command that may end the session."""

@@ -1,4 +1,4 @@
-"""A worker's part in failover: as one that may be replaced, a survivor, or a successor."""
+"""A worker's part in failover: as one that may be replaced, a survivor, or a replacement."""
 
 import contextlib
 import threading

@@ -34,7 +34,7 @@ if TYPE_CHECKING:
 
 _T = TypeVar("_T")
 _P = ParamSpec("_P")
-Look = Callable[[], object]
+Poll = Callable[[], object]
 
 _OURS = f"{Path(__file__).parents[1]}/"
 # The modules that only read users' objects. Writers and the store must finish what they have begun.
@@ -63,14 +63,14 @@ def listen() -> bool:
     return signal.getsignal(_NUDGE) is _on_nudge
 
 
-def watched(call: Callable[[], _T], look: Look, is_mesh_free: bool = False) -> _T:
-    """Call a user's function, which may set handlers or use the mesh, and `look` every second.
+def watched(call: Callable[[], _T], poll: Poll, is_mesh_free: bool = False) -> _T:
+    """Call a user's function, which may set handlers or use the mesh, and `poll` every second.
 
     Once that raises, the caller gets its error, whatever the function would make of it. With
     `is_mesh_free`, the caller promises that it does not hold the mesh's lock.
     """
     with exits.guarded():
-        return _in_place(call, look) if listen() else _at_arms_length(call, look, is_mesh_free)
+        return _in_place(call, poll) if listen() else _at_arms_length(call, poll, is_mesh_free)
 
 
 def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
@@ -85,7 +85,7 @@ def takes_the_lock(function: Callable[_P, _T]) -> Callable[_P, _T]:
     return call
 
 
-class Lookout:
+class Interrupter:
     """Once a mesh has failed, it breaks into any argument that the main thread is reading."""
 
     def __init__(self, program: "Program") -> None:
@@ -95,7 +95,7 @@ class Lookout:
     def watch(self) -> None:
         """To be called often, from another thread than the main one."""
         try:
-            self._program.look_for_failure()
+            self._program.raise_if_failed()
         except MeshError as error:
             frames = _stack(current_frames().get(threading.main_thread().ident or 0))
             entry = _argument_being_read(frames, self._program)
@@ -115,7 +115,7 @@ def _argument_being_read(frames: list[FrameType], program: "Program") -> FrameTy
     return inner[-1] if any(x.f_locals.get("program") is program for x in operations) else None
 
 
-def _in_place(call: Callable[[], _T], look: Look) -> _T:
+def _in_place(call: Callable[[], _T], poll: Poll) -> _T:
     entries, ended, has_failed = list[FrameType](), threading.Lock(), False
 
     def enter() -> _T:
@@ -127,12 +127,12 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
         patience = Watchdog(_FORBEARANCE)
         while not ended.acquire(timeout=TICK):
             try:
-                look()
+                poll()
                 patience.feed()
             except (MeshError, Cancelled):
                 has_failed = True
                 for entry in entries[:1]:
-                    is_unheard = bool(_requests)  # The `Lookout`'s may have replaced ours.
+                    is_unheard = bool(_requests)  # The `Interrupter`'s may have replaced ours.
                     _break_in(_BreakIn(entry, Unwinding(), is_urgent := patience.expired()))
                     if is_urgent and is_unheard:
                         _end_program_of(entry)
@@ -154,19 +154,19 @@ def _in_place(call: Callable[[], _T], look: Look) -> _T:
             _endings.pop()()
         if has_failed:
             try:
-                look()
+                poll()
             except BaseException as error:
                 raise error from None
 
 
-def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _T:
+def _at_arms_length(call: Callable[[], _T], poll: Poll, is_mesh_free: bool) -> _T:
     """A caller that may hold the mesh's lock does the function's operations for it."""
-    errands, is_waiting = queue.SimpleQueue[Callable[[], None]](), True
+    deferred_tasks, is_waiting = queue.SimpleQueue[Callable[[], None]](), True
     results = list[Callable[[], _T]]()
 
     def hand_over(operation: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         answer = queue.SimpleQueue[Callable[[], Any]]()
-        errands.put(lambda: answer.put(outcome_of(partial(operation, *args, **kwargs))))
+        deferred_tasks.put(lambda: answer.put(outcome_of(partial(operation, *args, **kwargs))))
         while is_waiting:
             try:
                 result = answer.get(timeout=TICK)
@@ -179,20 +179,20 @@ def _at_arms_length(call: Callable[[], _T], look: Look, is_mesh_free: bool) -> _
         if not is_mesh_free:
             hooks.around.set(hand_over)
             _caller.set(hand_over)
-        errands.put(partial(results.append, outcome_of(call)))
+        deferred_tasks.put(partial(results.append, outcome_of(call)))
 
     ticker = Ticker()
     try:
         in_this_context(work)
         while not results:
             try:
-                errand = errands.get(timeout=ticker.remaining())
+                deferred_task = deferred_tasks.get(timeout=ticker.remaining())
             except queue.Empty:
-                errand = None
+                deferred_task = None
             if ticker.tick():
-                look()
-            if errand:
-                errand()
+                poll()
+            if deferred_task:
+                deferred_task()
         return results.pop()()
     finally:
         is_waiting = False

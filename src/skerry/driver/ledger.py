@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from skerry.cluster.launcher import MemoryPlan
 from skerry.driver.passes import decoding
 from skerry.driver.passes.liveness import Scheduled
 from skerry.driver.passes.spilling import SLACK
@@ -13,17 +14,36 @@ from skerry.units import MiB, format_bytes
 from skerry.worker.spill import SHIELD_MARGIN
 
 
-class Ledger:
+class Ledger(MemoryPlan):
     def __init__(
         self, limit: int | None, disk: int | None = None, is_one_machine: bool = False
     ) -> None:
-        self.limit, self.is_one_machine = limit, is_one_machine
-        self._withheld = 0  # what `lower_limit` has taken from the limit
+        self._granted, self.is_one_machine = limit, is_one_machine
+        self._ceiling = math.inf  # see `lower_limit`
         self.needed = 0  # the limit after `raise_limit`
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
+
+    @property
+    def limit(self) -> int | None:
+        """The bytes that batches are planned for: what the workers were granted, or less."""
+        lowered = max(min(self._ceiling, self.room), self.needed)
+        return self._granted and int(min(self._granted, lowered))
+
+    @limit.setter
+    def limit(self, granted: int | None) -> None:
+        self._granted = granted
+
+    @property
+    def high_water(self) -> int:
+        return min(self.peak, self.limit or self.peak)
+
+    @property
+    def is_overfull(self) -> bool:
+        allowed = min(self._granted or math.inf, max(self._ceiling, self.needed))
+        return self.room < allowed and self.peak > self.room + SLACK
 
     def count(self, steps: Sequence[tuple[Step, Scheduled]], exactly: bool) -> None:
         """Finding just which chunks a stage needs takes a turn for each rank."""
@@ -46,17 +66,13 @@ class Ledger:
 
     def lower_limit(self, most: float) -> None:
         """Plan for less than new workers were granted, but not for less than work has needed."""
-        if self.limit:
-            lowered = int(min(self.limit, max(most, self.needed)))
-            self.limit, self._withheld = lowered, self.limit - lowered
+        self._ceiling = most
 
     def raise_limit(self) -> bool:
         """Double a lowered limit, for work that does not fit. Return False if it is not lowered."""
-        if not self.limit or not self._withheld:
+        if not (limit := self.limit) or limit == self._granted:
             return False
-        more = min(self.limit, self._withheld)
-        self.limit = self.needed = self.limit + more
-        self._withheld -= more
+        self.needed = min(2 * limit, self._granted or 0)
         return True
 
     def blank(self) -> "Ledger":

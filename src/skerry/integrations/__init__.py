@@ -5,11 +5,9 @@ from contextlib import AbstractContextManager, ExitStack, nullcontext
 from functools import partial
 from typing import Any
 
-from skerry.api import methods
-from skerry.api.array import is_called_by
 from skerry.driver import dry_run, mesh
 from skerry.integrations.patching import Switch
-from skerry.io.formats.reading import sliced
+from skerry.io.formats import sliced
 from skerry.shipping.pickling import pickler
 
 # These patches make xarray's indexing and writing right for our arrays, which is no gain that was
@@ -20,6 +18,7 @@ for_xarray = Switch(
     __name__,
     {
         "xarray": ("xarray.adjustments", "xarray.blocks", "xarray.opening", "xarray.writers"),
+        "xarray.computation.rolling": ("xarray.rolling",),
         "flox": ("for_flox",),
         "rioxarray": ("xarray.rasters",),
     },
@@ -49,12 +48,6 @@ def guard_writers() -> None:
     for_xarray.turn_on(for_good=True)
 
 
-def _notice_xarray() -> None:
-    is_first = not for_xarray.stays_on and "xarray" in sys.modules
-    if is_first and (is_called_by("xarray") or is_called_by("pint")):
-        for_xarray.turn_on(for_good=True)
-
-
 def _checking_xarrays_reads(in_graph: list[Any]) -> AbstractContextManager[None]:
     """For a block that computes a lazy array, which may read files that xarray opened long ago."""
     if "xarray" not in sys.modules:
@@ -72,7 +65,6 @@ def _reducer_of_held_files(stack: ExitStack) -> Any:
     return held_files.Reducer(stack)
 
 
-methods.when_probed.append(_notice_xarray)
 dry_run.guards.append(guard_writers)
 sliced.checks.append(_checking_xarrays_reads)
 pickler.reducers.append(_reducer_of_held_files)

@@ -22,7 +22,8 @@ from skerry.api.chunks import Guessed, labels_of, regular, set_labels
 from skerry.api.grouping import STATISTICS, reduce_groups
 from skerry.api.time_array import in_native_order
 from skerry.integrations.wrapping import Function, count_import, mesh_of, sk, wraps
-from skerry.ops.quantiles import Quantiles
+from skerry.ops.quantiles import OfGroups, Quantiles
+from skerry.shipping.capture import Plain
 
 _WORKSPACE = 32  # bytes for each element of a line, for sorting it into its groups
 _MOST_SPREAD = 2**22  # labels that the driver may repeat along other dimensions, at 16 bytes each
@@ -321,7 +322,7 @@ def _quantiles_of_groups(
     x: Array, codes: Any, count: int, func: Any, options: Any, dtype: np.dtype
 ) -> Any:
     """A function of lines for the usual quantiles and medians, where no group needs a fill value.
-    It spares the workers importing flox."""
+    It spares the workers importing flox, and the checks of a user's function."""
     name, more = str(func).removeprefix("nan"), options.get("finalize_kwargs") or {}
     if name not in ("median", "quantile") or x.dtype.kind != "f" or more.keys() - {"q"}:
         return None
@@ -336,12 +337,7 @@ def _quantiles_of_groups(
     classes = [np.flatnonzero(sizes == size) for size in np.unique(sizes)]
     members = [np.stack([np.flatnonzero(codes == group) for group in own]) for own in classes]
     order = np.concatenate(classes).argsort()
-
-    def quantiles(lines: np.ndarray, _: np.ndarray) -> np.ndarray:
-        each = np.concatenate([kernel(lines.take(own, -1)) for own in members], -1)[..., order]
-        return np.moveaxis(each, 0, -1) if q.ndim else each[0]
-
-    return quantiles
+    return Plain.if_possible(OfGroups(kernel, members, order, q.ndim), uses_scipy=False)
 
 
 def _reduce_lines(x: np.ndarray, codes: np.ndarray, reduced: int, options: Any) -> Any:

@@ -9,6 +9,7 @@ import functools
 import hashlib
 import importlib
 import inspect
+import itertools
 import re
 import sys
 import threading
@@ -20,6 +21,8 @@ from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
+
+from skerry.booting import no_collections
 
 Function = Callable[..., Any]
 
@@ -201,11 +204,11 @@ def _redirection(cells: int) -> CodeType:
 
 def _duplicate(function: Function) -> Function:
     code, defaults = function.__code__, function.__defaults__
-    twin = FunctionType(code, function.__globals__, None, defaults, function.__closure__)
-    twin.__kwdefaults__ = function.__kwdefaults__
+    clone = FunctionType(code, function.__globals__, None, defaults, function.__closure__)
+    clone.__kwdefaults__ = function.__kwdefaults__
     for name in (*functools.WRAPPER_ASSIGNMENTS, "__dict__"):
-        setattr(twin, name, getattr(function, name))
-    return twin
+        setattr(clone, name, getattr(function, name))
+    return clone
 
 
 def _overlay(module: ModuleType) -> ModuleType:
@@ -228,8 +231,9 @@ class _ThenPatch:
     def exec_module(self, module: ModuleType) -> None:
         assert module.__spec__
         module.__loader__ = module.__spec__.loader = self._loader
-        self._loader.exec_module(module)
-        self._switch.patch(module.__spec__.name)
+        with no_collections():
+            self._loader.exec_module(module)
+            self._switch.patch(module.__spec__.name)
 
 
 def _fits(wrapper: Function, original: Function) -> bool:
@@ -250,10 +254,21 @@ def _is_in_python(function: Any) -> bool:
     return function is None or (hasattr(inner, "__code__") and not is_cythons)
 
 
+def _source_of(function: Any) -> str:
+    """Return what `inspect.getsource` would, without its tokenizer, which takes 0.1 s for all."""
+    if not isinstance(inner := inspect.unwrap(function), FunctionType) or "<" in inner.__name__:
+        return inspect.getsource(function)
+    lines, first = inspect.findsource(inner)
+    end = max(last or 0 for _, last, _, _ in inner.__code__.co_positions())
+    is_deeper = re.compile(re.sub(r"(?s)\S.*", r"\\s|\\s*$", lines[first])).match
+    body = lines[first:end] + list(itertools.takewhile(is_deeper, lines[end:]))
+    return "".join(body).rstrip() + "\n"
+
+
 def fingerprint(functions: Sequence[Any]) -> str | None:
     """A hash of the functions' source, without their docstrings. None if any cannot be read."""
     try:
-        source = "".join(map(inspect.getsource, filter(_is_in_python, functions)))
+        source = "".join(map(_source_of, filter(_is_in_python, functions)))
     except (OSError, TypeError):
         return None
     return hashlib.sha256(re.sub(r'(?s)""".*?"""', "", source).encode()).hexdigest()[:12]

@@ -67,6 +67,13 @@ def count_import(x: Array, library: str) -> None:
     x._program.count_import(library, _IMPORTS[library])
 
 
+def holds_a_lock(*locks: Any) -> bool:
+    """Whether this thread is known to hold any of these, or h5py's, as while it visits a file.
+    A call that needs that lock cannot then be moved to another thread."""
+    h5pys: Any = getattr(sys.modules.get("h5py._objects"), "phil", None)
+    return any(lock._is_owned() for lock in (*locks, h5pys) if hasattr(lock, "_is_owned"))
+
+
 def by_name(function: Function, /, *args: Any, **kwargs: Any) -> dict[str, Any]:
     """A call's arguments with their defaults, as keywords that would make the same call."""
     bound = inspect.signature(function).bind(*args, **kwargs)

@@ -22,13 +22,14 @@ from skerry.driver import dry_run
 from skerry.driver.program import sites
 from skerry.driver.program.program import Program
 from skerry.errors import PlanError
+from skerry.integrations.wrapping import holds_a_lock
 from skerry.integrations.xarray.pending_fills import PendingFill, opener_of
 from skerry.integrations.xarray.without_dask import HAS_DASK, delayed
 from skerry.io.formats import versions
 from skerry.io.formats.base import location_of_file
-from skerry.io.formats.netcdf import drafts, extents, hdf5_chunks, openers
+from skerry.io.formats.netcdf import extents, hdf5_chunks, openers, staged_writes
+from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.reading import working_folder
-from skerry.io.formats.writing import publish_steps
 from skerry.io.formats.writing.targets import IcechunkTarget, NetcdfTarget, NotShared, SpoolTarget
 from skerry.units import MiB
 
@@ -77,7 +78,7 @@ def store(
     if targets and (opener := opener_of(targets[0])):
         pending = PendingFill(opener, targets)
         path, template, write = pending.path, pending.template, partial(_fill, pending, write_all)
-    write = partial(as_errand, path, sources, write)
+    write = partial(as_deferred_task, path, sources, write)
     return postponed(write, template, getattr(targets[0], "datastore", None) if targets else None)
 
 
@@ -99,7 +100,7 @@ def _spare_open_files(sources: Sequence[Array], targets: Sequence[Any]) -> None:
 
 
 def postponed(
-    write: Callable[[], None], template: drafts.Template | None = None, file: Any = None
+    write: Callable[[], None], template: staged_writes.Template | None = None, file: Any = None
 ) -> Any:
     """A delayed call that will `write`, on the thread that computes it. `file` is xarray's."""
     if not HAS_DASK:
@@ -132,20 +133,16 @@ def writing_from(programs: Collection[Program]) -> Iterator[None]:
         yield
 
 
-def as_errand(
+def as_deferred_task(
     path: Any, arrays: Sequence[Array], write: Callable[[], _T], needed: Iterable[Any] = ()
 ) -> _T:
     """Write a NetCDF file from `arrays`. The libraries do that in the thread that calls them, so
-    all of it is an errand. A signal that ends our wait cancels the mesh's part. It stays on
+    all of it is a deferred task. A signal that ends our wait cancels the mesh's part. It stays on
     this thread if that holds a lock which it will need, such as one of `needed`."""
     programs = {x._program for x in arrays}
     for program in programs:
         program.refuse_handlers()
-    locks: list[Any] = [program.lock for program in programs]
-    locks += (lock for lock in needed if hasattr(lock, "_is_owned"))
-    if h5py := sys.modules.get("h5py._objects"):  # it holds its own while it visits a file
-        locks.append(h5py.phil)
-    if any(lock._is_owned() for lock in locks) or not drafts.is_local(path):
+    if holds_a_lock(*(x.lock for x in programs), *needed) or not staged_writes.is_local(path):
         return write()
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     users = next((x for x in frames if not sites.is_library(x.f_code.co_filename)), None)
@@ -160,34 +157,37 @@ def as_errand(
 
     path = os.path.join(working_folder.current(), os.path.expanduser(path))
     with writing_from(programs):
-        return _in_turn(errand := publish_steps.Errand(path), partial(errand.run, work, stop))
+        return _in_turn(
+            deferred_task := publish_steps.DeferredTask(path),
+            partial(deferred_task.run, work, stop),
+        )
 
 
 _turns: dict[int, None] = {}  # the threads that wait to write, after the one that is writing
-_latest: list[
-    publish_steps.Errand
-] = []  # the last to have had a turn, which a signal may leave running
+# The last to have had a turn, which a signal may leave running.
+_latest: list[publish_steps.DeferredTask] = []
 os.register_at_fork(after_in_child=_turns.clear)
 os.register_at_fork(after_in_child=_latest.clear)
 
 
-def _in_turn(errand: publish_steps.Errand, write: Callable[[], _T]) -> _T:
+def _in_turn(deferred_task: publish_steps.DeferredTask, write: Callable[[], _T]) -> _T:
     """HDF5 allows one thread at a time, and xarray defines a file's contents without its lock. The
-    turn is the caller's. Its errand keeps it longer only while the file system answers."""
+    turn is the caller's. Its deferred task keeps it longer only while the file system answers."""
     if publish_steps.is_under_way() or (thread := threading.get_ident()) in _turns:
         return write()  # It is part of a write, or a signal's handler that has interrupted one.
     try:
         _turns[thread] = None
         while [*_turns, thread][0] != thread or not all(x.has_ended() for x in _latest):
             publish_steps.wait_for_claim(0.01)
-        _latest[:] = [errand]
+        _latest[:] = [deferred_task]
         return write()
     finally:
         _turns.pop(thread, None)
 
 
-def dask_stopping_with_errand() -> dict[str, Any]:
-    """Options for Dask's `store`. No signal lands on an errand's thread, to end its scheduler."""
+def dask_stopping_with_deferred_task() -> dict[str, Any]:
+    """Options for Dask's `store`. No signal lands on a deferred task's thread, to end its
+    scheduler."""
     if not publish_steps.is_under_way():
         return {}
     from dask.callbacks import Callback
@@ -218,7 +218,12 @@ def dasks_part(store_with: Callable[..., Any]) -> Callable[..., None]:
             threads = dask.config.get("num_workers", None) or dask.system.CPU_COUNT
             executor = getattr(dask.threaded, "ContextAwareThreadPoolExecutor", ThreadPoolExecutor)
             with executor(threads) as pool:  # An older Dask uses the plain kind itself.
-                store(compute=True, scheduler=scheduler, pool=pool, **dask_stopping_with_errand())
+                store(
+                    compute=True,
+                    scheduler=scheduler,
+                    pool=pool,
+                    **dask_stopping_with_deferred_task(),
+                )
         else:  # which waits for its processes
             store(compute=True, scheduler=scheduler)
 
@@ -237,7 +242,7 @@ class DelayedWrite:
     """A task that writes. Only the driver can use its mesh, so it writes as a Dask `Client` sends
     it away, and what is sent only reports how that went."""
 
-    def __init__(self, write: Callable[[], None], template: drafts.Template | None) -> None:
+    def __init__(self, write: Callable[[], None], template: staged_writes.Template | None) -> None:
         self._write, self._template = write, template
         self.key = f"store-{secrets.token_hex(16)}"  # its name in a graph
         self._has_sent_a_success = False
@@ -375,8 +380,8 @@ def _to_icechunk(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
 
 
 def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
-    """Workers write only in a draft, since nothing could stop one that had been paused from writing
-    in a file that was in use."""
+    """Workers write only in a staged write, since nothing could stop one that had been paused from
+    writing in a file that was in use."""
     store = target.datastore
     if x.nbytes < MiB or any(side.start for side in ranges):
         return False
@@ -388,7 +393,9 @@ def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
         path, name, has_chunks = (_place_in_netcdf4 if is_netcdf4s else _place_in_h5netcdf)(
             variable
         )
-        if not (draft := drafts.drafts.get(path)) or not (has_chunks or x.shape == target.shape):
+        if not (staged_write := staged_writes.staged_writes.get(path)) or not (
+            has_chunks or x.shape == target.shape
+        ):
             return False
         if is_classic := is_netcdf4s and "NETCDF3" in variable.group().data_model:
             last = tuple(size - 1 for size in x.shape)
@@ -396,10 +403,10 @@ def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
     store.close()  # xarray opens it again when it needs to
     # Another of its groups may be being written through a handle of its own, even with locks off.
     is_busy = not is_classic and versions.is_held_open(path)
-    if is_busy or not os.path.samefile(path, draft.shared_path):
+    if is_busy or not os.path.samefile(path, staged_write.shared_path):
         return False
     with contextlib.suppress(NotShared, BlockingIOError, ModuleNotFoundError):  # of h5py
-        return (_by_spools if has_chunks else _in_place)(x, draft, name, store.lock)
+        return (_by_spools if has_chunks else _in_place)(x, staged_write, name, store.lock)
     return False
 
 
@@ -416,33 +423,35 @@ def _place_in_h5netcdf(variable: Any) -> tuple[str, str, bool]:
     return path, variable.name, bool(variable.chunks)
 
 
-def _in_place(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
+def _in_place(x: Array, staged_write: staged_writes.StagedWrite, name: str, lock: Any) -> bool:
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
     library makes room for it, and the workers fill that in."""
     with lock:
-        extent = extents.allocated(draft.own_path, name, x.shape)
+        extent = extents.allocated(staged_write.own_path, name, x.shape)
     if not extent or extent.dtype.name != x.dtype.name or extent.dtype.metadata:
         return False  # The library checks that an enumeration has a name for each value.
     turnover = x.mesh._turnover
     try:
-        filled = NetcdfTarget(draft.shared_path, os.stat(draft.own_path).st_ino, extent, x.shape)
+        filled = NetcdfTarget(
+            staged_write.shared_path, os.stat(staged_write.own_path).st_ino, extent, x.shape
+        )
         return bool(write_by_workers(x, filled, tuple(map(range, x.shape))))
     finally:
-        draft.has_strays |= x.mesh._turnover != turnover
+        staged_write.has_strays |= x.mesh._turnover != turnover
 
 
-def _by_spools(x: Array, draft: drafts.Draft, name: str, lock: Any) -> bool:
+def _by_spools(x: Array, staged_write: staged_writes.StagedWrite, name: str, lock: Any) -> bool:
     """The workers encode a variable's chunks, and the driver only copies them into the file."""
     with lock:
-        if not (encoding := hdf5_chunks.encoding_to_fill(draft.own_path, name, x.shape)):
+        if not (encoding := hdf5_chunks.encoding_to_fill(staged_write.own_path, name, x.shape)):
             return False
-    spools = SpoolTarget(draft.shared_path, os.stat(draft.own_path).st_ino, encoding)
+    spools = SpoolTarget(staged_write.shared_path, os.stat(staged_write.own_path).st_ino, encoding)
     try:
         receipts = write_by_workers(x, spools, tuple(map(range, x.shape)))
     except PlanError:  # A chunk may be too large for a worker's memory, and not for the driver's.
         return False
     with lock:
-        hdf5_chunks.unspool(draft.own_path, name, x.shape, receipts)
+        hdf5_chunks.unspool(staged_write.own_path, name, x.shape, receipts)
     return True
 
 

@@ -134,6 +134,15 @@ class Layout(Interned):
     def is_first_copy(self, rank: int) -> bool:
         return not parts_by_rank(self.mesh, self.replicas)[rank]
 
+    def even_block(self, ndim: int) -> tuple[int, ...] | None:
+        """The largest block of the first `ndim` dimensions that divides every shard.
+
+        Returns None unless the layout is plain, and its other dimensions are whole.
+        """
+        if not self.plain or any(dim.axes for dim in self.dims[ndim:]):
+            return None
+        return tuple(math.gcd(*dim.cuts) for dim in self.dims[:ndim])
+
     def with_dims(self, dims: Iterable[Dim]) -> "Layout":
         return Layout(self.mesh, dims, self.partial, self.monoid)
 

@@ -30,10 +30,10 @@ AwaitMessage = Callable[[int, int, int, Callable[[], None]], MessageLog | None]
 
 
 class _Pipe:
-    """Sealed records. `look` is called while the socket is waited for, and may raise."""
+    """Sealed records. `poll` is called while the socket is waited for, and may raise."""
 
-    def __init__(self, opened: seal.Opened, peers: Peers, look: Callable[[], object]) -> None:
-        self.sock, self.look, peer = opened.sock, look, rank_in(opened.peer)
+    def __init__(self, opened: seal.Opened, peers: Peers, poll: Callable[[], object]) -> None:
+        self.sock, self.poll, peer = opened.sock, poll, rank_in(opened.peer)
         self._out = seal.Seal(opened.key, peers.rank, peer, peers.encrypt)
         self._in = seal.Seal(opened.key, peer, peers.rank, peers.encrypt)
 
@@ -44,7 +44,7 @@ class _Pipe:
                 try:
                     rest = rest[self.sock.send(rest) :]
                 except BlockingIOError:
-                    _wait(self.sock, select.POLLOUT, self.look)
+                    _wait(self.sock, select.POLLOUT, self.poll)
 
     def fill(self, record: np.ndarray) -> None:
         for room in (rooms := self._in.rooms(record)):
@@ -55,7 +55,7 @@ class _Pipe:
                         raise ConnectionResetError("it closed the connection")
                     rest = rest[count:]
                 except BlockingIOError:
-                    _wait(self.sock, select.POLLIN, self.look)
+                    _wait(self.sock, select.POLLIN, self.poll)
         self._in.unwrap(rooms, record)
 
     def take(self, form: struct.Struct) -> tuple[int, ...]:
@@ -63,11 +63,11 @@ class _Pipe:
         return form.unpack(record.data)
 
 
-def _wait(sock: socket.socket, events: int, look: Callable[[], object]) -> None:
+def _wait(sock: socket.socket, events: int, poll: Callable[[], object]) -> None:
     (poller := select.poll()).register(sock, events)
-    look()
+    poll()
     while not poller.poll(1000 * _GLANCE):
-        look()
+        poll()
 
 
 def serve(opened: seal.Opened, peers: Peers, await_message: AwaitMessage) -> None:
@@ -83,7 +83,7 @@ def serve(opened: seal.Opened, peers: Peers, await_message: AwaitMessage) -> Non
 
     with opened.sock, contextlib.suppress(OSError):
         pipe, peer = _Pipe(opened, peers, bool), rank_in(opened.peer)
-        (epoch, number), pipe.look = pipe.take(_REQUEST), see_log
+        (epoch, number), pipe.poll = pipe.take(_REQUEST), see_log
         while log := await_message(epoch, peer, number, see_follower):
             tag, size, records = log.read(peer, number)
             pipe.put(_HEADER.pack(*tag, size, log.tally(peer, number := number + 1).checksum))

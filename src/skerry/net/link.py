@@ -143,10 +143,11 @@ class RemoteLink(Link):
             self._incoming.append((len(into) - index * RECORD, record))
 
     def offer(self, tag: Tag, data: np.ndarray) -> bool:
-        if self.sock is None or self._offered:
+        if self.sock is None:
             return False
+        count = self._offered[0] if self._offered else 0
         self.will_send(tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
-        count = len(self._unsealed)
+        count += len(self._unsealed)
         with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
             self._send_until_full()
         if self._outgoing or self._unsealed:

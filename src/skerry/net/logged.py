@@ -1,8 +1,8 @@
 """The socket transport, made to outlive a peer: sender-based message logging.
 
 All that goes to another machine is logged first, and all that comes from one is tallied. While
-either end of a link is a successor that is still repeating batches, nothing is sent on it. Each end
-takes its messages from the other's log instead. Both change back at the same batch.
+either end of a link is a replacement that is still repeating batches, nothing is sent on it. Each
+end takes its messages from the other's log instead. Both change back at the same batch.
 """
 
 import threading
@@ -51,8 +51,9 @@ class LoggedTransport:
         self._news = threading.Condition(threading.Lock())
         self._batch = self._epoch = 0
         self._newest = 0  # of the epochs
-        self._repeated = max(x.repeats for x in peers.endpoints)  # by any successor
+        self._repeated = max(x.repeats for x in peers.endpoints)  # by any replacement
         self.log: MessageLog | None = None
+        self._why_dropped = ""
         self._tallies = defaultdict[int, Tally](Tally)
         self._feeds: dict[int, feeds.Feed] = {}
         self._owed: dict[int, list[Tally]] = {}
@@ -70,6 +71,13 @@ class LoggedTransport:
         """One that has given way, or has failed a read, is dropped only at the next message."""
         return bool((log := self.log) and log.file.is_readable)
 
+    @property
+    def why_no_log(self) -> str:
+        """Where this epoch's log was and why it has been lost, or "" if it has not."""
+        if self.has_log:
+            return ""
+        return _explained(log.file.error, log) if (log := self.log) else self._why_dropped
+
     def begin_batch(self, number: int, epoch: int) -> None:
         self._batch = number
         if epoch != self._epoch:
@@ -79,8 +87,8 @@ class LoggedTransport:
                 self._epoch, self._newest = epoch, max(epoch, self._newest)
                 try:
                     self.log = MessageLog(self._new_file()) if epoch else None
-                except OSError:  # There is no disk for it.
-                    self.log = None
+                except OSError as error:  # There is no disk for it.
+                    self.log, self._why_dropped = None, _explained(error, None)
         while self._choices and self._choices[0][0] < number - IN_FLIGHT:
             self._choices.popleft()
 
@@ -175,11 +183,12 @@ class LoggedTransport:
             if self.log:
                 beyond = self._logged + data.nbytes - _ALLOWANCE
                 if beyond > 0 and self._batch > self._repeated and beyond > _RATE * self._worked():
-                    raise OSError("it takes too much of the job's time")
+                    raise OSError("the job moves so much data that logging it would cost too much")
                 self._logged += 0 if self.is_repeating else data.nbytes
                 self.log.append(peer, tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
-        except OSError:  # That costs successors, and never the job.
+        except OSError as error:  # That costs replacements, and never the job.
             with self._news:
+                self._why_dropped = _explained(error, self.log)
                 self._drop_log()
         with self._news:
             self._news.notify_all()
@@ -188,7 +197,7 @@ class LoggedTransport:
 
     def _compare(self, peer: int) -> None:
         if not (log := self.log) and self._epoch:
-            raise MeshError("a successor has not been able to keep its messages")
+            raise MeshError("a replacement has not been able to keep its messages")
         owed = self._owed[peer]
         while log and owed and owed[-1].messages <= log.count(peer):
             if (tally := owed.pop()) != log.tally(peer, tally.messages):
@@ -206,7 +215,7 @@ class LoggedTransport:
         in_background(feeds.serve, opened, self._peers, self._await_message)
 
     def _await_message(
-        self, epoch: int, peer: int, number: int, look: Callable[[], None]
+        self, epoch: int, peer: int, number: int, poll: Callable[[], None]
     ) -> MessageLog | None:
         with self._news:
             while True:
@@ -214,4 +223,9 @@ class LoggedTransport:
                 if log.count(peer) > number if log else epoch <= self._newest:
                     return log
                 if not self._news.wait(TICK):
-                    look()
+                    poll()
+
+
+def _explained(error: OSError | None, log: MessageLog | None) -> str:
+    text = f" in {log.file.folder}: {error}" if log else f": {error}"
+    return text.encode(errors="backslashreplace").decode()  # A folder's name need not be UTF-8.

@@ -1,4 +1,4 @@
-"""What one worker has sent to other machines, kept so that a successor can be sent it again."""
+"""What one worker has sent to other machines, kept so that a replacement can be sent it again."""
 
 import struct
 from array import array

@@ -33,7 +33,6 @@ SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
 _GREETING, _LONGEST_QUEUE = 0.03, 13.0  # seconds for a busy server to admit one client, and a crowd
 _OBJECT = 80  # bytes of memory, for what a message can say in as little as one
-_SPARE = 2**16  # bytes
 _ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
 
 
@@ -262,12 +261,6 @@ def _request(channel: Channel, length: int, limits: Limits) -> Any:
     channel.take_attachment(framed := bytearray(length), limits.silence)
     _checked(_swollen(framed), limits.memory)
     return parse(framed, Request)
-
-
-def fits(limits: Limits, *arguments: Any) -> bool:
-    """Whether a server with these limits would take a request, with a little to spare."""
-    framed = frame(Request("", list(arguments)))
-    return len(framed) + _SPARE <= limits.message and _swollen(framed) + _SPARE <= limits.memory
 
 
 def _swollen(framed: bytearray) -> int:

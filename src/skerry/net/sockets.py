@@ -20,8 +20,8 @@ from skerry.net.transport import (
     FOLLOWER,
     Endpoint,
     LinkBroke,
-    LinkCut,
     LinkFault,
+    LinkPartitioned,
     Message,
     OnWait,
     Peers,
@@ -43,7 +43,7 @@ from skerry.system.watchdog import (
 
 # It is told two ranks at every tick of a wait: one that has been silent for the whole deadline,
 # and one that has been so for a moment.
-OnCut = Callable[[int | None, int | None], None]
+OnPartition = Callable[[int | None, int | None], None]
 
 
 class SocketTransport:
@@ -64,15 +64,19 @@ class SocketTransport:
         peers: Peers,
         listeners: Sequence[socket.socket],
         on_wait: OnWait,
-        on_cut: OnCut = lambda cut, doubted: None,
+        on_partition: OnPartition = lambda cut, doubted: None,
         awaits_links: bool = False,
         on_follower: Callable[[seal.Opened], object] | None = None,
     ) -> None:
-        self._endpoints, self._on_wait, self._on_cut = list(peers.endpoints), on_wait, on_cut
+        self._endpoints, self._on_wait, self._on_partition = (
+            list(peers.endpoints),
+            on_wait,
+            on_partition,
+        )
         self._peers = peers._replace(endpoints=self._endpoints)
         self._awaits_links, self._on_follower = awaits_links, on_follower
         self._replacements = deque[tuple[int, Endpoint]]()
-        self._early: list[seal.Opened] = []  # calls from successors that we have yet to hear of
+        self._early: list[seal.Opened] = []  # calls from replacements that we have yet to hear of
         self._links: dict[int, Link] = {}
         self._turned_away: set[int] = set()  # ranks to which a call has failed, as at a firewall
         self._backlog = Backlog()
@@ -136,7 +140,7 @@ class SocketTransport:
         def forget(link: Link) -> None:
             left.pop(link, None)
             if watchdogs.pop(link, None):
-                self._on_cut(None, None)
+                self._on_partition(None, None)
             if (sock := _socket_of(link)) and by_fd.pop(sock.fileno(), None):
                 poller.unregister(sock)
 
@@ -169,7 +173,7 @@ class SocketTransport:
             assert link.sock
             keep_alive(link.sock, on=False)
         if watchdogs:
-            self._on_cut(None, None)
+            self._on_partition(None, None)
 
     def _retry_in_time(self) -> None:
         """The kernel may still be sending on a link that no transfer is waiting for."""
@@ -245,7 +249,7 @@ class SocketTransport:
             doubted += [link.peer] * (watchdog.silence > DOUBT)
         try:  # A lower rank calls only when it gets here, and may compute for long before that.
             probes.check([x.peer for x in links if not (_socket_of(x) or peers.is_near(x.peer))])
-        except LinkCut as error:
+        except LinkPartitioned as error:
             cut = cut or error
         doubted += probes.doubted
         if cut and not self._awaits_links:
@@ -253,7 +257,7 @@ class SocketTransport:
                 dict.fromkeys([*cut.ends, *(peers.endpoints[x].machine for x in doubted)])
             )
             raise cut from None
-        self._on_cut(cut.peer if cut else None, doubted[0] if doubted else None)
+        self._on_partition(cut.peer if cut else None, doubted[0] if doubted else None)
 
     def _link(self, peer: int) -> Link:
         if peer not in self._links:

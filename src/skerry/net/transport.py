@@ -18,7 +18,7 @@ Transfer = Callable[[Sequence[Message], Sequence[Message]], None]  # sends, and 
 
 DOUBT = 1.5 * TICK  # seconds of silence, after which a link may be why a rank is late
 
-UNPROMOTED = 2**62  # as the last batch that a successor repeats
+UNPROMOTED = 2**62  # as the last batch that a replacement repeats
 FOLLOWER = 2**62  # is added to the name of a caller that wants a feed
 _RANKS = 2**32
 
@@ -32,7 +32,7 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
-    generation: int = 0  # higher for each successor; see `cluster.failover`
+    generation: int = 0  # higher for each replacement; see `cluster.failover`
     repeats: int = -1  # the last batch that an earlier worker of its rank was sent
 
     def supersedes(self, other: "Endpoint") -> bool:
@@ -74,8 +74,8 @@ class Peers(NamedTuple):
             return broken
         return self.cut_off(peer, error)
 
-    def cut_off(self, peer: int, cause: object) -> "LinkCut":
-        error = LinkCut(f"the link to {self.describe(peer)} is cut: {cause}")
+    def cut_off(self, peer: int, cause: object) -> "LinkPartitioned":
+        error = LinkPartitioned(f"the link to {self.describe(peer)} is cut: {cause}")
         error.peer, error.ends = peer, self._ends(peer)
         return error
 
@@ -93,7 +93,7 @@ class LinkBroke(MeshError):
     ends: tuple[int, ...]  # this worker's machine and the peer's, if they differ
 
 
-class LinkCut(MeshError):
+class LinkPartitioned(MeshError):
     """The network no longer joins this worker to `peer`."""
 
     peer: int
@@ -118,7 +118,7 @@ class Transport(Protocol):
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
         """Send the next message to `peer` ahead of time, if that needs no waiting and no buffer.
 
-        Returns whether all of it went. If not, a transfer must send it before any other to `peer`.
+        Returns whether all of it went. If not, it must be the next to be offered or sent there.
         """
 
 
@@ -131,7 +131,7 @@ class Probes:
         self.doubted: list[int] = []  # ranks whose machines have lately failed to answer
 
     def check(self, ranks: Iterable[int]) -> None:
-        """Call it once a tick. Raises `LinkCut`."""
+        """Call it once a tick. Raises `LinkPartitioned`."""
         endpoints, self.doubted, cut = self._peers.endpoints, [], None
         for machine, peer in {endpoints[peer].machine: peer for peer in ranks}.items():
             if machine not in self._by_machine:

@@ -16,7 +16,7 @@ from pathlib import Path
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
 from skerry.errors import StoreError
-from skerry.io.store import mounts
+from skerry.io.store.disks import mounts
 from skerry.io.store.disks.drives import NODE_FILE, Folders, is_blank, is_further_drive
 from skerry.io.store.disks.tree import NotPrivate
 from skerry.io.store.disks.volume import Folder

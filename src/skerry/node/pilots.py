@@ -43,16 +43,16 @@ class Pilots:
             if not stack.enter_context(self._taking(order.cores)):
                 return holder.put(Full(), helpers.PATIENCE)
 
-            def look() -> None:
+            def poll() -> None:
                 if not membership.stay or is_readable(holder.sock, 0):
                     raise ConnectionAbortedError
 
-            look()
+            poll()
             try:
                 stack.callback(helpers.end, [pilot := membership.new_pilot(order)], 2 * GRACE)
-                answer = pilot.first_word(Offer | Failed, on_life=look)
+                answer = pilot.first_word(Offer | Failed, on_life=poll)
             except OSError as error:
-                look()
+                poll()
                 answer = Failed(f"its pilot did not start: {error}")
             if isinstance(answer, Failed):
                 return holder.put(answer, helpers.PATIENCE)

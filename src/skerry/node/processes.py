@@ -7,6 +7,7 @@ import signal
 from collections.abc import Collection
 
 from skerry.system import syscalls
+from skerry.system.beneath import closing
 from skerry.system.linux import ProcessTree, stat_of
 from skerry.system.watchdog import attempts
 
@@ -32,13 +33,10 @@ def kill_descendants(spare: Collection[int] = ()) -> None:
 
 def _kill_if_child_of(parents: Collection[int], pid: int) -> None:
     """Since it was listed, its number may have gone to another's process, or to one's thread."""
-    process = os.open(f"/proc/{pid}", os.O_DIRECTORY)  # This stays with the process, as a pidfd.
-    try:
+    with closing(os.open(f"/proc/{pid}", os.O_DIRECTORY)) as process:  # It serves as a pidfd.
         if int(stat_of(pid)[1]) in parents:
             try:
                 syscalls.pidfd_send_signal(process, signal.SIGKILL)
             except OSError as error:
                 if error.errno != errno.ESRCH:  # The kernel is too old, or a sandbox forbids it.
                     os.kill(pid, signal.SIGKILL)
-    finally:
-        os.close(process)

@@ -32,7 +32,7 @@ def _serve(key: bytes, caller: Channel) -> None:
     if isinstance(message, Request):
         holder.hold(caller, message, lambda x: ray_group.RayGroup(x, partial(NodePilots, key)))
     elif isinstance(message, Rejoin):
-        holder.hold(caller, message.request, lambda _: adoption.Adopted(message.grant))
+        holder.hold(caller, message.request, lambda _: adoption.Adopted(*message))
     elif isinstance(message, StartPilot):
         adoption.adopt(caller, message)
     elif isinstance(message, Arrival):

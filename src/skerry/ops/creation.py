@@ -12,7 +12,7 @@ import numpy as np
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import scattered
 from skerry.layout.tiles import inside
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.steps import Generate
 
 Positions = Sequence[range | np.ndarray]
@@ -28,7 +28,7 @@ def creation(
     operands: Operands, policy: Policy, function: Generator, layout: Layout, dtype: np.dtype
 ) -> Plan:
     """zeros, arange, linspace, eye, random numbers and the like. Each worker makes its shard."""
-    plan = Draft("create", operands, policy)
+    plan = PlanBuilder("create", operands, policy)
     made = Spec(scattered(layout, layout.partial), dtype)
     slot = plan.add(Generate(function, (made,), function is constant))
     return plan.returning(plan.redistribute(slot, layout))
@@ -95,6 +95,11 @@ def stretches(positions: Positions, stops: np.ndarray, shifts: np.ndarray, last:
     and never passes `last`."""
     (index,) = grid(positions)
     return np.minimum(index + shifts[stops.searchsorted(index, "right")], last)
+
+
+def in_runs(positions: Positions, starts: np.ndarray, values: np.ndarray) -> Any:
+    """Each of `values` is repeated from its start up to the next."""
+    return values[starts.searchsorted(grid(positions)[0], "right") - 1]
 
 
 def progression(positions: Positions, head: np.ndarray) -> Any:

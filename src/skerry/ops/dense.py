@@ -19,7 +19,7 @@ from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.ops.cyclic import Dealt, most_dealt
 from skerry.ops.dense_blocks import eliminate, substitute, subtract_product
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -34,7 +34,7 @@ _PANELS = 4  # that a worker holds at once, with those in flight
 @rule
 def square_cholesky(operands: Operands, policy: Policy) -> Plan:
     """cholesky of a large matrix: the lower factor, and a scalar that raises if there is none."""
-    plan, grid = Draft("cholesky", operands, policy), grid_for(operands[0].layout)
+    plan, grid = PlanBuilder("cholesky", operands, policy), grid_for(operands[0].layout)
     x = _run(plan, Cholesky, [grid], Spec(grid, operands[0].dtype), scalar(grid, np.int64))
     return plan.returning(x, checked(plan, x + 1, "Matrix is not positive definite"))
 
@@ -46,7 +46,7 @@ def square_solve(operands: Operands, policy: Policy, lower: bool | None, unit: b
 
     `lower` is None unless the matrix is triangular.
     """
-    (a, b), plan = operands, Draft("solve", operands, policy)
+    (a, b), plan = operands, PlanBuilder("solve", operands, policy)
     grid, dtype = grid_for(a.layout), np.result_type(a.dtype, b.dtype)
     right = on_grid(grid, b.shape)
     results = Spec(right, dtype), scalar(grid, np.int64)
@@ -58,7 +58,7 @@ def square_solve(operands: Operands, policy: Policy, lower: bool | None, unit: b
 @rule
 def square_slogdet(operands: Operands, policy: Policy) -> Plan:
     """slogdet and det of a large matrix, in double precision."""
-    plan, grid = Draft("slogdet", operands, policy), grid_for(operands[0].layout)
+    plan, grid = PlanBuilder("slogdet", operands, policy), grid_for(operands[0].layout)
     sign = scalar(grid, np.promote_types(operands[0].dtype, np.float64))
     x = _run(plan, Slogdet, [grid], sign, scalar(grid, np.float64))
     return plan.returning(x, x + 1)
@@ -94,12 +94,16 @@ def scalar(grid: Layout, dtype: Any) -> Spec:
     return Spec(Layout.replicated(grid.mesh, ()), np.dtype(dtype))
 
 
-def checked(plan: Draft, slot: int, message: str) -> int:
+def checked(plan: PlanBuilder, slot: int, message: str) -> int:
     return plan.compute(Check(message), [slot], plan.specs[slot])
 
 
 def _run(
-    plan: Draft, kind: type["Elimination"], layouts: list[Layout], *results: Spec, **options: Any
+    plan: PlanBuilder,
+    kind: type["Elimination"],
+    layouts: list[Layout],
+    *results: Spec,
+    **options: Any,
 ) -> int:
     n, (down, across) = layouts[0].shape[0], (dim.parts for dim in layouts[0].dims)
     dtype = np.result_type(results[0].dtype, np.float64)

@@ -14,7 +14,7 @@ from skerry.layout.tiles import LONGEST_LINE
 from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions, lines_fit
 from skerry.ops.creation import Positions, grid
-from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
+from skerry.plan import Offer, Operands, Plan, PlanBuilder, Policy, rule
 from skerry.worker.copying import contiguous
 
 _SHORTEST = 16  # a line that is worth splitting
@@ -107,7 +107,7 @@ def _in_singles(x: np.ndarray, kind: Kind, n: int) -> np.ndarray:
 @rule
 def whole_rows(operands: Operands, policy: Policy) -> Plan:
     """The four-step method's second transpose: it splits only the rows of each matrix."""
-    plan, ((layout, _),) = Draft("whole rows", operands, policy), operands
+    plan, ((layout, _),) = PlanBuilder("whole rows", operands, policy), operands
     *batch, rows, columns = layout.dims
     split = Dim.balanced(rows.size, rows.axes + columns.axes, layout.mesh)
     dims = [*batch, split, Dim.whole(columns.size)]

@@ -14,7 +14,7 @@ import numpy as np
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import tiles
 from skerry.ops.group import Group
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.spill import spill
@@ -29,7 +29,7 @@ _FLOORS = 2  # ...so many times the policy's smallest buffer, in elements
 @rule
 def labelling(operands: Operands, policy: Policy, structure: bytes, dtype: np.dtype) -> Plan:
     """ndimage.label, of booleans: the labels and their count. Only slabs' faces are exchanged."""
-    plan, (x,) = Draft("label", operands, policy), operands
+    plan, (x,) = PlanBuilder("label", operands, policy), operands
     mesh, axes = x.layout.mesh, sorted(axis for dim in x.layout.dims for axis in dim.axes)
     slabs = Layout(mesh, [Dim.balanced(x.shape[0], axes, mesh), *map(Dim.whole, x.shape[1:])])
     face, holders = math.prod(x.shape[1:]), np.count_nonzero(slabs.dims[0].lengths)

@@ -36,7 +36,7 @@ from skerry.ops.rows import (
 from skerry.ops.runs import Piece, Runs, Tile
 from skerry.ops.scans import scan
 from skerry.ops.views import slicing
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read, read_contiguous, writable
@@ -57,7 +57,7 @@ def counting(operands: Operands, policy: Policy, dims: tuple[int, ...], total: i
     It gives `ByCount`'s operands, and then the `total` if that is not known yet.
     """
     # The counts go where the rows are, however large they may be there.
-    plan, x = Draft("count", operands, policy, asked=True), operands[0]
+    plan, x = PlanBuilder("count", operands, policy, asked=True), operands[0]
     layout = x.layout
     row = math.prod(size for d, size in enumerate(x.shape) if d not in dims) * x.dtype.itemsize
     if total is not None and total * row > max(x.nbytes, policy.shard_above):
@@ -68,7 +68,7 @@ def counting(operands: Operands, policy: Policy, dims: tuple[int, ...], total: i
     dim = _stretches(layout, dims)
     lengths = np.take(dim.lengths, parts_by_rank(layout.mesh, dim.axes))
     spec = Spec(Layout(layout.mesh, [dim]), _INT64)
-    totals = plan.task(partial(_totals, lengths.tolist()), [counts], spec, may_fault=True)
+    totals = plan.task(partial(_totals, lengths.tolist()), [counts], spec, may_defer_error=True)
     ends = plan.apply(scan, [totals], "sum", 0, _INT64)
     last = [plan.apply(slicing, [ends], (range(dim.size)[-1:],))] if total is None else []
     return plan.returning(counts, totals, plan.align(ends, spec.layout), *last)
@@ -79,7 +79,7 @@ def selection(
     operands: Operands, policy: Policy, dims: tuple[int, ...], total: int, place: int
 ) -> Plan:
     """`x[mask]` and repeat: the counted rows, along one dimension at `place`."""
-    plan, dtype = Draft("select", operands, policy), operands[0].dtype
+    plan, dtype = PlanBuilder("select", operands, policy), operands[0].dtype
     here, there = _sides(operands, dims, total, place)
     source, result = Spec(here.layout, dtype), Spec(there.layout, dtype)
     pairing = ByCount(_pieces(here, source, result, policy) if operands[1].dtype == bool else 1)
@@ -107,7 +107,7 @@ def masked_assignment(
     operands: Operands, policy: Policy, dims: tuple[int, ...], total: int, place: int
 ) -> Plan:
     """`x[mask] = values`: the counted rows are replaced by the last operand's, in order."""
-    plan, x = Draft("assign by mask", operands, policy), operands[0]
+    plan, x = PlanBuilder("assign by mask", operands, policy), operands[0]
     (here, there), given = _sides(operands, dims, total, place), operands[4].layout.dims[place]
     if sorted(given.axes) == sorted(there.axes):
         there = Side(there.layout.with_dim(place, given), there.dims)
@@ -120,7 +120,7 @@ def masked_assignment(
 @rule
 def positions(operands: Operands, policy: Policy, total: int, flat: bool) -> Plan:
     """nonzero and argwhere: a row of coordinates, or of one `flat` index, for each true element."""
-    plan, ndim, dtype = Draft("positions", operands, policy), len(operands[0].shape), _INT64
+    plan, ndim, dtype = PlanBuilder("positions", operands, policy), len(operands[0].shape), _INT64
     here = Side(operands[0].layout, tuple(range(ndim)))
     listed = _listed(here, total, 0).layout
     there = Side(listed.with_dims([*listed.dims, Dim.whole(1 if flat else ndim)]), (0,))

@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.layout import Dim, DimMap, Spec
 from skerry.ops.windows import Overlapped, over_halos, trimmed, with_halo
-from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.maps import Along, IndexingMap, Operand
 
@@ -16,7 +16,7 @@ from skerry.plan.maps import Along, IndexingMap, Operand
 @rule
 def neighbourhood(operands: Operands, policy: Policy, kernel: Overlapped, dtype: np.dtype) -> Plan:
     """ndimage's filters. The result lies as the operand does, unless halos would rival shards."""
-    plan, reach = Draft("filter", operands, policy), tuple(map(sum, kernel.depths))
+    plan, reach = PlanBuilder("filter", operands, policy), tuple(map(sum, kernel.depths))
     filtered = [d for d, extra in enumerate(reach) if extra]
     own = resolved(operands[0], policy).made_plain(range(len(reach)))
     padded = own.with_dims(

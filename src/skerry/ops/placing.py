@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS, Dim, Layout, Placement, Spec
 from skerry.layout.defaults import default_layout
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.exchange import AllReduce, maps_along
 from skerry.plan.kernel import Shape
 from skerry.plan.remapping import Remapping, remapped
@@ -36,14 +36,14 @@ def layout_for(
 @rule
 def redistribution(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """redistribute, and `placements=`."""
-    plan = Draft("redistribute", operands, policy, asked=True)
+    plan = PlanBuilder("redistribute", operands, policy, asked=True)
     return plan.returning(plan.redistribute(0, layout))
 
 
 @rule
 def alignment(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """Moves an array to where another lies. What is already on the right worker is not copied."""
-    plan = Draft("align", operands, policy, asked=True)
+    plan = PlanBuilder("align", operands, policy, asked=True)
     return plan.returning(plan.align(0, layout))
 
 
@@ -53,7 +53,7 @@ def slab_alignment(
 ) -> list[Plan]:
     """Gives each worker only one of `runs`, along one axis, of its shard in a plain `layout`."""
     remapping = slab_of(layout, axis, runs)
-    return remapped(Draft("align", operands, policy, asked=True), [0], lambda _: remapping)
+    return remapped(PlanBuilder("align", operands, policy, asked=True), [0], lambda _: remapping)
 
 
 def slab_of(layout: Layout, axis: int, runs: Sequence[range]) -> Remapping:
@@ -66,21 +66,21 @@ def slab_of(layout: Layout, axis: int, runs: Sequence[range]) -> Remapping:
 @rule
 def resolution(operands: Operands, policy: Policy) -> Plan:
     """Reduces a partial, for an operation that reads it more than once."""
-    plan = Draft("resolve", operands, policy, asked=True)
+    plan = PlanBuilder("resolve", operands, policy, asked=True)
     return plan.returning(plan.resolve(0))
 
 
 @rule
 def beside(operands: Operands, policy: Policy, dims: tuple[int, ...]) -> Plan:
     """Cuts the first operand as `dims` of the second are cut. The second is not read."""
-    plan, like = Draft("align", operands, policy, asked=True), operands[1].layout
+    plan, like = PlanBuilder("align", operands, policy, asked=True), operands[1].layout
     return plan.returning(plan.align(0, Layout(like.mesh, (like.dims[d] for d in dims))))
 
 
 @rule
 def spreading(operands: Operands, policy: Policy) -> Plan:
     """Broadcasts the first operand to lie as the second does. The second is not read."""
-    plan = Draft("spread", operands, policy, asked=True)
+    plan = PlanBuilder("spread", operands, policy, asked=True)
     return plan.returning(plan.broadcast(0, operands[1].layout.with_partial(())))
 
 
@@ -88,7 +88,7 @@ def spreading(operands: Operands, policy: Policy) -> Plan:
 def readable(operands: Operands, policy: Policy) -> Plan:
     """to_numpy: reduced, and with a dimension for each factor, which moves nothing. A tiny total
     need not come back down the tree to be read."""
-    plan = Draft("read", operands, policy, asked=True)
+    plan = PlanBuilder("read", operands, policy, asked=True)
     slot = plan.resolve(0)
     if not (layout := plan.layout(slot)).plain:
         factors = (Dim([factor]) for dim in layout.dims for factor in dim.factors)

@@ -14,7 +14,7 @@ import numpy as np
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.ops.sorting import stable_order
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.lazy import Lazy, Local, read, stored
@@ -25,7 +25,7 @@ _FEW = 8  # points are few if they are under this fraction of the array, copies 
 @rule
 def points(operands: Operands, policy: Policy, dims: tuple[int, ...], place: int) -> Plan:
     """`x[i, j, k]` for few points, which have been sorted by owner. They go at `place`."""
-    plan, (x, places) = Draft("points", operands, policy, asked=True), operands
+    plan, (x, places) = PlanBuilder("points", operands, policy, asked=True), operands
     rest = [dim for d, dim in enumerate(x.layout.dims) if d not in dims]
     layout = x.layout.with_dims([*rest[:place], *places.layout.dims, *rest[place:]])
     return plan.returning(plan.compute(Pick(dims, place), [0, 1], Spec(layout, x.dtype)))

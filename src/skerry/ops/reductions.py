@@ -87,6 +87,24 @@ class Reduce(Filling):
         return reduction(self, shapes[0], wanted.dtype)
 
 
+@dataclass(frozen=True)
+class Combine(Filling):
+    """Joins the totals of two branches of a reduction, as that would have."""
+
+    monoid: str
+    costly = may_raise = False
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
+        labels = tuple(range(len(result)))
+        return Footprint((labels, labels), labels)
+
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        for box in tiles(out.shape):
+            pair = np.stack([read(x, box) for x in operands])
+            Reduce(self.monoid, (0,)).fill([pair], total := np.empty_like(pair[:1]))
+            inside(out, box)[...] = total[0]
+
+
 class _Reduction:
     """One under way. Along each reduced axis, it must be given its tiles in order."""
 

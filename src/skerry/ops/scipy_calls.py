@@ -70,9 +70,9 @@ def rebuilt(result: Any, new: Mapping[Path, Any], path: Path = ()) -> Any:
     items = [parts.pop(k) for k in list(parts) if isinstance(k, int)]
     if isinstance(result, list):
         return items
-    twin = tuple.__new__(type(result), items) if isinstance(result, tuple) else copy.copy(result)
-    getattr(twin, "__dict__", {}).update(parts)
-    return twin
+    clone = tuple.__new__(type(result), items) if isinstance(result, tuple) else copy.copy(result)
+    getattr(clone, "__dict__", {}).update(parts)
+    return clone
 
 
 def last(count: int) -> Axes:

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
+from skerry.layout.folding import relatives
 from skerry.layout.reshaping import merge
 from skerry.layout.tiles import tiles
 from skerry.ops import views
@@ -20,13 +21,14 @@ from skerry.ops.filling import Filling
 from skerry.ops.grouping import GroupReduce, group_reduction, touched_by
 from skerry.ops.origins import Cut, Origin, cuts_of, spans
 from skerry.ops.reductions import Reduce
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, TileFunction
 from skerry.plan.maps import IndexingMap
 from skerry.plan.steps import Compute, Generate
 from skerry.plan.views import Reshape
 from skerry.worker.lazy import Local, read, stored
+from skerry.worker.loops import trees
 
 
 @dataclass(frozen=True)
@@ -109,7 +111,7 @@ def reduction_at_origin(
     operands: Operands, policy: Policy, totalling: Totalling, keepdims: bool
 ) -> Plan:
     """A reduction of a reshape, a flip, a roll or a concatenation: only totals need move."""
-    plan = Draft("reduction at origin", operands, policy)
+    plan = PlanBuilder("reduction at origin", operands, policy)
     results = [
         totalling.reduce_locally(plan, _regrouped(plan, slot, totalling), totalling.axes, keepdims)
         for slot in _at_home(plan, totalling).values()
@@ -124,7 +126,7 @@ def reduction_at_origin(
 @rule
 def segment_totals(operands: Operands, policy: Policy, totalling: Totalling) -> Plan:
     """group-by of a flip, a roll or a concatenation: a total for each run of one code."""
-    plan = Draft("segment totals", operands, policy)
+    plan = PlanBuilder("segment totals", operands, policy)
     homes, homeward = _at_home(plan, totalling), totalling.homeward
     sources = tuple(
         Source(plan.layout(slot), tuple(m and inverse(m) for m in homeward[k]))
@@ -134,7 +136,7 @@ def segment_totals(operands: Operands, policy: Policy, totalling: Totalling) -> 
     return plan.returning(plan.add(Exchange(sources, (totals,), policy.floor), *homes.values()))
 
 
-def _at_home(plan: Draft, totalling: Totalling) -> dict[int, int]:
+def _at_home(plan: PlanBuilder, totalling: Totalling) -> dict[int, int]:
     """The totals of each source that is not empty, lying as it does. As written they are taken
     after the move and sent back, which is the form that `passes.hoisting` looks for."""
     given, floor, homes = plan.specs[0].dtype, plan.policy.floor, {}
@@ -154,7 +156,7 @@ def inverse(mapping: DimMap) -> DimMap:
     return DimMap(sorted(pairs, key=lambda pair: pair[1][0]))
 
 
-def _regrouped(plan: Draft, slot: int, totalling: Totalling) -> int:
+def _regrouped(plan: PlanBuilder, slot: int, totalling: Totalling) -> int:
     """Segments' totals, in the operand's shape, but shorter along the reduced dimensions."""
     shape = [1 if k in totalling.axes else n for k, n in enumerate(totalling.layout.shape)]
     parts = spans(totalling.layout, totalling.origin.target)
@@ -184,14 +186,52 @@ def relabel(plan: Plan, slot: int, dims: Sequence[Dim]) -> int:
 
 
 def listed(plan: Plan, numbers: Any, dim: Dim) -> int:
-    spec = Spec(Layout(plan.specs[0].layout.mesh, [dim]), np.dtype(np.intp))
-    return plan.add(Generate(partial(pick, data=np.array(numbers, np.intp)), (spec,)))
+    return plan.add(listing(plan.specs[0].layout.mesh, numbers, dim))
+
+
+def listing(mesh: tuple[int, ...], numbers: Any, dim: Dim) -> Generate:
+    spec = Spec(Layout(mesh, [dim]), np.dtype(np.intp))
+    return Generate(partial(pick, data=np.array(numbers, np.intp)), (spec,))
 
 
 def turned(dim: Dim) -> DimMap:
     """Each part backwards, where it is."""
     parts = itertools.starmap(range, itertools.pairwise(dim.cuts))
     return DimMap((part[::-1], part) for part in parts)
+
+
+@dataclass(frozen=True)
+class FoldTotals(Filling):
+    """Combines the totals along one axis, as if they were the terms of a partial."""
+
+    monoid: str
+    axis: int
+    ways: tuple[int, ...]  # of the partial's mesh axes
+    rows: tuple[int, ...]  # for each of its terms: that total, or -1 if the part was empty
+    may_raise = False
+
+    @classmethod
+    def of(cls, monoid: str, layout: Layout, axis: int) -> "FoldTotals":
+        """Make it for the totals of those parts of a dimension that are not empty."""
+        axes, is_filled = layout.dims[axis].axes, np.array(layout.dims[axis].lengths) > 0
+        rows = np.where(is_filled, is_filled.cumsum() - 1, -1)
+        rows = rows.reshape([layout.mesh[a] for a in axes]).transpose(np.argsort(axes).tolist())
+        return cls(monoid, axis, rows.shape, tuple(rows.ravel().tolist()))
+
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        for box in tiles(out.shape):
+            whole = (*box[: self.axis], slice(0, max(self.rows) + 1), *box[self.axis + 1 :])
+            totals = read(operands[0], whole)
+            out[box] = self._folded(np.split(totals, totals.shape[self.axis], self.axis), 0)
+
+    def _folded(self, totals: list[np.ndarray], term: int) -> np.ndarray:
+        monoid, row = MONOIDS[self.monoid], self.rows[term]
+        total = totals[row].copy()
+        if row < 0:
+            total[...] = monoid.of_nothing(total.dtype)
+        for child in itertools.chain(*relatives(self.ways, term)[1]):
+            trees.fold(monoid.combine, total, self._folded(totals, child))
+        return total
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,7 @@ from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.conservation import account, accounting, conserving
 from skerry.ops.group import Group
-from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
+from skerry.plan import Offer, Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.bundles import Relay, relay_for
 from skerry.units import MiB
 from skerry.worker import memory
@@ -51,7 +51,7 @@ def sort(
         yield blockwise.lines(operands, policy, "sort", function, (axis,), axis, size, dtype)
     if not size:
         return
-    plan = Draft("sort by buckets", operands, policy)
+    plan = PlanBuilder("sort by buckets", operands, policy)
     layout = plan.layout(slot := plan.resolve(0))
     dim = layout.dims[axis]
     even = layout.with_dim(axis, Dim.balanced(size, dim.axes, layout.mesh))
@@ -77,7 +77,7 @@ def sort(
 @rule
 def distinct(operands: Operands, policy: Policy) -> Plan:
     """unique and isin: the distinct values at the front of each shard, and how many each has."""
-    plan = Draft("distinct", operands, policy)
+    plan = PlanBuilder("distinct", operands, policy)
     x = plan.specs[slot := plan.resolve(0)]
     mesh, capacity = x.layout.mesh, x.layout.largest
     axes = tuple(sorted(axis for dim in x.layout.dims for axis in dim.axes))
@@ -96,7 +96,7 @@ def distinct(operands: Operands, policy: Policy) -> Plan:
 @rule
 def front(operands: Operands, policy: Policy, lengths: tuple[int, ...]) -> Plan:
     """The values that `distinct` found, once their counts have been read. It takes their memory."""
-    plan, ((layout, dtype),) = Draft("front", operands, policy), operands
+    plan, ((layout, dtype),) = PlanBuilder("front", operands, policy), operands
     cut = Dim.cut(layout.dims[0].axes, itertools.accumulate(lengths, initial=0))
     spec = Spec(layout.with_dims([cut]), dtype)
     slot = plan.task(partial(_front, spec.layout), [0], spec, overwrites=True)
@@ -230,15 +230,15 @@ class Distinct:
     @accounting
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         (x,), group, count = shards, Group(worker, self.axes), 0
-        run, has_twins = memory.untouched((x.size,), x.dtype), False
+        run, has_clones = memory.untouched((x.size,), x.dtype), False
         # Tile by tile, few distinct values cost little memory.
         for box in () if failure_of(run) else tiles(x.shape, 2 * TILE):
             tile = distinct_numbers(read(x, box))
             run[count : (count := count + len(tile))] = tile
             memory.usage.adjust(run, tile.nbytes)
-            has_twins = has_twins or (bool(pages_of(run)) and _has_negative_zero(tile))
+            has_clones = has_clones or (bool(pages_of(run)) and _has_negative_zero(tile))
         # Of two equal elements that differ, the one that is kept must not depend on spill.
-        if pages_of(run) and not has_twins:
+        if pages_of(run) and not has_clones:
             run = _drop_repeats(_sorted_run(run[:count], True))
         else:
             run[:count].sort(kind=sort_kind(run))

@@ -16,7 +16,7 @@ from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, inside, tiles
 from skerry.ops.filling import Filling
 from skerry.ops.group import Group
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.kernel import Footprint, Shape
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -37,7 +37,7 @@ class Split(NamedTuple):
 @rule
 def sparse_product(operands: Operands, policy: Policy, split: Split) -> Plan:
     """`A @ x`, for a sparse matrix that is already in place. The other operands are its tables."""
-    plan, x = Draft("sparse product", operands, policy, asked=True), operands[0]
+    plan, x = PlanBuilder("sparse product", operands, policy, asked=True), operands[0]
     *batch, columns = x.layout.dims
     result = Spec(x.layout.with_dims([*batch, split.rows]), x.dtype)
     each = 2 * columns.longest + split.rows.longest + split.busiest

@@ -19,7 +19,7 @@ from skerry.ops import reflections
 from skerry.ops.bands import Bidiagonal, Tridiagonal, Vectors
 from skerry.ops.cyclic import Dealt, Side, Stopped, most_dealt
 from skerry.ops.dense import balanced, checked, grid_for, on_grid, scalar
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local
@@ -33,7 +33,7 @@ _PANELS = 6  # that a worker holds at once, with those in flight
 def shared_eigh(operands: Operands, policy: Policy, with_vectors: bool) -> Plan:
     """eigh and eigvalsh of a large matrix, from its lower triangle: the values, any vectors, and a
     scalar that raises if there are none."""
-    plan, grid = Draft("eigh", operands, policy), _grid(operands[0].layout)
+    plan, grid = PlanBuilder("eigh", operands, policy), _grid(operands[0].layout)
     shapes = [grid.shape[:1], grid.shape][: 1 + with_vectors]
     *results, flag = _run(plan, Eigh, grid, shapes, squares=2 * with_vectors)
     return plan.returning(*results, checked(plan, flag, "Eigenvalues did not converge"))
@@ -43,7 +43,7 @@ def shared_eigh(operands: Operands, policy: Policy, with_vectors: bool) -> Plan:
 def shared_svd(operands: Operands, policy: Policy, width: int | None) -> Plan:
     """svd, svdvals, pinv and lstsq of a large matrix that is not wide: S, then U of this `width`
     and Vh if there is one, and a scalar that raises if there are none."""
-    plan, grid = Draft("svd", operands, policy), _grid(operands[0].layout)
+    plan, grid = PlanBuilder("svd", operands, policy), _grid(operands[0].layout)
     m, n = grid.shape
     shapes = [(n,)] if width is None else [(n,), (m, width), (n, n)]
     *results, flag = _run(plan, Svd, grid, shapes, squares=(m > n) + 3 * (width is not None))
@@ -53,7 +53,7 @@ def shared_svd(operands: Operands, policy: Policy, width: int | None) -> Plan:
 @rule
 def shared_qr(operands: Operands, policy: Policy, inner: int, with_q: bool) -> Plan:
     """qr of a large matrix that is too wide for a tree: R of `inner` rows, and then any Q."""
-    plan, grid = Draft("qr", operands, policy), _grid(operands[0].layout)
+    plan, grid = PlanBuilder("qr", operands, policy), _grid(operands[0].layout)
     shapes = [(inner, grid.shape[1]), (grid.shape[0], inner)][: 1 + with_q]
     return plan.returning(*_run(plan, Qr, grid, shapes, squares=0)[:-1])
 
@@ -73,7 +73,7 @@ def _grid(layout: Layout) -> Layout:
 
 
 def _run(
-    plan: Draft, kind: type["Reduction"], grid: Layout, shapes: Sequence[Any], squares: int
+    plan: PlanBuilder, kind: type["Reduction"], grid: Layout, shapes: Sequence[Any], squares: int
 ) -> range:
     """The slots of the results, and of the flag of failure. Besides working copies of the operand
     and the results, the task holds so many `squares` of the shorter side."""

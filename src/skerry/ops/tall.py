@@ -18,7 +18,7 @@ import numpy as np
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.ops.dense_blocks import subtract_product
-from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
@@ -32,7 +32,7 @@ _FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fai
 @rule
 def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
     """qr, svd and pinv of a tall matrix: R on every worker, then each level's reflections."""
-    plan, x, dtype, vectors = Draft("tall qr", operands, policy), 0, operands[0].dtype, []
+    plan, x, dtype, vectors = PlanBuilder("tall qr", operands, policy), 0, operands[0].dtype, []
     for layout, above in _levels(operands[0].layout):
         results = (Spec(above, _double(dtype)), Spec(layout, dtype))[: 1 + with_q]
         in_place, dtype = with_q and dtype == _double(dtype), _double(dtype)
@@ -45,7 +45,7 @@ def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
 @rule
 def q_times(operands: Operands, policy: Policy) -> Plan:
     """Q @ x, for a square `x` and the reflections from `tall_qr`, whose memory the result takes."""
-    plan, x = Draft("q times", operands, policy), 0
+    plan, x = PlanBuilder("q times", operands, policy), 0
     for slot in range(len(operands) - 1, 0, -1):
         x = plan.align(x, _triangles(operands[slot].layout))
         square = operands[slot].shape[1] ** 2 * operands[slot].dtype.itemsize
@@ -56,7 +56,7 @@ def q_times(operands: Operands, policy: Policy) -> Plan:
 @rule
 def projection(operands: Operands, policy: Policy) -> Plan:
     """lstsq and polyfit: a tall matrix's R, and Q* @ b, in one pass that stores no Q."""
-    plan, x, b = Draft("projection", operands, policy), 0, 1
+    plan, x, b = PlanBuilder("projection", operands, policy), 0, 1
     whole, dtype = Dim.whole(operands[1].shape[1]), np.result_type(*(a.dtype for a in operands))
     for layout, above in _levels(operands[0].layout):
         slots = [plan.align(x, layout), plan.align(b, layout.with_dim(1, whole))]
@@ -107,7 +107,7 @@ def _triangles(layout: Layout) -> Layout:
     return layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
 
 
-def _everywhere(plan: Draft, slot: int) -> int:
+def _everywhere(plan: PlanBuilder, slot: int) -> int:
     layout = plan.layout(slot)
     return plan.redistribute(slot, Layout.replicated(layout.mesh, layout.shape))
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
-from skerry.plan import Draft, Operands, Operation, Plan, Policy, common_shape, rule, views
+from skerry.plan import Operands, Operation, Plan, PlanBuilder, Policy, common_shape, rule, views
 from skerry.plan.exchange import Maps, maps_along
 from skerry.plan.kernel import ShapeDtype, broadcast_labels
 from skerry.plan.remapping import Remapping, index_map, remapped
@@ -49,7 +49,7 @@ def broadcast(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Ope
 @rule
 def reshape(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Plan:
     """reshape and ravel. A merged dimension remembers its factors, so most move nothing."""
-    plan, ((layout, dtype),) = Draft("reshape", operands, policy), operands
+    plan, ((layout, dtype),) = PlanBuilder("reshape", operands, policy), operands
 
     def relabel(slot: int, new: Layout) -> int:
         return plan.compute(views.Reshape(), [slot], Spec(new, dtype))
@@ -67,7 +67,7 @@ def arrangement(
     operands: Operands, policy: Policy, key: tuple[range, ...], kept: tuple[int | None, ...]
 ) -> Plan:
     """A slice, and then its `kept` dimensions in any order, with a new 1 for each None."""
-    plan, slot, dims = Draft("arrangement", operands, policy), 0, range(len(key))
+    plan, slot, dims = PlanBuilder("arrangement", operands, policy), 0, range(len(key))
     if key != tuple(map(range, operands[0].shape)):
         slot = plan.apply(slicing, [slot], key)
     order = [d for d in kept if d is not None]
@@ -102,7 +102,7 @@ def repetition(
 ) -> list[Plan]:
     """Each row along an axis, so many times, beside where it lies. It is only views: each row is
     broadcast to the largest count, and its first few copies are kept."""
-    plan, dtype, most = Draft("repetition", operands, policy), operands[0].dtype, max(counts)
+    plan, dtype, most = PlanBuilder("repetition", operands, policy), operands[0].dtype, max(counts)
     x = plan.layout(slot := plan.resolve(0)).made_plain([axis])
     even = Dim.balanced(len(counts), x.dims[axis].axes, x.mesh)
     dim = even if 2 * x.dims[axis].longest > 3 * even.longest else x.dims[axis]
@@ -157,7 +157,7 @@ def fetching(
 @rule
 def assignment(operands: Operands, policy: Policy, key: tuple[range, ...]) -> list[Plan]:
     """`target[key] = value`, for a value that broadcasts. The target keeps its layout."""
-    plan, value = Draft("assignment", operands, policy), 0
+    plan, value = PlanBuilder("assignment", operands, policy), 0
     target = plan.resolve(1)
     if operands[0].shape != tuple(map(len, key)):
         value = plan.broadcast(value, sliced(plan.layout(target), key).layouts[0])
@@ -176,7 +176,7 @@ def _assigned(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
 @rule
 def rolling(operands: Operands, policy: Policy, shifts: tuple[int, ...]) -> list[Plan]:
     """roll. The layout stays, so a short shift moves only the boundaries."""
-    plan, ((x, dtype),) = Draft("rolling", operands, policy), operands
+    plan, ((x, dtype),) = PlanBuilder("rolling", operands, policy), operands
     shifted = [d for d, shift in enumerate(shifts) if shift]
     if not 0 < sum(len(x.dims[d].factors) - 1 for d in shifted) <= _MOST_CARRIES:
         maps = tuple(_rolled(n, shift) for n, shift in zip(x.shape, shifts))

@@ -16,7 +16,7 @@ from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
 from skerry.ops.moments import are_single, scatter_from_sums
 from skerry.ops.views import arrangement, composed, sliced
-from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
+from skerry.plan import Operands, Plan, PlanBuilder, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
 from skerry.plan.steps import Generate
@@ -104,7 +104,7 @@ def window_view(
 
     Only halos move, unless the source is first to be `placed`.
     """
-    plan, windows = Draft("windows", operands, policy), windowed.windows
+    plan, windows = PlanBuilder("windows", operands, policy), windowed.windows
     x = plan.specs[slot := plan.align(0, placed) if placed else 0]
     layout = trimmed(x, reach_of(windows, len(x.shape)), policy)
     dims = (*layout.dims, *(Dim.whole(length) for _, length in windows))
@@ -119,7 +119,7 @@ def window_reduction(
     operands: Operands, policy: Policy, kernel: "OverWindows", dtype: np.dtype
 ) -> Plan:
     """A reduction of every sliding window, straight from the array that they are windows of."""
-    plan, (x,) = Draft("rolling", operands, policy), operands
+    plan, (x,) = PlanBuilder("rolling", operands, policy), operands
     layout = trimmed(x, reach := reach_of(kernel.windows, len(x.shape)), policy)
     slot, result = _with_neighbours(plan, 0, layout), Spec(layout, dtype)
     for cell in (_CELL, 2, 1):
@@ -133,13 +133,13 @@ def window_reduction(
 @rule
 def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.dtype) -> Plan:
     """map_overlap: a user's function, on blocks of padded operands and their halos."""
-    plan = Draft("stencil", operands, policy)
+    plan = PlanBuilder("stencil", operands, policy)
     layout = trimmed(operands[0], tuple(map(sum, kernel.depths)), policy)
     slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
     return over_halos(plan, kernel, slots, Spec(layout, dtype))
 
 
-def over_halos(plan: Draft, kernel: "Overlapped", slots: list[int], result: Spec) -> Plan:
+def over_halos(plan: PlanBuilder, kernel: "Overlapped", slots: list[int], result: Spec) -> Plan:
     """Finish a stencil's plan, given each operand with its halos."""
     (layout, dtype), reach = result, tuple(map(sum, kernel.depths))
     # Each operand's block is gathered, and the function is given a copy of that.
@@ -368,7 +368,7 @@ def without_halos(source: Spec, view: Spec, windowed: Windowed, policy: Policy) 
     return with_whole(old, along | cropped) or with_whole(old, along)
 
 
-def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
+def _with_neighbours(plan: PlanBuilder, slot: int, results: Layout) -> int:
     """All that each worker's `results` read, as one array in which neighbouring shards overlap."""
     source = plan.specs[slot]
     reach = tuple(n - m for n, m in zip(source.shape, results.shape, strict=True))

@@ -4,7 +4,7 @@ Pure: a plan depends on shapes, dtypes, layouts and the mesh's shape, and on not
 The names here are those that a rule is written with. Those for its kernel are in `kernel`.
 """
 
-from skerry.plan.drafts import Draft
+from skerry.plan.builder import PlanBuilder
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Labels, Operands, Operation, common_shape, rule
 from skerry.plan.plans import Offer, Plan

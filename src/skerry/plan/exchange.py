@@ -16,13 +16,14 @@ from skerry.layout.overlap import can_overlap, overlap, positions_of_cuts, tally
 from skerry.plan.costs import Load
 from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import FEW_PEERS, Rounds, by_source, in_phases
-from skerry.plan.steps import Reading, Step
+from skerry.plan.steps import Compute, Reading, Step
 from skerry.units import KiB, MiB
 
 Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it is
 
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
+_CHUNK, _FEWEST_CHUNKS = 1 * MiB, 3  # for one peer, and in one round. A socket holds 4 MiB
 _MOST_PATCHES = 8
 _PAGE = 4 * KiB
 _MANY_SOURCES = 8  # for each round. With fewer, whole sources would fill the rounds unevenly
@@ -86,6 +87,9 @@ class Exchange(Step):
     # If it has been `shifted`: from which exchange, and how far.
     template: "Exchange | None" = field(default=None, init=False)
     offset: tuple[int, ...] = field(default=(), init=False)
+    # If it puts the last of a rule's panels in place: the one step that they stand for, and the
+    # operands that it would take.
+    unpanelled: "tuple[Compute, tuple[Spec, ...]] | None" = field(default=None, init=False)
 
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
@@ -160,16 +164,26 @@ class Exchange(Step):
 
     def along(self, dim: int) -> "Exchange":
         """The same, with rounds that go along this dimension of each piece, which must be a box."""
-        twin, others = copy.copy(self), range(len(self.results[0].shape))
-        twin.order = (dim, *(d for d in others if d != dim))
-        return twin
+        clone, others = copy.copy(self), range(len(self.results[0].shape))
+        clone.order = (dim, *(d for d in others if d != dim))
+        return clone
+
+    def for_sockets(self) -> "Exchange":
+        """The same, in rounds so short that sockets hold the next few, and keep the links busy.
+        Within a machine that would only add waits; see journal/all-to-all-in-phases.md."""
+        slices = self.most_received // (_CHUNK * max(self.most_peers, _FEWEST_CHUNKS))
+        if self.rounds.phases > 1 or len(self.sources) > 1 or slices <= self.rounds.slices:
+            return self
+        finer = copy.copy(self)
+        finer.rounds = self.rounds._replace(slices=slices)
+        return finer
 
     def shifted(self, offset: tuple[int, ...]) -> "Exchange":
         """The same slice or assignment, with its window further along within the same shards."""
-        twin = object.__new__(Exchange)
-        vars(twin).update(vars(self), template=self, offset=offset)
-        del twin.sources  # They are seldom needed, so they are worked out on demand.
-        return twin
+        clone = object.__new__(Exchange)
+        vars(clone).update(vars(self), template=self, offset=offset)
+        del clone.sources  # They are seldom needed, so they are worked out on demand.
+        return clone
 
     def _on_demand(self, name: str) -> tuple[Source, ...]:
         if name != "sources" or not self.template:
@@ -185,7 +199,7 @@ class Exchange(Step):
     def __getstate__(self) -> dict[str, object]:
         """Neither a worker nor a key for resuming is told how it came to be planned."""
         state = {"sources": self.sources} | vars(self)
-        return {name: x for name, x in state.items() if name not in ("template", "offset")}
+        return {k: x for k, x in state.items() if k not in ("template", "offset", "unpanelled")}
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:
@@ -339,7 +353,24 @@ def _totals(keys: np.ndarray, counts: np.ndarray, length: int) -> np.ndarray:
 
 
 def _counts(source: Source, target: Layout) -> np.ndarray:
-    """For each rank: elements received, elements kept, and at most how many distinct ones sent."""
+    """For each rank: elements received, elements kept, and at most how many distinct ones sent.
+    Where a run lies in an unsplit dimension changes none, so a join's sources share them."""
+    sides = zip(source.layout.dims, target.dims, source.maps, strict=True)
+    maps = tuple(m if not m or a.axes or b.axes else _at_start(m) for a, b, m in sides)
+    return _counts_of(source._replace(maps=maps), target)
+
+
+def _at_start(mapping: DimMap) -> DimMap:
+    return _first(len(mapping.segments[0].target)) if len(mapping.segments) == 1 else mapping
+
+
+@lru_cache(maxsize=256)
+def _first(count: int) -> DimMap:
+    return DimMap([(range(count), range(count))])
+
+
+@lru_cache(maxsize=16)
+def _counts_of(source: Source, target: Layout) -> np.ndarray:
     mesh = target.mesh
     counts = np.ones((3, math.prod(mesh)), np.int64)
     for old, new, mapping in zip(source.layout.dims, target.dims, source.maps, strict=True):

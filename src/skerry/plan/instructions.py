@@ -25,7 +25,7 @@ class Batch(NamedTuple):
     limit: int = 0  # bytes of memory for each worker
 
 
-class Fault(NamedTuple):
+class DeferredError(NamedTuple):
     """An error that the data caused. Values computed from it carry it, until one is read."""
 
     sequence: int

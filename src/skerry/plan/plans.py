@@ -60,9 +60,9 @@ class Plan:
 
     def fork(self) -> Self:
         """A copy, to be finished in another way."""
-        twin = object.__new__(type(self))
-        vars(twin).update(vars(self), specs=list(self.specs), calls=list(self.calls))
-        return twin
+        clone = object.__new__(type(self))
+        vars(clone).update(vars(self), specs=list(self.specs), calls=list(self.calls))
+        return clone
 
     def returning(self, *slots: int) -> Self:
         self.results = slots

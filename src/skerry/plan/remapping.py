@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.layout.overlap import can_overlap
-from skerry.plan.drafts import Draft
+from skerry.plan.builder import PlanBuilder
 from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Rule, rule
@@ -28,14 +28,14 @@ def index_map(describe: Callable[..., Remapping]) -> Rule:
 
     @functools.wraps(describe)
     def offers(operands: Operands, policy: Policy, *params: Hashable) -> list[Plan]:
-        plan = Draft(describe.__name__, operands, policy)
+        plan = PlanBuilder(describe.__name__, operands, policy)
         return remapped(plan, list(range(len(operands))), describe, *params)
 
     return rule(offers)
 
 
 def remapped(
-    plan: Draft, slots: list[int], describe: Callable[..., Remapping], *params: Hashable
+    plan: PlanBuilder, slots: list[int], describe: Callable[..., Remapping], *params: Hashable
 ) -> list[Plan]:
     """`plan` finished by one exchange, for each layout of its result. `slots` share a dtype."""
     policy, operands = plan.policy, [plan.specs[slot] for slot in slots]

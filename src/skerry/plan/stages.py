@@ -49,7 +49,7 @@ class Stage(Step):
     fetches: tuple[Slabs, ...] = ()  # halos among the inputs that it trades as its tiles run
     sends: Slabs | None = None  # or the start of a result's own halo, into one more operand
 
-    may_fault = True
+    may_defer_error = True
 
     def __post_init__(self) -> None:
         self.alone = not (self.fetches or self.sends)
@@ -222,11 +222,11 @@ class CombiningExchange(Step):
     def _longest_swapped_pair(self) -> tuple[int, ...]:
         """There is none unless the move is its own inverse, and a result fits in its source."""
         ((old, _),), ((new, dtype),) = self.exchange.sources, self.exchange.results
-        twins = [self.beside.index(d) for d in self.sent]
+        clones = [self.beside.index(d) for d in self.sent]
         fits = old.plain and new.plain and dtype.itemsize == self.results[0].dtype.itemsize
-        if not fits or any(twins[twin] != d for d, twin in enumerate(twins)):
+        if not fits or any(clones[clone] != d for d, clone in enumerate(clones)):
             return ()
-        pairs = [(d, twin) for d, twin in enumerate(twins) if d < twin]
+        pairs = [(d, clone) for d, clone in enumerate(clones) if d < clone]
         return max(pairs, key=lambda pair: min(new.dims[d].longest for d in pair), default=())
 
     @property

@@ -63,12 +63,12 @@ class Step:
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
     checksummed = False  # that code may be run again for the same elements, and must repeat itself
-    acts = False  # it is run for what it does outside, which a successor must not do again
+    acts = False  # it is run for what it does outside, which a replacement must not do again
     alone = False  # no other rank takes part, so each may abandon it without agreement
 
     # What the driver hears of it.
     may_forget = False  # it can play its part in a collective even if its results are being lost
-    may_fault = False  # it is local, so an error in it can be carried by its results
+    may_defer_error = False  # it is local, so an error in it can be carried by its results
     replies = False  # the driver waits for its answer
 
     @cached_property
@@ -126,7 +126,7 @@ class Compute(Step):
     # The cells that get checksums. A step that is resized keeps those of the whole result.
     grid: tuple[int, ...] = ()
 
-    may_fault = alone = True
+    may_defer_error = alone = True
 
     def __post_init__(self) -> None:
         kernel = self.kernel
@@ -197,7 +197,7 @@ class Generate(Step):
     results: tuple[Spec, ...]
     uniform: bool = False
 
-    produces = may_fault = costly = alone = shareable = True
+    produces = may_defer_error = costly = alone = shareable = True
 
     def __post_init__(self) -> None:
         self.view = self.uniform
@@ -249,14 +249,14 @@ class Task(Step):
     """`function(worker, shards, *arguments)` returns the results' shards.
 
     This is the way in for what is not a kernel: it sees its rank, and may transfer or reply.
-    If it transfers it cannot be `may_fault`, as an error would leave its peers waiting.
+    If it transfers it cannot be `may_defer_error`, as an error would leave its peers waiting.
     """
 
     function: Callable[..., Any]
     results: tuple[Spec, ...] = ()
     moved: int = 0
     scratch: int = 0
-    may_fault: bool = False
+    may_defer_error: bool = False
     replies: bool = False
     moved_is_bound: bool = False
     overwrites: bool = False  # its result can take its first operand's place. It must trim

@@ -175,6 +175,8 @@ def streamed(
             source = Source(plan.specs[slot].layout, _maps(labels, {label: (dim, scatter)}))
             step = Exchange((source,), (result,), policy.floor, onto=True)
             results[index] = plan.add(step, slot, results[index])
+    if len(results) == 1 and not (stream.inner or operation.kernel.foreign):
+        step.unpanelled = Compute(operation.kernel, choice.gives), tuple(choice.needs)
     return plan.returning(*results)
 
 

@@ -155,7 +155,7 @@ def trial(call: Call, samples: Mapping[Slot, Any]) -> Any:
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),
             np.errstate(all="ignore"),
         ):
-            return foreign.watched(functools.partial(run, samples), running().look)
+            return foreign.watched(functools.partial(run, samples), running().poll)
     except MeshError:
         raise
     except Exception as error:

@@ -13,16 +13,7 @@ from skerry.plan.kernel import ShapeDtype
 from skerry.scipy import _distributions
 from skerry.scipy._lines import Operands, axes_of, leading
 from skerry.scipy._samples import Samples, has_gaps
-from skerry.scipy._tables import (
-    Handler,
-    argument,
-    by_scipy,
-    changed,
-    declare,
-    each,
-    publish,
-    takes,
-)
+from skerry.scipy._tables import Handler, argument, by_scipy, changed, declare, each, publish, takes
 
 _LONGEST_EXACT = 54  # no test looks for ties to choose its method, if a sample is longer
 

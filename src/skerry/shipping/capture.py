@@ -104,7 +104,8 @@ class Captured:
                 raise
         finally:
             vars(self)["_tried"] = trial.blobs[0]
-        # The copy's older half lacks what an import has added, and has other twins of all the rest.
+        # The copy's older half lacks what an import has added, and has other clones of all the
+        # rest.
         return self.on_trial(*operands, **keywords)
 
     def __reduce__(self) -> Any:
@@ -150,9 +151,9 @@ class Plain(Captured):
     take a millisecond to put in place for each block."""
 
     @classmethod
-    def if_possible(cls, function: Callable[..., Any]) -> Captured | None:
+    def if_possible(cls, function: Callable[..., Any], uses_scipy: bool = True) -> Captured | None:
         try:
-            pickle.dump(version_of("scipy"), file := io.BytesIO())
+            pickle.dump(uses_scipy and version_of("scipy"), file := io.BytesIO())
             _OnlyLibraries(file, pickle.HIGHEST_PROTOCOL).dump(function)
         except (pickle.PicklingError, AttributeError, TypeError):
             return None
@@ -311,6 +312,7 @@ class Looped:
     function: Guarded
     cores: tuple[int, ...]
     wanted: tuple[ShapeDtype, ...]
+    broadcasts: bool = True  # a scalar may stand for a whole result
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         return self.function.watching(self._loop, blocks)
@@ -321,7 +323,7 @@ class Looped:
         whole = [(np.broadcast_to(x, places + x.shape[d:]), x.ndim - d) for x, d in splits]
         outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
-        scalar = None if more or dtype.kind in "mM" else dtype.type
+        scalar = None if more or dtype.kind in "mM" or not self.broadcasts else dtype.type
         calls = watcher.count_of_calls()
         for calls[0], place in enumerate(itertools.product(*map(range, places))):
             # A scalar cannot be written to, and checking costs more than a small function does.
@@ -330,7 +332,8 @@ class Looped:
                 outs[0][place] = returned
                 continue
             for out, result in zip(outs, self.function.checked(returned), strict=True):
-                if result.ndim and result.shape != (shape := out.shape[len(places) :]):
+                is_spread = self.broadcasts and not result.ndim
+                if not is_spread and result.shape != (shape := out.shape[len(places) :]):
                     raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
         return outs

@@ -9,7 +9,7 @@ import contextlib
 import errno
 import os
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -46,9 +46,9 @@ class Cursor:
         os.close(self.fd)
 
     def copy(self) -> "Cursor":
-        twin = object.__new__(Cursor)
-        twin.path, twin._links, twin.fd = self.path, self._links, os.dup(self.fd)
-        return twin
+        clone = object.__new__(Cursor)
+        clone.path, clone._links, clone.fd = self.path, self._links, os.dup(self.fd)
+        return clone
 
     def enter(self, name: str, fits: Callable[[int, int], bool] | None = None) -> None:
         """Go one level down, and never through a link. `fits` is asked of that folder and this."""
@@ -61,14 +61,12 @@ class Cursor:
                 ) from None
             raise
         outer, self.fd, self.path = self.fd, inner, self.path / name
-        try:
+        with closing(outer):
             if fits and not fits(inner, outer):
                 raise PermissionError(
                     f"{self.path} is not open to the same people as the folder above it, so it "
                     f"may not be the store's own. If it is, give it that folder's group and mode"
                 )
-        finally:
-            os.close(outer)
 
     def _move(self, fd: int, path: Path) -> None:
         self.fd, self.path, former = fd, path, self.fd
@@ -115,16 +113,23 @@ def check_name(name: str) -> str:
     return name
 
 
-@contextlib.contextmanager
-def opened(
-    folder: int, name: str = ".", flags: int = os.O_DIRECTORY, mode: int = 0o666
-) -> Iterator[int]:
-    """By default the folder itself, in a form that can be listed and synced."""
-    fd = _open(folder, name, flags, mode)
-    try:
-        yield fd
-    finally:
-        os.close(fd)
+class closing:
+    """Like `contextlib.closing`, for a descriptor."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def __enter__(self) -> int:
+        return self._descriptor
+
+    def __exit__(self, *_: object) -> None:
+        os.close(self._descriptor)
+
+
+def opened(folder: int, name: str = ".", flags: int = os.O_DIRECTORY, mode: int = 0o666) -> closing:
+    """Open an entry for a block, through no link. By default that is the folder itself, in a form
+    that can be listed and synced."""
+    return closing(_open(folder, name, flags, mode))
 
 
 def _open(folder: int, name: str, flags: int, mode: int = 0o666) -> int:

@@ -14,7 +14,7 @@ _changed, _users = threading.Condition(), Counter[str]()
 
 
 @contextlib.contextmanager
-def turn_of(user: Literal["worker", "function"]) -> Iterator[None]:
+def turn_of(user: Literal["worker", "function", "engine"]) -> Iterator[None]:
     """Wait until no other kind of user has them. Any number of one kind may share a turn."""
     with _changed:
         _changed.wait_for(lambda: _users.total() == _users[user])

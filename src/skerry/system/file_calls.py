@@ -10,6 +10,7 @@ import sys
 from collections.abc import Iterator
 from enum import Enum, auto
 
+from skerry.system.beneath import closing
 from skerry.system.seccomp import Notice
 
 
@@ -112,10 +113,7 @@ def _uses_of_opening(flags: int) -> list[Use]:
 
 
 def _memory(thread: int, address: int) -> bytes:
-    memory = os.open(f"/proc/{thread}/mem", os.O_RDONLY)
-    try:
+    with closing(os.open(f"/proc/{thread}/mem", os.O_RDONLY)) as memory:
         with contextlib.suppress(OSError, OverflowError):  # The call itself is about to fail.
             return os.pread(memory, _LONGEST_PATH, address)
         return b""
-    finally:
-        os.close(memory)

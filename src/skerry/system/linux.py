@@ -18,6 +18,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
+from skerry.system.beneath import closing
+
 _T = TypeVar("_T")
 
 POLLING = 0.002  # seconds
@@ -28,6 +30,7 @@ _process_vm_readv.restype = ctypes.c_ssize_t
 _mmap = ctypes.CDLL(None, use_errno=True).mmap
 _mmap.restype = ctypes.c_size_t
 _libc = ctypes.CDLL(None)
+_SYNC_FILE_RANGE_WRITE = 2
 MAP_NORESERVE = 0x4000  # which Python names only from 3.13
 _MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
@@ -121,6 +124,11 @@ def is_local(file: int) -> bool:
     return not _libc.fstatfs(file, status := (ctypes.c_long * 32)()) and status[0] in kinds
 
 
+def start_writing_back(file: int) -> None:
+    """Have the disk begin on a file, so that a later `fsync` waits less. That reports any error."""
+    _libc.sync_file_range(file, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
+
+
 def flush_shared_maps() -> None:
     """Write back the files that this process has mapped for writing, as `np.memmap` does.
 
@@ -162,12 +170,9 @@ def has_writers(file: int) -> bool | None:
 
 def mount_of(path: Path) -> int:
     """The kernel's number for the mount that a path is on. A bind mount has its own."""
-    fd = os.open(path, os.O_PATH)
-    try:
+    with closing(os.open(path, os.O_PATH)) as fd:
         words = Path(f"/proc/self/fdinfo/{fd}").read_text().split()
         return int(words[words.index("mnt_id:") + 1]) if "mnt_id:" in words else os.fstat(fd).st_dev
-    finally:
-        os.close(fd)
 
 
 def birth_of(path: str) -> int:
@@ -331,11 +336,11 @@ def allow_many_files() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
-def poll_briefly(look: Callable[[], _T]) -> _T:
+def poll_briefly(poll: Callable[[], _T]) -> _T:
     """Until it finds something, or for a moment. This is for a process with a core of its own, as
     to be woken takes longer than a short message does."""
     until = time.monotonic() + POLLING
-    while not (found := look()) and time.monotonic() < until:
+    while not (found := poll()) and time.monotonic() < until:
         os.sched_yield()
     return found
 

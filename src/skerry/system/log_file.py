@@ -10,10 +10,11 @@ import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from skerry.system.threads import in_background
-from skerry.units import GiB, MiB
+from skerry.system.watchdog import TICK
+from skerry.units import GiB, MiB, format_bytes
 
 LARGEST = 8 * GiB
 _SHARE = 4  # A machine's logs together take one part in so many of their disk's free room.
@@ -23,6 +24,8 @@ _BLOCK, _BLOCKS = MiB, 8  # so much may be on its way to the disk
 _FIRST_BLOCKS, _EARNS_A_BLOCK = 2, 16
 _CACHED = 128 * MiB  # What follows passes the page cache by, whose first touch costs the most.
 _STALL, _STALL_SHARE = 2.0, 0.02  # seconds of waiting for the disk, and a share of the log's age
+_LONG_STALL = 10.0  # seconds, for a writer that can show meanwhile that it is alive
+_MORE_ROOM = "Free some room there, or name a larger folder with spill="
 _newest: list[weakref.ref["LogFile"]] = []  # that has reached the disk. A worker has one at a time.
 
 
@@ -31,21 +34,26 @@ def give_way(spilled: int) -> None:
     if log := _newest and _newest[0]():
         log._room = min(log._room, log._share - spilled)
         if log.size > log._room:
-            log._error = OSError(errno.ENOSPC, "its room was needed for spilling")
+            log.error = OSError(f"its room was needed for spilling. {_MORE_ROOM}")
             log.is_readable = False
             os.ftruncate(log._fd, 0)
 
 
 class LogFile:
-    """One thread at a time may append, while any number read what has been appended."""
+    """One thread at a time may append, while any number read what has been appended.
 
-    def __init__(self, folder: str, sharers: int = 1) -> None:
-        self._folder, self._sharers, self.size = folder, sharers, 0
+    `on_wait` is called once a tick while an append waits for the disk.
+    """
+
+    def __init__(
+        self, folder: str, sharers: int = 1, on_wait: Callable[[], None] | None = None
+    ) -> None:
+        self.folder, self._sharers, self._on_wait, self.size = folder, sharers, on_wait, 0
         self._lock = threading.Lock()
         self._unwritten: dict[int, memoryview] = {}  # blocks, by number
         self._full, self._empty = queue.SimpleQueue[int | None](), queue.SimpleQueue[memoryview]()
         self._began, self._stalled = time.monotonic(), 0.0
-        self._error: OSError | None = None
+        self.error: OSError | None = None
         self.is_readable = True
         self._share = self._room = 0  # bytes of the disk: its process's, and of those its own
         for _ in range(_FIRST_BLOCKS):
@@ -53,8 +61,8 @@ class LogFile:
 
     def append(self, data: bytes | bytearray | memoryview) -> None:
         """Raises `OSError` if the log is too long, or its disk is failing or slow."""
-        if self._error:
-            raise self._error
+        if self.error:
+            raise self.error
         rest = memoryview(data)
         while rest:
             number, start = divmod(self.size, _BLOCK)
@@ -68,7 +76,7 @@ class LogFile:
         try:
             return b"".join(self._pieces(offset, offset + size))
         except OSError as error:
-            self.is_readable, self._error = False, OSError(*error.args)
+            self.is_readable, self.error = False, OSError(*error.args)
             raise
 
     def close(self) -> None:
@@ -88,8 +96,8 @@ class LogFile:
             offset += count
 
     def _next_block(self, number: int) -> memoryview:
-        if self._error:
-            raise self._error
+        if self.error:
+            raise self.error
         if number == 1:
             try:
                 in_background(self._write_behind)
@@ -101,19 +109,27 @@ class LogFile:
         if self._empty.empty() and len(self._unwritten) < allowed:
             return _new_block()
         began = time.monotonic()
-        patience = _STALL + _STALL_SHARE * (began - self._began) - self._stalled
-        try:
-            return self._empty.get(timeout=max(0.0, patience))
-        except queue.Empty:
-            raise TimeoutError("its disk is too slow") from None
-        finally:
-            self._stalled += time.monotonic() - began
+        patience = (_LONG_STALL if self._on_wait else _STALL) + _STALL_SHARE * (began - self._began)
+        while True:
+            try:
+                return self._empty.get(timeout=min(TICK, max(0.0, patience - self._stalled)))
+            except queue.Empty:
+                if self._stalled >= patience:
+                    raise TimeoutError(
+                        f"its disk has held the job up for {self._stalled:.0f} s. See what else "
+                        f"uses that disk, or name a folder on a quicker one with spill="
+                    ) from None
+            finally:
+                now = time.monotonic()
+                self._stalled, began = self._stalled + now - began, now
+            if self._on_wait:
+                self._on_wait()
 
     def _write_behind(self) -> None:
         try:
-            self._share = shutil.disk_usage(self._folder).free // self._sharers
+            self._share = shutil.disk_usage(self.folder).free // self._sharers
             self._room = min(LARGEST, self._share // _SHARE)
-            with tempfile.TemporaryFile(dir=self._folder) as file:
+            with tempfile.TemporaryFile(dir=self.folder) as file:
                 self._fd = direct = os.dup(file.fileno())
             weakref.finalize(self, os.close, self._fd)
             _newest[:] = [weakref.ref(self)]
@@ -123,11 +139,13 @@ class LogFile:
             while (number := self._full.get()) is not None:
                 fd = direct if (offset := number * _BLOCK) >= _CACHED else self._fd
                 if offset >= self._room or os.pwrite(fd, self._unwritten[number], offset) < _BLOCK:
-                    raise OSError(errno.ENOSPC, "it has had its share of the disk")
+                    room = format_bytes(max(0, min(offset, self._room)))
+                    advice = _MORE_ROOM if offset < LARGEST else "A checkpoint empties it"
+                    raise OSError(f"it has filled its share of the disk, {room}. {advice}")
                 with self._lock:
                     self._empty.put(self._unwritten.pop(number))
         except OSError as error:
-            self._error = error.with_traceback(None)
+            self.error = self.error or error.with_traceback(None)
             self._empty.put(memoryview(bytearray(_BLOCK)))  # for an append that is waiting
 
 

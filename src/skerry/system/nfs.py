@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from stat import S_ISREG
 from typing import BinaryIO
 
+from skerry.system.beneath import closing
 from skerry.system.linux import is_local
 
 _MOST_LINKS = 40  # The kernel follows no more in one path.
@@ -56,20 +57,39 @@ def suppress_stale() -> Iterator[None]:
             raise
 
 
+def opened(path: str, flags: int, done: set[str]) -> int:
+    """`os.open`, after `revalidate`. A file that is no link needs only its folder revalidated."""
+    revalidate(os.path.dirname(path), done)
+    with contextlib.suppress(OSError):
+        return os.open(path, flags | os.O_NOFOLLOW)
+    revalidate(path, done)
+    return os.open(path, flags)
+
+
+def local_status(path: str, done: set[str] | None) -> os.stat_result | None:
+    """Return the status of a plain file on a block device, as nothing of NFS's is, or else None."""
+    if done is None or not (folder := path.rpartition("/")[0]):
+        return None
+    if folder not in done:
+        revalidate(folder, done)
+    try:
+        status = os.lstat(path)
+    except OSError:
+        return None
+    return status if S_ISREG(status.st_mode) and os.major(status.st_dev) else None
+
+
 def stat(path: str, done: set[str] | None = None) -> os.stat_result:
     """`os.stat`, from the server. `done` is as for `revalidate`."""
-    if done and os.path.dirname(path) in done:
-        with contextlib.suppress(OSError):
-            if S_ISREG((status := os.lstat(path)).st_mode) and os.major(status.st_dev):
-                return status  # It is on a block device, as nothing of NFS's is.
+    if status := local_status(path, done):
+        return status
     revalidate(path, done)
     if S_ISREG((status := os.stat(path)).st_mode):  # To open a pipe or a device may have effects.
-        with contextlib.suppress(PermissionError, BlockingIOError):
-            file = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-            try:
-                return os.fstat(file)
-            finally:
-                os.close(file)
+        with (
+            contextlib.suppress(PermissionError, BlockingIOError),
+            closing(os.open(path, os.O_RDONLY | os.O_NONBLOCK)) as file,
+        ):
+            return os.fstat(file)
     return status
 
 

@@ -105,13 +105,13 @@ def _raise(error: BaseException) -> NoReturn:
 
 def attended(
     call: Callable[[], _T],
-    look: Callable[[], object],
+    poll: Callable[[], object],
     every: float = TICK,
     start: Callable[[Callable[[], object]], object] = in_this_context,
 ) -> _T:
-    """Make a call on another thread, and `look` every so many seconds until it ends.
+    """Make a call on another thread, and `poll` every so many seconds until it ends.
 
-    If `look` raises, the call is left behind. What counts as stuck is for `look` to say.
+    If `poll` raises, the call is left behind. What counts as stuck is for `poll` to say.
     """
     outcomes = queue.SimpleQueue[Callable[[], _T]]()
     start(lambda: outcomes.put(outcome_of(call)))
@@ -119,7 +119,7 @@ def attended(
         with contextlib.suppress(queue.Empty):
             outcome = outcomes.get(timeout=every)
             break
-        look()
+        poll()
     return outcome()
 
 

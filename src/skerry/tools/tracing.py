@@ -82,7 +82,7 @@ def record_trace(
         finally:
             try:
                 with program.interruptible(), program.lock:
-                    if sys.exc_info()[0] is KeyboardInterrupt or program.settle:
+                    if sys.exc_info()[0] is KeyboardInterrupt or program.is_cancelling:
                         program.cancel()
                         stop = partial(program.tell, Task(timeline.begin), (), ((),))
                         program.before_next.append(stop)  # once the workers are listening again

@@ -4,11 +4,14 @@ import itertools
 import math
 from abc import abstractmethod
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.layout import Spec
 from skerry.layout.chunks import Window, decoded_in, edges
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles, whole
 from skerry.plan.steps import Task
@@ -22,11 +25,19 @@ BLOCK = 2 * MiB  # small chunks are taken this many bytes at a time
 _SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
 
 
+class Trail(NamedTuple):
+    """Within one index of their flow, reads go forward along a second dimension. So the chunks of
+    a whole state of a model, which may have gigabytes, need not be held together."""
+
+    dim: int
+    length: int  # no read starts more than this far before the end of an earlier one
+
+
 @dataclass(eq=False)
 class Read(Task):
     """Its function gives a `Chunked` shard of a `window` of some stored array."""
 
-    may_fault: bool = True
+    may_defer_error: bool = True
     alone: bool = True
     window: Window = ()
     grain: tuple[int, ...] = ()
@@ -48,12 +59,31 @@ class Read(Task):
         if slabs and slabs[0] > max(_SLAB, 4 * min(slabs)):
             self.flow = slabs.index(min(slabs))
 
+    def part(self, result: Spec, window: Window) -> "Read":
+        """Return a read of part of this one's window, which takes the same arguments."""
+        part = replace(self, results=(result,), window=window)
+        part.function = partial(_read_part, self.function, result, window, part.flow)
+        return part
+
+    def trailed_by(self, trail: "Trail") -> "Read":
+        """Return the same read, for a stage that lets its chunks go as `trail` says."""
+        return replace(self, function=partial(_read_with_trail, self.function, trail))
+
     def scratch_when_spilled(self, limit: int) -> int:
         return self.scratch - self.placed
 
     def decoded_for(self, box: Sequence[slice]) -> int:
         count = decoded_in(tuple(p[side] for p, side in zip(self.window, box)), self.grain)
         return count * self.hidden * self.results[0].dtype.itemsize
+
+
+def _read_part(read: Callable[..., Any], spec: Spec, window: Window, flow: int, *given: Any) -> Any:
+    worker, shards, _, file, _, _ = given
+    return read(worker, shards, spec, file, window, flow)
+
+
+def _read_with_trail(read: Callable[..., Any], trail: Trail, *given: Any) -> Any:
+    return [_Trailed(read(*given)[0], trail)]
 
 
 def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:
@@ -84,7 +114,7 @@ class Chunked(Lazy):
         self._window, self._grain, self._flow = window, grain, flow
         self._bounds = [edges(*side).tolist() for side in zip(window, grain, strict=True)]
         self._held: dict[tuple[int, ...], tuple[Box, np.ndarray]] = {}  # each chunk's block
-        self._passed = 0  # no chunk before this one along `flow` is held
+        self._passed: dict[int, int] = {}  # no chunk before this one along a dimension is held
         self._expected: Box = ()
 
     @abstractmethod
@@ -148,15 +178,19 @@ class Chunked(Lazy):
             range(bisect_right(bounds, side.start) - 1, bisect_left(bounds, side.stop))
             for bounds, side in zip(self._bounds, box, strict=True)
         ]
-        if (first := ranges[self._flow].start) != self._passed:
-            self._passed = first
-            self._held = {k: held for k, held in self._held.items() if k[self._flow] >= first}
+        self.let_go(self._flow, box[self._flow].start)
         wanted = list(itertools.product(*ranges))
         if not all(map(self._held.__contains__, wanted)):
             batch = itertools.product(*self._batch(box, ranges))
             self._fetch([index for index in batch if index not in self._held])
         distinct = {id(held): held for held in map(self._held.__getitem__, wanted)}.values()
         return [(c, block[relative(c, at)]) for at, block in distinct if (c := intersect(at, box))]
+
+    def let_go(self, d: int, index: int) -> None:
+        """Drop the chunks that lie wholly before an index of a dimension."""
+        if (first := bisect_right(self._bounds[d], index) - 1) != self._passed.get(d):
+            self._passed[d] = first
+            self._held = {k: held for k, held in self._held.items() if k[d] >= first}
 
     def expect(self, box: Box) -> None:
         self._expected = box
@@ -191,3 +225,20 @@ class Chunked(Lazy):
                 for bounds, side in zip(self._bounds, place)
             )
             self._held.update(dict.fromkeys(itertools.product(*sides), held))
+
+
+class _Trailed(Lazy):
+    """One stage's way to read a shard. Another stage may be reading that in another order."""
+
+    def __init__(self, shard: Chunked, trail: Trail) -> None:
+        self.shape, self.dtype, self._shard, self._trail = shard.shape, shard.dtype, shard, trail
+
+    def read(self, box: Box) -> np.ndarray:
+        self.read_into(box, out := np.empty(extent(box), self.dtype))
+        return out
+
+    def read_into(self, box: Box, out: np.ndarray) -> None:
+        d, length = self._trail
+        if out.size:
+            self._shard.let_go(d, min(box[d].start, box[d].stop - length))
+            self._shard.read_into(box, out)

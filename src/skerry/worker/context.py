@@ -11,14 +11,15 @@ import numpy as np
 from skerry.errors import Cancelled
 from skerry.net import values
 from skerry.net.transport import Message, OnWait, Tag, Transport
-from skerry.plan.instructions import Counters, Fault, Inventory
+from skerry.plan.instructions import Counters, DeferredError, Inventory
+from skerry.worker.padding import without_padding
 
 if TYPE_CHECKING:
     from skerry.worker.repeating import Repeater
 
 # These are defined below `net`, so they cannot say for themselves that they may be replies.
 values.record(Counters)
-values.record(Fault)
+values.record(DeferredError)
 values.record(Inventory)
 
 
@@ -86,11 +87,13 @@ class Worker:
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
         self.spans: list[Any] | None = None  # see `timeline`
-        self.fault: Fault | None = None  # that the running step's operands carry on this rank
+        self.deferred_error: DeferredError | None = (
+            None  # that the running step's operands carry on this rank
+        )
         self.has_abandoned = False  # some instruction, so nothing that it has made since is right
         self.is_overlapping = False  # Another thread transfers, so a wait in that is not ours.
-        self.repeater: Repeater | None = None  # while a successor could take this one's place
-        # Only in a successor: its machine's disk, or "". Its instructions may name another's.
+        self.repeater: Repeater | None = None  # while a replacement could take this one's place
+        # Only in a replacement: its machine's disk, or "". Its instructions may name another's.
         self.disk: str | None = None
 
     def is_cancelled(self) -> bool:
@@ -120,6 +123,8 @@ class Worker:
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         if sends or receives:
+            if self.repeater:  # A replacement must send the same bytes.
+                sends = [(peer, without_padding(data)) for peer, data in sends]
             self.transport.transfer(Tag(self.sequence, self.fingerprint), sends, receives)
             self.bytes_moved += sum([data.nbytes for _, data in receives])
             self.board[Slot.RECEIVED] = self.bytes_moved
@@ -128,6 +133,7 @@ class Worker:
                 enter(self.board, State.WORKING)
 
     def offer(self, peer: int, data: np.ndarray) -> bool:
+        data = without_padding(data) if self.repeater else data
         return self.transport.offer(Tag(self.sequence, self.fingerprint), peer, data)
 
     def declare(self, choice: np.ndarray, peers: Sequence[int], heard: Sequence[Message]) -> None:
@@ -173,7 +179,7 @@ class Worker:
         """It has nothing to do but wait for the thread that transfers, which shows life itself."""
         enter(self.board, State.WAITING)
 
-    def note_cut(self, peer: int | None, doubted: int | None) -> None:
+    def note_partition(self, peer: int | None, doubted: int | None) -> None:
         self.board[Slot.CUT] = 0 if peer is None else peer + 1
         self.board[Slot.DOUBTED] = 0 if doubted is None else doubted + 1
 

@@ -19,7 +19,7 @@ import google_crc32c
 import numpy as np
 
 from skerry.net import values
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import DeferredError
 from skerry.plan.steps import Task, acting
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.files import watcher
@@ -120,7 +120,7 @@ class Evidence:
             quoted = linecache.cache.keys() - watcher.compiled
             code = {os.path.realpath(x) for x in (*quoted, *modules) if x}
             self.files.needed -= {x for x in sources if x[0] in code}
-        self.files.look_again(self.files.needed)
+        self.files.observe_again(self.files.needed)
 
     def add_sample(
         self,
@@ -146,9 +146,9 @@ class Docket:
     def __init__(self) -> None:
         self.open(Worker(0, (1,), memoryview(b"")), {})
 
-    def open(self, worker: Worker, faults: dict[int, Fault]) -> None:
-        """`faults` are the executor's, by the names of the values that carry them."""
-        self.worker, self._faults, self._began = worker, faults, time.time_ns()
+    def open(self, worker: Worker, deferred_errors: dict[int, DeferredError]) -> None:
+        """`deferred_errors` are the executor's, by the names of the values that carry them."""
+        self.worker, self._deferred_errors, self._began = worker, deferred_errors, time.time_ns()
         self.evidence: dict[int, Evidence] = {}
         self.origins: dict[int, frozenset[int]] = {}  # the applications that each value came from
         self._running: set[int] = set()  # in the current instruction
@@ -200,11 +200,12 @@ class Docket:
             for k, x in self.evidence.items()
         }
 
-    def settle(self, verdicts: Mapping[int, Fault | None]) -> None:
-        """Give each fault to the values that came from its application, and forget them all."""
+    def settle(self, verdicts: Mapping[int, DeferredError | None]) -> None:
+        """Give each deferred error to the values that came from its application, and forget them
+        all."""
         for name, origins in self.origins.items():
-            for fault in filter(None, map(verdicts.get, sorted(origins))):
-                self._faults.setdefault(name, fault)
+            for deferred_error in filter(None, map(verdicts.get, sorted(origins))):
+                self._deferred_errors.setdefault(name, deferred_error)
         left = ((name, origins.difference(verdicts)) for name, origins in self.origins.items())
         self.origins = {name: origins for name, origins in left if origins}
         self.evidence = {k: x for k, x in self.evidence.items() if k not in verdicts}
@@ -225,7 +226,9 @@ def _send_page(worker: Worker, shards: list[Any], rank: int, application: int, p
         worker.reply = file.page(page)
 
 
-def _settle(worker: Worker, shards: list[Any], verdicts: Mapping[int, Fault | None]) -> None:
+def _settle(
+    worker: Worker, shards: list[Any], verdicts: Mapping[int, DeferredError | None]
+) -> None:
     docket.settle(verdicts)
 
 

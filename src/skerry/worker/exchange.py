@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import partial
 from typing import Any, TypeVar
 
 import numpy as np
@@ -21,7 +20,7 @@ from skerry.worker.lazy import Lazy, Local, read, writable
 from skerry.worker.loops import trees
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
-from skerry.worker.send_ahead import AHEAD, SendAhead
+from skerry.worker.send_ahead import AHEAD, Outbox, make_links
 from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages.views import halo_pieces
 
@@ -47,8 +46,9 @@ class Exchanger:
         self._phase = (
             step.rounds.phase_by_peer(layout.mesh, worker.rank) if step.rounds.axes else []
         )
-        is_long = self._phase and step.rounds.phases > AHEAD
-        self._send_ahead = SendAhead(worker, step.rounds) if is_long else None
+        is_to_one = all(len(x.peers) == 1 for x in self._outgoing)  # or it is packed once for all
+        self._sends_ahead = is_to_one and step.rounds.total > 1 and not step.rounds.by_source
+        self._lacks_links = bool(self._phase) and step.rounds.phases > AHEAD
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         self._folded_into = {parent for parent, _ in self._foldings}
@@ -60,14 +60,14 @@ class Exchanger:
 
     def _shifted(self, offset: Offset) -> "Exchanger":
         """That of `step.shifted(offset)`, which has the same peers."""
-        twin = object.__new__(Exchanger)
-        vars(twin).update(vars(self))
+        clone = object.__new__(Exchanger)
+        vars(clone).update(vars(self))
         if self._step.onto:
-            twin._incoming = [x._replace(target=x.target.shifted(offset)) for x in self._incoming]
+            clone._incoming = [x._replace(target=x.target.shifted(offset)) for x in self._incoming]
         else:
-            twin._incoming = [x._replace(source=x.source.shifted(offset)) for x in self._incoming]
-            twin._outgoing = [x._replace(window=x.window.shifted(offset)) for x in self._outgoing]
-        return twin
+            clone._incoming = [x._replace(source=x.source.shifted(offset)) for x in self._incoming]
+            clone._outgoing = [x._replace(window=x.window.shifted(offset)) for x in self._outgoing]
+        return clone
 
     def fill(self, shards: list[Any], given: np.ndarray | None = None) -> np.ndarray:
         """The result, which is made in the array that is `given`, if one is."""
@@ -84,9 +84,10 @@ class Exchanger:
         small_pages = growing and self._needs_small_pages(due[0])
         if small_pages:
             memory.use_small_pages(out)
+        outboxes = self._outboxes(shards)
         with memory.recycling() if step.rounds.total > 1 else contextlib.nullcontext():
             for index in range(step.rounds.total):
-                written = self._round(index, shards, due[index], small_pages)
+                written = self._round(index, shards, due[index], small_pages, outboxes)
                 for part in self._chunk(out, index) if self._is_identity else ():
                     part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
                     written += part.nbytes
@@ -303,12 +304,12 @@ class Exchanger:
         shards: list[Any],
         targets: list[tuple[Incoming, np.ndarray]],
         populate: bool = False,
+        outboxes: Sequence[Outbox] = (),
     ) -> int:
         """Send and receive one chunk of each piece that is due. Returns the bytes newly written."""
         spill.trim()
-        if self._send_ahead:
-            self._send_ahead.before_round(index, partial(self._messages, shards[0]))
-        sends, receives, terms = self._sends(index, shards), [], []
+        sends = [x for box in outboxes for x in box.due(index)]
+        sends, receives, terms = sends if outboxes else self._sends(index, shards), [], []
         copies: list[tuple[np.ndarray, np.ndarray]] = []
         for number, (piece, target) in enumerate(targets):
             if not self._is_due(piece.peer, index):
@@ -342,29 +343,49 @@ class Exchanger:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
 
+    def _outboxes(self, shards: list[Any]) -> list[Outbox]:
+        """Make one for each peer, or none if nothing is to be sent ahead. Without phases, peers
+        would be at different places in a source that is read from a file or from spill."""
+        if not self._sends_ahead:
+            return []
+        if self._lacks_links:
+            make_links(self._worker, self._step.rounds)
+            self._lacks_links = False
+        if not self._phase and any(isinstance(x, Lazy) or pages_of(x) for x in shards):
+            return []
+        windows, rounds = dict[int, list[tuple[int, pieces.Window]]](), self._step.rounds
+        for operand, window, (peer,) in self._outgoing:
+            windows.setdefault(peer, []).append((operand, window))
+
+        def outbox(peer: int) -> Outbox:
+            def views(index: int) -> Iterator[np.ndarray]:
+                return (x for k, own in windows[peer] for x in self._to_send(own, shards[k], index))
+
+            turns = range(self._phase[peer] if self._phase else 0, rounds.total, rounds.phases)
+            return Outbox(self._worker, peer, turns, views, self._packed)
+
+        return list(map(outbox, windows))
+
     def _sends(self, index: int, shards: list[Any]) -> list[tuple[int, np.ndarray]]:
-        """The chunks that are due in this round, but for those that were sent ahead."""
-        sends = []
-        for operand, window, peers in self._outgoing:
-            if not self._is_due(peers[0], index) or index not in self._rounds_of(operand):
-                continue
-            gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
-            for view in self._to_send(window, shards[operand], index)[gone:]:
-                if not view.flags.c_contiguous:
-                    assign(buffer := self._buffer(view), view)
-                    view = buffer
-                sends += [(peer, view) for peer in peers]
-        return sends
+        """Pack the chunks that are due in this round."""
+        return [
+            (peer, data)
+            for operand, window, peers in self._outgoing
+            if self._is_due(peers[0], index) and index in self._rounds_of(operand)
+            for data in map(self._packed, self._to_send(window, shards[operand], index))
+            for peer in peers
+        ]
+
+    def _packed(self, view: np.ndarray) -> np.ndarray:
+        if view.flags.c_contiguous:
+            return view
+        assign(buffer := self._buffer(view), view)
+        return buffer
 
     def _buffer(self, like: np.ndarray) -> np.ndarray:
         """Those of several rounds differ in size, which suits the allocator and not the pool."""
         allocate = np.empty if self._step.rounds.total > 1 else memory.empty
         return memory.usage.count(allocate(like.shape, like.dtype))
-
-    def _messages(self, shard: Any, index: int) -> Iterator[tuple[int, list[np.ndarray]]]:
-        for _, window, (peer,) in self._outgoing:
-            if self._is_due(peer, index):
-                yield peer, self._to_send(window, shard, index)
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
         if isinstance(shard, Lazy) and self._step.rounds.slices > 1:  # compute only this chunk

@@ -74,7 +74,7 @@ class ForwardingExchanger(Exchanger):
 
     def __init__(self, step: Exchange, forwarding: Forwarding, worker: Worker) -> None:
         super().__init__(step, _Forwarder(worker, forwarding, step.results[0].dtype))
-        self._send_ahead = None
+        self._sends_ahead = False
 
 
 class _Forwarder(Worker):

@@ -8,6 +8,7 @@ import numpy as np
 from skerry.net.transport import Message
 from skerry.units import KiB
 from skerry.worker.context import Worker
+from skerry.worker.padding import without_padding
 
 # A collective yields what it sends and receives in each round, and returns its result. It yields
 # in rounds that it sits out, too, so that both ends of a message have it in the same one.
@@ -39,7 +40,8 @@ def _transfer_packed(worker: Worker, sends: list[Message], receives: list[Messag
     outgoing, joined = list[Message](), dict[tuple[int, ...], np.ndarray]()
     for peer, lot in _lots(sends):
         if (key := tuple(map(id, lot))) not in joined:  # A tree's children all get the same.
-            joined[key] = np.concatenate(list(map(_bytes, lot))) if len(lot) > 1 else lot[0]
+            parts = (_bytes(without_padding(x)) for x in lot)
+            joined[key] = np.concatenate(list(parts)) if len(lot) > 1 else lot[0]
         outgoing.append((peer, joined[key]))
     lots = _lots(receives)
     incoming = [

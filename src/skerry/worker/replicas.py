@@ -66,14 +66,14 @@ class _Replica(mmap.mmap):
 
     common: mmap.mmap  # the same file, for writing
     copied: np.ndarray  # at its end: for each member, the bytes from the start that it has left
-    seat: int  # this rank's place in the team
+    position: int  # this rank's place in the team
     discharge: Callable[[], object]  # takes its share off the agent's account, once
 
     @classmethod
-    def of(cls, file: int, members: int, seat: int, board: memoryview) -> "_Replica":
+    def of(cls, file: int, members: int, position: int, board: memoryview) -> "_Replica":
         common = mmap.mmap(file, 0)
         self = cls(file, len(common) - 8 * members, flags=mmap.MAP_PRIVATE)
-        self.common, self.seat = common, seat
+        self.common, self.position = common, position
         self.copied = np.ndarray(members, np.int64, common, len(self))
         _charge(board, share := len(self) // members)
         self.discharge = weakref.finalize(self, _charge, board, -share)
@@ -91,7 +91,7 @@ class _Replica(mmap.mmap):
             with contextlib.suppress(OSError):
                 self.madvise(mmap.MADV_HUGEPAGE, start, len(saved))
             ours[start:stop] = saved
-            self.copied[self.seat] = stop
+            self.copied[self.position] = stop
             if unused := int(self.copied.min()):
                 with contextlib.suppress(OSError):  # It then goes with the array.
                     self.common.madvise(mmap.MADV_REMOVE, 0, unused)
@@ -103,7 +103,7 @@ def _charge(board: memoryview, nbytes: int) -> None:
 
 def _replica_of(shard: object) -> _Replica | None:
     pages: object = memory.owner(shard).base if type(shard) is np.ndarray else None
-    return pages if type(pages) is _Replica and not pages.copied[pages.seat] else None
+    return pages if type(pages) is _Replica and not pages.copied[pages.position] else None
 
 
 @contextlib.contextmanager
@@ -148,8 +148,8 @@ class Team:
         nbytes, replica = math.prod(self._shape) * self._dtype.itemsize, None
         if len(self._members) == 1 or not nbytes:
             return all_agree(self._worker, True), None
-        seat, where = self._members.index(self._worker.rank), np.zeros(2, "U64")
-        if not seat:
+        position, where = self._members.index(self._worker.rank), np.zeros(2, "U64")
+        if not position:
             with contextlib.suppress(OSError):  # The file stays open until all have voted.
                 file = mailbox.Mailbox(1, nbytes + -nbytes % memory.PAGE + 8 * len(self._members))
                 where[:] = file.slot(0)[:2]
@@ -157,7 +157,7 @@ class Team:
         if not spill.takes(nbytes):
             memory.pool.clear()  # Its spares would otherwise raise the peak.
             with contextlib.suppress(OSError), mailbox.Slot(path, name, 0).opened() as opened:
-                replica = _Replica.of(opened, len(self._members), seat, self._worker.board)
+                replica = _Replica.of(opened, len(self._members), position, self._worker.board)
         all_can = all_agree(self._worker, replica is not None)
         return all_can, np.ndarray(self._shape, self._dtype, replica) if all_can else None
 

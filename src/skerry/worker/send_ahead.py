@@ -1,11 +1,12 @@
 """Sending the next rounds of an exchange while this one is still being waited for.
 
-Among hundreds of links some packet is lost in every round, and all would wait for it to be sent
-again. What is sent ahead lies in the kernel's buffers, so whoever was held up soon catches up.
+What is sent ahead lies in the kernel's buffers. So the links stay busy while a worker packs and
+unpacks a round, and whoever was held up by a lost packet or a slow peer soon catches up.
 """
 
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -15,59 +16,69 @@ from skerry.plan.rounds import Rounds
 from skerry.worker.context import Worker
 from skerry.worker.copying import contiguous
 
-AHEAD = 2  # rounds. There must be more phases, so that no peer has two rounds in flight
-
-Messages = Callable[[int], Iterator[tuple[int, list[np.ndarray]]]]  # a round's, for each peer
+AHEAD = 2  # rounds
 
 
-class SendAhead:
-    def __init__(self, worker: Worker, rounds: Rounds) -> None:
-        self._worker, self._rounds = worker, rounds.total
-        phases = rounds.phase_by_peer(worker.mesh, worker.rank)
-        self._strangers = [list[int]() for _ in range(rounds.phases)]
-        for peer in peers(worker.mesh, rounds.axes, worker.rank):
-            self._strangers[phases[peer]] += [peer] * (peer != worker.rank)
-        self.gone = Counter[int]()  # by peer: how many of its next messages need not be sent again
-
-    def before_round(self, index: int, messages: Messages) -> None:
-        self._make_links()
-        for later in range(index + AHEAD if index else 0, min(index + AHEAD + 1, self._rounds)):
-            for peer, parts in messages(later):
-                for part in parts:
-                    if not self._worker.offer(peer, part):
-                        break
-                    self.gone[peer] += 1
-
-    def _make_links(self) -> None:
-        """Nothing can be offered to a peer that has never been called. Handshakes take memory, so
-        only those of one phase are made at a time."""
-        phases, self._strangers = self._strangers, []
-        for strangers in phases:
-            sends, receives = ([(peer, np.zeros(1)) for peer in strangers] for _ in range(2))
-            with self._worker.uncounted():
-                self._worker.transfer(sends, receives)
+def make_links(worker: Worker, rounds: Rounds) -> None:
+    """Call the peers of later phases, since nothing can be offered without a link. Handshakes take
+    memory, so only those of one phase are made at a time."""
+    phases = rounds.phase_by_peer(worker.mesh, worker.rank)
+    strangers = [list[int]() for _ in range(rounds.phases)]
+    for peer in peers(worker.mesh, rounds.axes, worker.rank):
+        strangers[phases[peer]] += [peer] * (peer != worker.rank)
+    for some in strangers:
+        sends, receives = ([(peer, np.zeros(1)) for peer in some] for _ in range(2))
+        with worker.uncounted():
+            worker.transfer(sends, receives)
 
 
 class Outbox:
-    """For a peer that is sent something in every round. Its link never runs dry between two."""
+    """The messages to one peer in some `rounds`. `views` gives those of a round, unpacked."""
 
-    def __init__(self, worker: Worker, peer: int, views: list[tuple[int, np.ndarray]]) -> None:
-        """Each comes with its round, and is packed only when it is the next to go."""
-        self._worker, self._peer, self._views = worker, peer, deque(views)
-        self._refused: np.ndarray | None = None  # the first of them, packed
+    def __init__(
+        self,
+        worker: Worker,
+        peer: int,
+        rounds: range,
+        views: Callable[[int], Iterable[np.ndarray]],
+        pack: Callable[[np.ndarray], np.ndarray] = contiguous,
+    ) -> None:
+        self._worker, self._peer, self._views, self._pack = worker, peer, views, pack
+        self._rounds = rounds  # that have not all gone
+        self._gone = 0  # messages of the first of them
+        self._left: deque[np.ndarray] | None = None  # and its others
+        self._waits = False  # for that round, since its messages were refused and then dropped
 
-    def due(self, index: int, ready: int) -> list[Message]:
-        """What is left for a round's transfer, once all that can go without waiting has gone. Only
-        the views of so many rounds are `ready` to be read."""
-        views, sends = self._views, []
-        while views and views[0][0] < min(ready, index + AHEAD + 1) and self._refused is None:
-            if self._worker.offer(self._peer, data := contiguous(views[0][1])):
-                views.popleft()
-            else:
-                self._refused = data
-        while views and views[0][0] == index:
-            data = contiguous(views[0][1]) if self._refused is None else self._refused
-            sends.append((self._peer, data))
-            views.popleft()
-            self._refused = None
+    def due(self, index: int, ready: float = math.inf) -> list[Message]:
+        """Offer all that can go without waiting, and return what is left for this round's transfer.
+        Only the views of so many rounds are `ready` to be read."""
+        stop = 0 if self._waits else min(ready, index + AHEAD + 1)
+        while self._rounds and self._rounds[0] < stop and self._offer():
+            self._next_round()
+        if index not in self._rounds[:1]:
+            if self._left and self._rounds.step > 1:  # Buffers are for the present phase's peers.
+                self._left, self._waits = None, True
+            return []
+        sends = [(self._peer, self._pack(view)) for view in self._unsent()]
+        self._next_round()
         return sends
+
+    def _offer(self) -> bool:
+        """Return whether all of the first round has gone."""
+        left = self._unsent()
+        while left:
+            if self._rounds.step == 1:  # A message that is refused is then not packed again.
+                left[0] = self._pack(left[0])
+            if not self._worker.offer(self._peer, left[0]):
+                return False
+            left.popleft()
+            self._gone += 1
+        return True
+
+    def _unsent(self) -> deque[np.ndarray]:
+        if self._left is None:
+            self._left = deque([*self._views(self._rounds[0])][self._gone :])
+        return self._left
+
+    def _next_round(self) -> None:
+        self._rounds, self._gone, self._left, self._waits = self._rounds[1:], 0, None, False

@@ -7,6 +7,7 @@ import numpy as np
 
 from skerry.layout import Layout, Spec
 from skerry.plan.steps import Task
+from skerry.worker import memory
 from skerry.worker.context import Worker
 
 
@@ -19,6 +20,11 @@ class Flatten(Task):
 
 def flattened(worker: Worker, shards: list[Any]) -> list[np.ndarray]:
     return [shards[0].reshape(-1)]
+
+
+def joined(worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+    out = memory.empty((sum(x.size for x in shards),), shards[0].dtype)
+    return [np.concatenate(shards, out=out)]
 
 
 def unflattened(worker: Worker, shards: list[Any], layout: Layout) -> list[np.ndarray]:

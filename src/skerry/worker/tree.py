@@ -10,6 +10,7 @@ from skerry.plan.exchange import TreeGather
 from skerry.worker.context import Worker
 from skerry.worker.lockstep import Rounds, together
 from skerry.worker.loops import trees
+from skerry.worker.padding import without_padding
 
 
 class Tree:
@@ -81,5 +82,5 @@ class Gatherer:
     def rounds(self, shards: list[Any]) -> Rounds:
         padded = np.zeros(self._shape, self._dtype)
         padded[self._box] = shards[0]
-        total = yield from self._tree.rounds([padded.reshape(-1).view(np.uint8)])
+        total = yield from self._tree.rounds([without_padding(padded).reshape(-1).view(np.uint8)])
         return total.view(self._dtype).reshape(self._shape)

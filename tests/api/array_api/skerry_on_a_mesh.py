@@ -1,6 +1,6 @@
 """The module that the standard's own suite imports: `skerry`, with a mesh that shards everything.
 
-See docs/array-api.md, and `make array-api`.
+See README.md, and `make array-api`.
 """
 
 import sys

@@ -37,7 +37,7 @@ class Watcher:
     def run(self) -> None:
         self.write("watching")
         for number in itertools.count():
-            self.look()
+            self.poll()
             for peer in self.peers:
                 with contextlib.suppress(OSError):
                     self.link.sendto(f"{self.name} {number}".encode(), peer)
@@ -47,7 +47,7 @@ class Watcher:
                     with contextlib.suppress(OSError, ValueError):
                         self.hear()
 
-    def look(self) -> None:
+    def poll(self) -> None:
         """Workers are forks of their host, so they have its command line from the first."""
         before, self.pids = self.pids, set(psutil.pids())
         for pid in self.pids - before:

@@ -1,4 +1,4 @@
-"""A seeded simulator of failover. See docs/simulator.md.
+"""A seeded simulator of failover. See README.md.
 
 `Session`, the state machine, its `Coordinator`, `Relay`, `Agent`, `History` and `Spares` are
 the library's own, and their messages are really encoded. Time, threads, sockets, pilots and workers

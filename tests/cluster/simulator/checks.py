@@ -7,6 +7,7 @@ Ownership is taken from the orders on the wire, and progress from the workers th
 from skerry.cluster.failover.states import Fencing, OnTrial
 from skerry.cluster.messages import Promote
 from skerry.net import wire
+from tests.cluster.simulator.machines import LIMIT
 
 PROMISE = 30.0  # seconds from a fault until everyone has raised
 # The longest waits are for a cut link, which gets four deadlines, and for several dead spares.
@@ -15,7 +16,7 @@ _CLEARING_UP = 120.0  # seconds for which a machine that is cut off may outlive 
 
 
 def states(session):
-    """Name the state of each replacement that is under way, by its successors' generation."""
+    """Name the state of each replacement that is under way, by its replacements' generation."""
     return {own.generation: _state(own) for own in session.failover.replacements}
 
 
@@ -41,7 +42,7 @@ class Checks:
         self._finished, self._seen, self._states = 0, None, {}
         self._progress_at = self._stepped_at = 0.0
         self.failed_at = self.fatal_at = None
-        self.promoted_at = []
+        self.promoted_at, self.has_shed = [], False
         world.scheduler.after_step = self._after_step
         world.trace.watchers.append(self._see_order)
 
@@ -60,19 +61,26 @@ class Checks:
         self._require(not wrong, f"replies to batch {number} are stale or missing: {wrong}")
 
     def handover(self, worker, handover):
-        """A successor must learn what each of its surviving neighbours has had from its rank."""
+        """A replacement must learn what each of its surviving neighbours has had from its rank."""
         receivers = {receiver for sender, receiver, _ in handover.tallies if sender == worker.rank}
         for rank in {(worker.rank + step) % self._world.ranks for step in (-1, 1)} - receivers:
             self._require(self.owners[rank], f"{worker.name} has no tally from rank {rank}")
 
     def loan(self, worker, work):
-        """Only a successor borrows cores, and its agent no more than its machine has."""
+        """Only a replacement borrows cores, and its agent no more than its machine has."""
         self._require(worker.generation, f"{worker.name} borrows cores, and is no successor")
         wanted = work.cores * len(worker.agent.children)
         is_within = wanted <= self._world.scenario.ranks_each
         self._require(is_within, f"{worker.name} borrows more cores than there are")
         if work.cores > 1:
-            self._world.trace.reach("a successor borrows cores")
+            self._world.trace.reach("a replacement borrows cores")
+
+    def move(self, move):
+        """A restart must keep every rank, and give a slow machine fewer than any other."""
+        self._require(sum(move.counts.values()) == self._world.ranks, "a move loses a rank")
+        hosts = {x.name: x for x in self._world.cluster.machines}
+        if slow := [n for key, n in move.counts.items() if hosts[key].slowness > 1]:
+            self.has_shed = max(slow) < self._world.scenario.ranks_each
 
     def _see_order(self, kind, framed):
         if kind == "Promote":
@@ -92,6 +100,8 @@ class Checks:
         self._see_batches()
         self._see_owners(session)
         self._see_waits(session, now)
+        if world.scenario.is_elastic:
+            self.most_ranks = max(world.cluster.ranks_by_host().values(), default=0)
 
     def _see_batches(self):
         while self._finished < self._world.session.finished:
@@ -123,7 +133,7 @@ class Checks:
                 if self._states.get(generation) != state:
                     self._world.trace.note(f"replacement {generation} is {state}")
             self._states, self._progress_at = found, now
-        # A trial ends by its own clock, and a held successor waits for the script.
+        # A trial ends by its own clock, and a held replacement waits for the script.
         if not (session.busy or {*found.values()} - {"on trial", "held"}):
             self._progress_at = now
         if now - self._progress_at > _STALL:
@@ -134,6 +144,10 @@ class Checks:
         held = {x.info.key for x in self._world.cluster.wanted()}
         strays = held - {x.key for x in session.agents}
         self._require(not strays, f"the agents {strays} were never dismissed")
+        cluster, each = self._world.cluster, self._world.scenario.ranks_each
+        cluster.require_room()
+        is_spread = max(cluster.ranks_by_host().values()) <= each
+        self._require(not is_spread or cluster.ledger.limit == LIMIT, "the limit stays lowered")
 
     def survivors(self):
         """The agents that should end with the mesh. One that nobody called is its pilot's care."""

@@ -22,6 +22,10 @@ def give_notice(world, agent, seconds):
     world.scheduler.after(seconds, None, destroy, world, agent, None)
 
 
+def add_machine(world, *_):
+    world.cluster.add_machine()
+
+
 def kill_agent(world, agent, _):
     world.kill(agent.process)
 

@@ -10,12 +10,13 @@ from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.relay import Child
 from skerry.cluster.remote.protocol import Offer
 from skerry.cluster.remote.spares import Spares
+from skerry.driver.ledger import Ledger
 from skerry.net.transport import Endpoint
 from tests.cluster.simulator.network import Acceptor, Host
 from tests.cluster.simulator.scheduler import Process, Thread
 from tests.cluster.simulator.workers import Worker
 
-LIMIT = 100  # a worker's memory
+LIMIT = 2**30  # a worker's memory
 _ANSWER, _START = 4.0, 20.0  # seconds for a pilot to answer, and to start an agent
 
 
@@ -51,7 +52,7 @@ class Agent(agent.Agent):
         return AgentInfo(own.machine, 0, (own.name, 0), endpoints, own.name, {}, own.generation)
 
     def _look_at_workers(self):
-        return [worker.look() for worker in self.process.children]
+        return [worker.poll() for worker in self.process.children]
 
     def _obituary(self, worker):
         return Failed(
@@ -66,7 +67,7 @@ class _AmpleMemory:
     def remaining(self):
         return math.inf
 
-    def look(self):
+    def poll(self):
         return None
 
 
@@ -79,10 +80,34 @@ class Cluster(Launcher):
         self._by_name = {host.name: host for host in self.machines}
         self._idle, self._asked = {}, Counter()  # by spare: its link, and the reserves asked for
         self._memory = LIMIT * (scenario.ranks_each + scenario.room)
+        self._offers = [self._offer(name) for name in self._by_name]
+        self.ledger, self.is_elastic = Ledger(LIMIT), scenario.is_elastic
+        self.ledger.peak, self.balance.tolerated = int(scenario.fullness * LIMIT), 1.0
+
+    def _offer(self, name):
+        return Offer(name, name, (name, 0), b"", self._scenario.ranks_each, self._memory, {}, ())
+
+    def add_machine(self):
+        self.machines.append(host := Host(f"n{len(self.machines)}"))
+        self._by_name[host.name] = host
+        self._offers.append(self._offer(host.name))
+
+    def probe(self):
+        self.balance.confirm({x.name: 1 / x.slowness for x in self.machines if not x.is_down})
+
+    def ranks_by_host(self):
+        return Counter(x.process.host for x in self.wanted() for _ in x.info.workers)
+
+    def require_room(self):
+        """No machine may have less memory than the driver would plan for its ranks."""
+        each = max(self.ledger.limit, self.ledger.peak)
+        for host, ranks in self.ranks_by_host().items():
+            is_first = self.machines.index(host) < self._scenario.machines
+            has_room = each * ranks * (1 if is_first else 0.95) <= self._memory * (1 + 1e-9)
+            self._world.scheduler.require(has_room, f"{host.name} is overfilled")
 
     def start(self, secret, deadline):
-        each, placed = self._scenario.ranks_each, []
-        offers = [Offer(x, x, (x, 0), b"", each, self._memory, {}, ()) for x in self._by_name]
+        each, placed, offers = self._scenario.ranks_each, [], self._offers
         for k, offer in enumerate(offers[: self._scenario.machines]):
             ranks = tuple(range(k * each, (k + 1) * each))
             # The secret is left out, as it is random, and would be in the digest.
@@ -93,7 +118,7 @@ class Cluster(Launcher):
         idle = [self._link_to(offer) for offer in offers[self._scenario.machines :]]
         self._idle = {link.far.process.host: link for link in idle}
         self.hosts = Spares(
-            placed, lambda: offers, working, set(), *pilots, {}, lambda: LIMIT, idle
+            placed, lambda: offers, working, set(), *pilots, {}, self.ledger, self.balance, idle
         )
         self.hosts.runtime = self._world.runtime(self._world.driver)
         return [self._run(link, settings) for settings, _, link in placed]
@@ -141,11 +166,12 @@ class Cluster(Launcher):
             return Failed("its agent failed")
         info = self._run(link, settings)._replace(was_reserve=was_reserve)
         beside = [x for x in self.wanted() if x.process.host is host]
-        ranks = sum(len(x.info.workers) for x in beside)
-        world.scheduler.require(LIMIT * ranks <= self._memory, f"{host.name} is overfilled")
+        self.require_room()
+        if self.ledger.limit < LIMIT:
+            world.trace.reach("the limit is lowered")
         old = world.workers[settings.ranks[0], 0].host
         where = "in place" if host is old else "beside others" if beside[1:] else "on a spare"
-        world.trace.reach(f"a successor starts {where}")
+        world.trace.reach(f"a replacement starts {where}")
         if len(settings.ranks) < self._scenario.ranks_each:
             world.trace.reach("successors share a machine's ranks")
         return info

@@ -7,9 +7,9 @@ _SEEN = (
     *(f"fault: {harm.__name__}" for harm in (*DEATHS, *SILENCES, *OTHERS, give_notice, sicken)),
     *(f"a replacement is {x}" for x in ("launching", "launching after a loss", "shadowing")),
     *(f"a replacement is {x}" for x in ("on trial", "fencing", "catching up", "held")),
-    *(f"a successor starts {x}" for x in ("in place", "on a spare", "beside others")),
+    *(f"a replacement starts {x}" for x in ("in place", "on a spare", "beside others")),
     "successors share a machine's ranks",
-    "a successor borrows cores",
+    "a replacement borrows cores",
     "a pilot does not answer",
     "a launch fails",
     "a call is refused",
@@ -18,6 +18,8 @@ _SEEN = (
     "a cancellation is settled",
     "a false start",
     "a notice brings a checkpoint",
+    "fault: add_machine",
+    "the limit is lowered",
 )
 # These are keys of `Mesh.recovery_counts`.
 _COUNTED = (
@@ -29,6 +31,8 @@ _COUNTED = (
     "slow machines",
     "sick machines",
     "notices",
+    "crowded machines",
+    "moves",
     "baselines",
     "logs lost",
 )
@@ -41,6 +45,8 @@ _SAID = (
     "a restart would be sooner",
     "workers that are still starting",
     "below a lost one, could not be reached",
+    "no machine has idle cores for its ranks",
+    "the workers restart, so that ranks can move",
     "has been silent for",
     "has been stopped for",
     "was lost",

@@ -11,6 +11,8 @@ from tests.cluster.simulator.scenarios import (
     BELOW,
     IN_TIME,
     NEWEST,
+    SHED,
+    SPREAD,
     UNTOUCHED,
     Scenario,
     scenario_of,
@@ -79,7 +81,7 @@ def run(scenario, seed=0, show=None):
     world = World(scenario, seed, show)
     script, scheduler, checks = Script(world), world.scheduler, world.checks
 
-    def look():
+    def poll():
         limit = checks.limit_for_ending() or _LONGEST
         if scheduler.now > limit:
             left = [x.process.name for x in checks.survivors()] + ["the script"] * (
@@ -87,12 +89,12 @@ def run(scenario, seed=0, show=None):
             )
             scheduler.require(False, f"these have neither raised nor ended in time: {left}")
         scheduler.is_over = bool(script.outcome) and not checks.survivors()
-        scheduler.after(0.5, None, look)
+        scheduler.after(0.5, None, poll)
 
     with _logging_to(world.trace), scheduler.as_the_clock():
         Striker(world)
         Thread(scheduler, world.driver, script.run).start()
-        look()
+        poll()
         scheduler.run()
         _judge(world, script.outcome)
         result = Result(
@@ -106,7 +108,10 @@ def run(scenario, seed=0, show=None):
 def _judge(world, outcome):
     require, promise = world.scheduler.require, world.scenario.promise
     require("could not follow" not in (outcome or ""), f"the driver crashed: {outcome}")
-    require(not promise or outcome == FINISHED, f"'{promise}' was broken by: {outcome}")
+    is_kept = world.checks.has_shed if promise == SHED else outcome == FINISHED
+    require(not promise or is_kept, f"'{promise}' was broken by: {outcome}")
+    is_crowded = promise == SPREAD and world.checks.most_ranks > world.scenario.ranks_each
+    require(not is_crowded, f"'{promise}' was broken")
     require(promise != UNTOUCHED or not world.checks.promoted_at, f"'{promise}' was broken")
     is_late = any("has been silent for" in line for line in world.trace.log)
     require(promise != IN_TIME or not is_late, f"'{promise}' was broken")

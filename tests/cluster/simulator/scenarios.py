@@ -16,6 +16,8 @@ ANY, NEWEST, ABOVE, BELOW = "any", "the newest", "above the last", "below the la
 # What must come of a run, beside the checks that every run has.
 UNTOUCHED, NO_RESTART = "no worker is replaced", "no restart"
 IN_TIME = "ranks move before their machine goes"
+SPREAD = "no machine stays crowded"
+SHED = "a slow machine sheds ranks"
 # Races are found by striking just as the driver does one of these.
 CUES = "launch", "dial", "Promote", "Handover", "Cancel", "Work", "Start"
 
@@ -36,6 +38,8 @@ class Scenario(NamedTuple):
     fan_out: int = 32
     ranks_each: int = 1
     room: int = 0  # for more ranks, on each machine
+    fullness: float = 1.0  # the share of its limit that a worker has needed
+    is_elastic: bool = False  # The script moves ranks where that would gain.
     recovers: bool = True
     functions_are_needed: bool = True
     promise: str | None = None
@@ -84,7 +88,8 @@ def _losing(harms, shape, machine):
 
 
 def relapses(rng, shape):
-    """A lost machine's successor is lost too, or the machine is sick. There are spares for all."""
+    """A lost machine's replacement is lost too, or the machine is sick. There are spares for
+    all."""
     victim, at = rng.randrange(shape.machines), rng.uniform(4, 8)
     struck = [Fault(faults.sicken, victim, at)]
     if rng.random() < 0.7:
@@ -140,7 +145,7 @@ def raising(rng, shape):
 
 
 def slowness(rng, shape):
-    """A machine turns slow, and something else may happen during its successor's trial."""
+    """A machine turns slow, and something else may happen during its replacement's trial."""
     struck = [Fault(faults.slow_down, ANY, rng.uniform(0, 3))]
     if rng.random() < 0.6:
         harm = rng.choice([*DEATHS, faults.pause_machine, faults.cancel, faults.cancel])
@@ -168,6 +173,35 @@ def mixed(rng, shape):
     )
 
 
+def comings(rng, shape):
+    """With no spare, a machine is lost or leaves, and another comes. More may happen meanwhile."""
+    harm, at = rng.choice([faults.destroy, faults.give_notice]), rng.uniform(4, 8)
+    struck = [
+        Fault(harm, rng.randrange(shape.machines), at, rng.uniform(5, 30)),
+        Fault(faults.add_machine, ANY, at + rng.uniform(-2, 30)),
+    ]
+    if is_mixed := rng.random() < 0.6:
+        harm = rng.choice([*DEATHS, *SILENCES, *OTHERS, faults.give_notice, faults.add_machine])
+        struck.append(_on_cue(rng, harm, ("launch", "Start", "Promote", "Handover")))
+    return shape._replace(
+        faults=tuple(struck),
+        job=(*_job(rng, [FUNCTION, REST] * is_mixed), *(EXCHANGE, EXCHANGE, WAIT) * 25),
+        ranks_each=rng.choice([1, 2, 4]),
+        fullness=rng.choice([0.3, 0.3, 0.7]) if is_mixed else 0.3,
+        is_elastic=True,
+        promise=None if is_mixed else SPREAD,
+    )
+
+
+def shedding(rng, shape):
+    """A machine turns slow, and there is no spare."""
+    struck = (Fault(faults.slow_down, ANY, rng.uniform(0, 3)),)
+    job, options = (EXCHANGE, WAIT) * 20, {"fullness": 0.3, "is_elastic": True, "promise": SHED}
+    return shape._replace(
+        machines=max(3, shape.machines), ranks_each=4, faults=struck, job=job, **options
+    )
+
+
 def _on_cue(rng, harm, cues):
     victim, delay = rng.choice([ANY, ANY, NEWEST, ABOVE, BELOW]), rng.choice([0, 0.003, 1, 5])
     return Fault(harm, victim, rng.uniform(0, delay), _seconds(rng), rng.choice(cues))
@@ -182,8 +216,10 @@ FAMILIES = (harmless, raising, slowness, *[losses] * 3, answered, functions, *[m
 
 # Negative seeds have these, so that the others stand for what they always did.
 LATER_FAMILIES = relapses, notices
+ELASTIC_FAMILIES, ELASTIC = (*[comings] * 7, shedding), 10**6  # Seeds from that one up have these.
 
 
 def scenario_of(seed, machines=None):
     rng, families = random.Random(seed), LATER_FAMILIES if seed < 0 else FAMILIES
+    families = ELASTIC_FAMILIES if seed >= ELASTIC else families
     return families[seed % len(families)](rng, _shape(rng, machines))

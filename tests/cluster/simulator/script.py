@@ -11,7 +11,8 @@ from tests.cluster.simulator import checks
 from tests.cluster.simulator.scenarios import CHECKPOINT, DEADLINE, DROP_LOGS, EPOCH, REST, WAIT
 from tests.cluster.simulator.workers import FUNCTION, LOCAL, PROLOGUE
 
-FINISHED = "finished"
+FINISHED, MOVES = "finished", "the workers restart, so that ranks can move"
+_COST = 3.0  # seconds of a move
 _REST = 20.0  # seconds for which the script does something else
 
 
@@ -25,6 +26,7 @@ class _Blind(contextlib.nullcontext):
 class Script:
     def __init__(self, world):
         self._world, self._scenario, self._calls = world, world.scenario, set()
+        self._tried = None
         self.outcome = None  # FINISHED, or why it is not
 
     def run(self):
@@ -40,7 +42,7 @@ class Script:
             return
         world.session = self._session = session
         if scenario.functions_are_needed:
-            session.successions.needed_calls = lambda: self._calls
+            session.coordinator.needed_calls = lambda: self._calls
         try:
             for step in scenario.job:
                 self._do(step)
@@ -56,6 +58,8 @@ class Script:
         if session.time_to_checkpoint and step != EPOCH:
             world.trace.reach("a notice brings a checkpoint")
             self._do(EPOCH)
+        if world.cluster.balance.waste > _COST and session.failover.is_settled:
+            self._move()
         try:
             if step == WAIT:
                 self._wait()
@@ -75,6 +79,20 @@ class Script:
                 session.submit(step)
         except Cancelled:
             self._settle()
+
+    def _move(self):
+        """As `Mover` does."""
+        cluster, session = self._world.cluster, self._session
+        cluster.probe()
+        move = cluster.hosts.better_assignment()
+        cluster.balance.forget()
+        if move and move.agents and self._tried is not session.agents:
+            self._tried = session.agents
+            session.move(move.agents, 30)
+        elif move:
+            self._world.checks.move(move)
+            session.dismiss()
+            raise MeshError(MOVES)
 
     def _wait(self):
         """Send a short batch, and check the replies to it."""

@@ -77,8 +77,8 @@ class Worker(Process):
     def nudge(self):
         self._scheduler.after(0, self, self._step)
 
-    def look(self):
-        """As `WorkerMonitor.look`."""
+    def poll(self):
+        """As `WorkerMonitor.poll`."""
         if self._watchdog.expired(alive=self.runs):
             return Failed(f"{self.name} has been stopped for {self._deadline:g} s")
         now, since = self._scheduler.now, self._computing_since
@@ -111,7 +111,13 @@ class Worker(Process):
         elif self._work and self._computing_since is None and self._has_messages():
             self._computing_since, self.board[Slot.STATE] = self._scheduler.now, State.WORKING
             seconds = _SECONDS.get(self._work.batch, 0.0) * self._random.uniform(0.9, 1.1)
-            self._scheduler.after(seconds * self.host.slowness, self, self._finish, self._work)
+            seconds *= self.host.slowness * self._crowding()
+            self._scheduler.after(seconds, self, self._finish, self._work)
+
+    def _crowding(self):
+        if not (scenario := self._world.scenario).is_elastic:
+            return 1
+        return max(1, self._world.cluster.ranks_by_host()[self.host] / scenario.ranks_each)
 
     def _obey(self, message):
         if isinstance(message, Start):
@@ -211,7 +217,7 @@ class Worker(Process):
         self._world.checks.note_progress()
         note = Note(
             awaits_verdict=work.batch == AUDIT,
-            has_lost_log=not self.has_log,
+            why_no_log="" if self.has_log else ": its disk has failed",
             runs_users_code=work.batch == FUNCTION,
         )
         notes = {self.rank: note} if work.epoch and note != BLANK else {}

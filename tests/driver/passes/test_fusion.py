@@ -1,5 +1,7 @@
 """Merging groups into stages."""
 
+import reanalysis
+
 import skerry as sk
 from skerry.plan.stages import Stage
 from tests.driver.passes.support import SHARD, archive, planned, steps, stored
@@ -27,3 +29,16 @@ def test_a_merge_never_costs_an_in_place_write(dry):
     y, z = x * 2, (x * x[:, ::-1][::1]).max(axis=0)
     del x
     assert planned(dry, y, z).peak < SHARD / 4
+
+
+def test_a_mean_joins_its_reader_sooner_than_spoil_a_stencils_tiles():
+    with sk.Mesh((4, 8), dry_run=True, sandbox=False) as mesh:
+        given = {k: x.persist() for k, x in reanalysis.inputs(sk, "medium", 0).items()}
+        mesh.wait()
+        t = given.pop("ensemble")
+        for _ in range(2):
+            t = reanalysis.forecast(sk, t, given["u"], given["v"], given["ocean"])
+        t = reanalysis.analysis(sk, t, given["observed"][0], given["precision"])
+        stages = steps(planned(mesh, t), Stage)
+        stencil, update = (x for x in stages if t.shape in [y.shape for y in x.results])
+        assert len(stencil.results) == len(update.results) == 1

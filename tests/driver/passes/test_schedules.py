@@ -2,7 +2,7 @@
 
 After a change that is meant, read the diff that this makes:
 
-    PYTHONPATH=benchmarks python -m tests.driver.passes.test_schedules
+    PYTHONPATH=benchmarks:benchmarks/analyses python -m tests.driver.passes.test_schedules
 """
 
 import re

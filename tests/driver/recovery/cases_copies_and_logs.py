@@ -163,7 +163,7 @@ def recovery_never_ends_once_a_log_has_given_way_to_spill():
     """A job under "recover" spills enough for its logs to give way. A worker is then killed, and
     the script waits for ever.
 
-    P7, P14, and P135: "a log that cannot be kept costs the successor, never the job". It takes an
+    P7, P14, and P135: "a log that cannot be kept costs the replacement, never the job". It takes an
     ordinary fault, at any time from the log's giving way to that worker's next message.
 
     Expected: all restart, which takes 5 s. Got: no end and no error, in ten minutes.
@@ -179,13 +179,13 @@ def recovery_never_ends_once_a_log_has_given_way_to_spill():
 @case("promise", seconds=150)
 def cancel_as_a_slow_machine_is_replaced_loses_a_finished_array():
     """P86: "workers are never replaced at the cost of a live array", and P26. It is rare: the
-    cancel must come during the takeover, and the array's file must have gone since the successor
+    cancel must come during the takeover, and the array's file must have gone since the replacement
     read it.
 
     Expected: the array, which sound workers held. Got: all restart, and it raises `StoreError`.
 
     Cause: `Session.cancel` in cluster/session.py fails the session if any succession is pending, so
-    `_settle` in driver/recovery/supervisor.py never comes to `_check_replaceable`.
+    `settle` in driver/recovery/supervisor.py never comes to `_check_replaceable`.
     """
 
     def throttle(pid):

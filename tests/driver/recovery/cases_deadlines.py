@@ -1,4 +1,4 @@
-"""Successors and deadlines."""
+"""Replacements and deadlines."""
 
 import collections
 import contextlib
@@ -24,12 +24,12 @@ def successor_fails_when_its_save_was_replaced():
 
     A job saves over one name as it goes, and loses a machine. Only that machine's two last steps
     should be done again. But the epoch still begins from the first version, which has been removed,
-    so the successor fails, with a false reason ("gave a successor other results"), and every rank
-    restarts.
+    so the replacement fails, with a false reason ("gave a replacement other results"), and every
+    rank restarts.
 
     `test_a_job_that_saves_as_it_goes_redoes_only_the_work_since[recover]` counts the calls of rank
     0, which survives, and expects 8. So it passes only by this bug. When a later epoch does begin,
-    as on a busy machine, the successor works, rank 0 has 6, and the test fails. See
+    as on a busy machine, the replacement works, rank 0 has 6, and the test fails. See
     `Baselines._may_try`.
     """
     for turn in range(4):

@@ -22,7 +22,7 @@ OPERATIONS = """
 import json, pathlib, sys
 import gsw, numpy as np, scipy.special, xarray as xr
 import skerry as sk
-from skerry.driver.recovery.lineage import reads_files
+from skerry.driver.program.lineage import reads_files
 
 def mine(values, *args, **kwargs):
     return values * 0.0 + float(pathlib.Path("table").read_text())

@@ -1,4 +1,4 @@
-"""Failures, successors and `release()`. A case that a refusal would mend accepts that too."""
+"""Failures, replacements and `release()`. A case that a refusal would mend accepts that too."""
 
 import contextlib
 import os
@@ -39,19 +39,19 @@ def trial_of_a_slow_machine_rolls_back_a_functions_files():
     """A function writes a restart file for its chunk in each of 12 turns. Nothing fails, and yet at
     the end one file holds an early turn's state.
 
-    P130: "Files are not written twice". P134. docs/architecture.md says of a successor on trial
+    P130: "Files are not written twice". P134. docs/architecture.md says of a replacement on trial
     that "nothing that it does is used".
     It takes plain use, and no fault: "recover" on two machines, a function that writes files, and
     uneven work, as when one shard is all land. `mesh.recoveries` stays 0, and nothing is logged
     above level INFO.
 
     Expected: both files hold the last turn. Got: the busier machine's is several turns old. By
-    reading, a file can also be left cut short, as the successor is killed wherever it is.
+    reading, a file can also be left cut short, as the replacement is killed wherever it is.
 
-    Cause: cluster/successions.py `tick` starts a successor beside a worker that is alive, and
+    Cause: cluster/successions.py `tick` starts a replacement beside a worker that is alive, and
     `_feed` has it repeat the whole epoch. It holds back only for `local_map`. Other functions of
     the user's are no steps that `act`, so their effects happen again, later than the live worker's.
-    Any successor that is not promoted does the same.
+    Any replacement that is not promoted does the same.
     """
     os.mkdir("restart")
 
@@ -76,14 +76,14 @@ def persist_keeps_no_copy_of_what_a_function_read_from_files():
     and fails a mesh that has "recover" and a store with room.
 
     P114: "`persist()` keeps a copy or raises". P57. `Array.persist`: it keeps "a copy of any that
-    come from files", which "may be removed afterwards". docs/numpy-functions.md gives `persist()`
+    come from files", which "may be removed afterwards". docs/own-functions.md gives `persist()`
     as the remedy for a function that reads files, and does not say that it is weaker there.
     It takes an ordinary fault.
 
     Expected: the same values, or a refusal from `persist()`. Got: `MeshError`, after the files have
     gone.
 
-    Cause: driver/recovery/lineage.py `reads_files` counts only Skerry's own reads, so
+    Cause: driver/program/lineage.py `reads_files` counts only Skerry's own reads, so
     driver/data/sources.py `keep` makes no copy. Whatever else computes it again loses it too.
     """
     data = np.random.default_rng(0).random((1000, 1000))
@@ -151,7 +151,7 @@ def recovery_runs_a_function_on_zeros_and_so_overwrites_its_files():
     Expected: the files still hold the data. Got: those of the lost worker hold zeros.
 
     Cause: worker/executor.py `_stage` and `_whole` give a step blanks for an operand that could not
-    be read, and still run it, even if it is a user's. A successor repeats its whole epoch, so it
+    be read, and still run it, even if it is a user's. A replacement repeats its whole epoch, so it
     reads the source though the array has a copy, and worker/repeating.py `Repeater.end` notices
     only once the batch is over. The arrays are then restored rightly by a restart. Any other way
     of running users' code again may do the same.
@@ -410,7 +410,7 @@ def lineage_keeps_an_audited_block_of_every_function():
     Expected: under 512 MiB. Got: about 1 GiB after 32 turns.
 
     Cause: driver/verdicts.py `Application.keep` holds `first_block`, of up to 64 MiB, for as long
-    as its node is in the lineage. driver/recovery/lineage.py `measure` counts an application by its
+    as its node is in the lineage. driver/program/lineage.py `measure` counts an application by its
     pickle, which leaves that out, and its checksums too.
     """
     import psutil
@@ -511,7 +511,7 @@ def successor_fails_once_its_save_has_been_replaced():
 
     P130. It takes an ordinary fault. docs/recovery.md admits it as one of five reasons.
 
-    Expected: one successor. Got: a failed successor, and a restart. The values are right.
+    Expected: one replacement. Got: a failed replacement, and a restart. The values are right.
 
     Cause: driver/recovery/baselines.py begins an epoch from a saved version and does not pin it.
     The next save removes that version, and the next epoch is put off to keep within 1% of the time.
@@ -522,7 +522,9 @@ def successor_fails_once_its_save_has_been_replaced():
             x = x + 0.1 * (sk.roll(x, 1, axis=0) - x)
             total = float(x.sum())
             sk.save(x, "state" if TRIGGER else f"state-{turn}")
-            if mesh.recovery_counts["baselines"]:  # A successor would begin from the last but one.
+            if mesh.recovery_counts[
+                "baselines"
+            ]:  # A replacement would begin from the last but one.
                 break
             time.sleep(turn / 20)
         time.sleep(5)  # The old version goes in the background.

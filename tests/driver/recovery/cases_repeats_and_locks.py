@@ -1,4 +1,4 @@
-"""Which functions a successor may repeat, and what a cancel must let finish."""
+"""Which functions a replacement may repeat, and what a cancel must let finish."""
 
 import contextlib
 import importlib

@@ -352,7 +352,7 @@ def rerun_lets_a_persisted_function_list_a_later_folder():
     """A function multiplies by every table in a folder, and its result is persisted. The script
     later adds a table. If the first run died before that, the second gives another value.
 
-    P137. docs/numpy-functions.md: "Call `persist()` on the result to run it now."
+    P137. docs/own-functions.md: "Call `persist()` on the result to run it now."
     It is rare: the second run must need a result that the checkpoint lacks, as here since an edit
     keeps it for longer. For a changed file that raises, as docs/resuming.md says.
 
@@ -415,7 +415,7 @@ def rerun_waits_for_a_dead_driver_as_long_as_the_clock_went_back():
     resume=)` then waits for that hour, and says nothing.
 
     P138: a dead driver's name is free "in 15 s elsewhere". P24: "A jump of the clock does no harm",
-    and docs/failures.md: "No deadline reads the time of day". P7.
+    and docs/guarantees.md: "No deadline reads the time of day". P7.
     It is rare: the store's clock steps back between two runs. In place of that, this case dates the
     store's files an hour ahead, and the crash ends a namespace of processes.
 
@@ -635,7 +635,7 @@ def step_whose_audit_outlasts_its_job_is_tried_in_job_after_job():
 
     Expected: the result, or a refusal, by the second job. Got: a third is submitted.
 
-    Cause: driver/recovery/time_limit.py `look` sets `is_futile` by `session.worked`, and workers
+    Cause: driver/recovery/time_limit.py `poll` sets `is_futile` by `session.worked`, and workers
     are idle during an audit. It takes three or four minutes, as Slurm has no shorter limit.
     """
     import socket

@@ -195,8 +195,8 @@ def the_checkpoints_of_resume_leave_a_job_with_no_successors():
     """P130. An ordinary fault: one worker dies in a job that has both `resume=` and "recover", as a
     long job would, and that has worked for half a minute.
 
-    Expected: a successor repeats that machine's work since the last checkpoint, and the others keep
-    their arrays, as they do without `resume=`. Got: all restart, for none of the five listed
+    Expected: a replacement repeats that machine's work since the last checkpoint, and the others
+    keep their arrays, as they do without `resume=`. Got: all restart, for none of the five listed
     reasons, and none is logged. The bits are right.
 
     Cause: `_in_store` (driver/recovery/resuming/job.py) gives a plain `Source`, and `saving.reread`
@@ -231,7 +231,7 @@ def the_checkpoints_of_resume_leave_a_job_with_no_successors():
 @case("promise")
 def a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint():
     """P222, P27. Plain use: a job is pre-empted, and its handler of SIGTERM calls `mesh.close()`,
-    as failures.md allows, and exits.
+    as recovery.md allows, and exits.
 
     Expected: the checkpoint stays after a signal, as it does if the script was waiting in
     `float(...)`. Got: if it was waiting in `mesh.wait()`, the checkpoint is removed, and the next

@@ -19,7 +19,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.driver.recovery import copies, lineage
+from skerry.driver.program import lineage
+from skerry.driver.recovery import copies
 from tests.chaos.test_cancelling import DATA, cut_short, gated
 from tests.driver.recovery.cases_hangs import (
     by_rows,

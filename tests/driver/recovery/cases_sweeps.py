@@ -233,7 +233,7 @@ def error_of_a_handler_reaches_the_script():
     scene.release = scene.mesh.release
     scene.persist()
     for work, name in [
-        ("persist", "shelve"),
+        ("persist", "write_checkpoint"),
         ("release", "_check"),
         ("recover", "fetched"),
         ("recover", "first_word"),

@@ -28,15 +28,16 @@ ROWS = (sk.Shard(0),)
 
 
 @pytest.fixture(autouse=True)
-def successors(monkeypatch, request):
-    """They are tried first. `test_successors` steers like blows, to see that they do take over."""
-    monkeypatch.setattr(session, "HAS_SUCCESSORS", getattr(request, "param", False))
-    return session.HAS_SUCCESSORS
+def replacements(monkeypatch, request):
+    """They are tried first. `test_replacements` steers like blows, to see that they do take
+    over."""
+    monkeypatch.setattr(session, "HAS_REPLACEMENTS", getattr(request, "param", False))
+    return session.HAS_REPLACEMENTS
 
 
-both_ways = pytest.mark.parametrize("successors", [False, True], indirect=True)
+both_ways = pytest.mark.parametrize("replacements", [False, True], indirect=True)
 both_ways_if_thorough = pytest.mark.parametrize(
-    "successors", [False, pytest.param(True, marks=pytest.mark.long)], indirect=True
+    "replacements", [False, pytest.param(True, marks=pytest.mark.long)], indirect=True
 )
 
 
@@ -73,9 +74,9 @@ def restarted(before, mesh):
 
 
 def assert_replaced(before, mesh, *lost):
-    """Every machine, or with successors perhaps only those that were `lost`."""
+    """Every machine, or with replacements perhaps only those that were `lost`."""
     every = sorted({worker.machine for worker in before})
-    assert restarted(before, mesh) in (every, list(lost) if session.HAS_SUCCESSORS else every)
+    assert restarted(before, mesh) in (every, list(lost) if session.HAS_REPLACEMENTS else every)
 
 
 def recovering(ranks=4, machines=4, **options):
@@ -191,8 +192,8 @@ def test_a_mesh_still_recovers_after_a_cancellation():
     assert found == calm(3)
 
 
-def cut_link(heals, successors):
-    session.HAS_SUCCESSORS = successors
+def cut_link(heals, replacements):
+    session.HAS_REPLACEMENTS = replacements
     with recovering(deadline=2) as mesh:
         x, before = stir(start()), mesh.workers
         ends = [psutil.Process(worker.pid).net_connections() for worker in before[1:3]]
@@ -219,8 +220,8 @@ def cut_link(heals, successors):
 
 @both_ways
 @pytest.mark.parametrize("heals", [True, False])
-def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals, successors):
-    network.run_isolated(cut_link, heals, successors)
+def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals, replacements):
+    network.run_isolated(cut_link, heals, replacements)
 
 
 @both_ways_if_thorough

@@ -1,5 +1,6 @@
 """Workers that keep being killed are given less memory, so that the job ends."""
 
+import contextlib
 import math
 import os
 import signal
@@ -11,6 +12,7 @@ from skerry.cluster.helpers import fate
 from skerry.cluster.session import Session
 from skerry.driver.ledger import Ledger
 from skerry.driver.recovery.ceiling import Ceiling
+from skerry.driver.recovery.replay import Replay
 from skerry.units import GiB, MiB
 
 KILLED, CRASHED = fate(-signal.SIGKILL), fate(-signal.SIGSEGV)
@@ -26,7 +28,7 @@ def test_a_job_ends_on_workers_that_are_killed_while_their_limit_is_high(machine
         real(session, *batch)
 
     struck, real = [], Session.submit
-    monkeypatch.setattr("skerry.cluster.session.HAS_SUCCESSORS", False)
+    monkeypatch.setattr("skerry.cluster.session.HAS_REPLACEMENTS", False)
     with sk.Mesh(2, machines=machines, on_failure="recover") as mesh:
         states = [sk.arange(LENGTH) + k for k in range(8)]
         mesh.wait()
@@ -34,6 +36,27 @@ def test_a_job_ends_on_workers_that_are_killed_while_their_limit_is_high(machine
         assert [int(x.max()) for x in states] == [LENGTH - 1 + k for k in range(8)]
         assert len(struck) == 4 and mesh.recovery_counts["lowered limits"] == 2
         assert mesh.stats().held_bytes <= mesh.memory_limit <= 100 * MiB
+
+
+def test_one_kill_counts_once_however_often_its_recovery_is_interrupted(monkeypatch):
+    def run(replay, session):
+        if len(interrupted) < 3:
+            interrupted.append(session)
+            raise KeyboardInterrupt
+        real(replay, session)
+
+    interrupted, real = [], Replay.run
+    monkeypatch.setattr(Replay, "run", run)
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        states = [sk.arange(LENGTH) + k for k in range(8)]
+        mesh.wait()
+        before = mesh.memory_limit
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        while len(interrupted) < 3:
+            with contextlib.suppress(KeyboardInterrupt):
+                states[0].max().item()
+        assert [int(x.max()) for x in states] == [LENGTH - 1 + k for k in range(8)]
+        assert mesh.memory_limit == before and not mesh.recovery_counts["lowered limits"]
 
 
 @pytest.mark.parametrize(
@@ -47,7 +70,7 @@ def test_a_job_ends_on_workers_that_are_killed_while_their_limit_is_high(machine
         ([(KILLED, 1, 0)] * 9, 100 * MiB, GiB, math.inf),
         ([(KILLED, 1, 0)] * 9, GiB, None, math.inf),
     ],
-    ids=["thrice", "a successor too", "twice", "far apart", "crashes", "small job", "no spill"],
+    ids=["thrice", "a replacement too", "twice", "far apart", "crashes", "small job", "no spill"],
 )
 def test_only_kills_in_a_row_of_large_workers_lower_the_limit(failures, peak, disk, wanted):
     (ledger := Ledger(8 * GiB, disk)).peak = peak

@@ -1,4 +1,4 @@
-"""When a successor can be had, what is said if it cannot, and what writers learn of one."""
+"""When a replacement can be had, what is said if it cannot, and what writers learn of one."""
 
 import logging
 import os
@@ -13,7 +13,7 @@ from skerry.cluster.failover import triage
 from skerry.driver.recovery import baselines, checkpoints
 from skerry.io.formats.zarr.publish import replacing
 from tests.driver.recovery.test_blows import bits, lose, recovering, start, stir
-from tests.driver.recovery.test_successors import (
+from tests.driver.recovery.test_replacements import (
     calm,
     cases,
     nothing_by_the_clock,  # noqa: F401
@@ -105,16 +105,16 @@ def test_a_writer_knows_of_a_successor_while_another_is_still_starting(tmp_path,
     with recovering(3, 3) as mesh:
         x, session, may_start = stir(start()), mesh._supervisor.current, threading.Event()
         mesh.wait()
-        hosts, last = session.successions._launcher.hosts, session.agents[2].key
+        hosts, last = session.coordinator._launcher.hosts, session.agents[2].key
         start_agents = hosts.start
         monkeypatch.setattr(hosts, "start", start_in_turn)
-        with replacing.draft_for(place, (), [mesh]) as draft:
+        with replacing.staged_write_for(place, (), [mesh]) as staged_write:
             try:
                 lose(mesh, 2)
-                until(lambda: session.successions.pending)
+                until(lambda: session.coordinator.pending)
                 lose(mesh, 1)
                 until(lambda: paths(mesh)[0] or any(x.is_promoted for x in cases(mesh)))
-                assert draft.has_strays()
+                assert staged_write.has_strays()
             finally:
                 may_start.set()
         assert bits(x) == calm(1, 3)

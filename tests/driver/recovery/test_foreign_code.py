@@ -370,12 +370,12 @@ def test_an_opening_on_another_thread_may_need_a_lock_that_it_holds(tmp_path, me
 
 def test_looking_at_the_threads_keeps_no_array_alive():
     """Or whether a job fits its memory would depend on when the garbage collector runs."""
-    program = mock.Mock(look_for_failure=mock.Mock(side_effect=sk.MeshError))
-    look = foreign.Lookout(program).watch
+    program = mock.Mock(raise_if_failed=mock.Mock(side_effect=sk.MeshError))
+    poll = foreign.Interrupter(program).watch
 
     def hold_and_look():
         held = np.zeros(1)
-        in_background(look).join()
+        in_background(poll).join()
         return weakref.ref(held)
 
     gc.disable()
@@ -403,7 +403,7 @@ def test_looking_at_the_threads_ends_though_a_collection_is_due():
 
 def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
     """Even a short look could keep a value from being freed in time."""
-    run, watch, replaying, lookers = Replay.run, foreign.Lookout.watch, [], []
+    run, watch, replaying, lookers = Replay.run, foreign.Interrupter.watch, [], []
 
     def noting(lookout):
         lookers.extend([lookout] * len(replaying))
@@ -417,12 +417,12 @@ def test_nothing_looks_at_the_stack_of_a_replay(monkeypatch):
         replaying.clear()
 
     monkeypatch.setattr(Replay, "run", slowly)
-    monkeypatch.setattr(foreign.Lookout, "watch", noting)  # before the mesh can bind it
+    monkeypatch.setattr(foreign.Interrupter, "watch", noting)  # before the mesh can bind it
     with sk.Mesh(2, on_failure="recover") as mesh:
         x = sk.arange(9.0).persist()
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert float(x.sum()) == 36 and mesh.recoveries == 1
-    assert mesh._lookout not in lookers  # Other tests' meshes may be open, and have their own.
+    assert mesh._interrupter not in lookers  # Other tests' meshes may be open, and have their own.
 
 
 def test_opening_a_file_keeps_none_of_the_callers_arrays_alive(tmp_path):

@@ -12,7 +12,8 @@ import pytest
 
 import skerry as sk
 from skerry.driver import local_map
-from skerry.driver.recovery import copies, lineage, supervisor
+from skerry.driver.program import lineage
+from skerry.driver.recovery import copies, supervisor
 from skerry.system.watchdog import comes_true
 from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
 
@@ -50,7 +51,7 @@ def test_uploads_that_outgrow_the_drivers_memory_are_kept_on_its_disk(monkeypatc
 
 def test_a_damaged_copy_on_the_drivers_disk_is_never_used():
     source = copies.on_disk(np.ones(2**20), lambda data, _: data)
-    program = SimpleNamespace(look=lambda: None)
+    program = SimpleNamespace(poll=lambda: None)
     assert source.fetch(program).sum() == 2**20
     file = source.fetch.func.__self__
     file._data = np.zeros(2**20)

@@ -8,7 +8,8 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.driver.recovery import copies, lineage
+from skerry.driver.program import lineage
+from skerry.driver.recovery import copies
 from tests.chaos.test_cancelling import cut_short, gated
 from tests.support.stores import begun
 

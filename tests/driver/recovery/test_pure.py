@@ -1,4 +1,4 @@
-"""`Mesh(pure=True)`: successors repeat the user's functions, and reruns reuse their results."""
+"""`Mesh(pure=True)`: replacements repeat the user's functions, and reruns reuse their results."""
 
 import importlib
 import sys
@@ -9,8 +9,8 @@ import xarray as xr
 
 import skerry as sk
 from tests.driver.recovery.test_blows import lose, recovering, start
+from tests.driver.recovery.test_replacements import nothing_by_the_clock, paths  # noqa: F401
 from tests.driver.recovery.test_resuming import FUNCTIONS, applied, reading_a_file, reads
-from tests.driver.recovery.test_successors import nothing_by_the_clock, paths  # noqa: F401
 
 PURE = {name: make for name, make in FUNCTIONS.items() if name != "a variable"} | {
     "a default": lambda _, k: applied(lambda x, gain=k: x * gain),

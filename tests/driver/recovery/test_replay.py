@@ -18,7 +18,8 @@ import reanalysis
 
 import skerry as sk
 from skerry.cluster.local import LocalLauncher
-from skerry.driver.recovery import lineage, supervisor
+from skerry.driver.program import lineage
+from skerry.driver.recovery import supervisor
 from tests.support.processes import wait_for_end
 from tests.support.programs import assert_same_bits, generate, run
 

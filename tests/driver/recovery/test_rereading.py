@@ -43,7 +43,9 @@ def test_an_array_is_not_dropped_once_the_chunks_that_it_came_from_are_checkpoin
             outer = x._value.deferred.base
             inner = Value(program, outer.node.operands[0])
             program.compute([inner, outer])
-            assert outer.node.rereadable and program.checkpoints.secure() and inner.node.is_cut
+            assert (
+                outer.node.rereadable and program.checkpoints.secure() and inner.node.is_truncated
+            )
             del inner
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         mesh.recover()

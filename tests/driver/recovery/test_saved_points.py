@@ -11,8 +11,9 @@ import zarr
 
 import skerry as sk
 from skerry.driver.data import saving, transfers
-from skerry.driver.recovery import baselines, checkpoints, lineage, policy
-from skerry.io.store import places
+from skerry.driver.program import lineage
+from skerry.driver.recovery import baselines, checkpoints, policy
+from skerry.io.store import locations
 from skerry.system.watchdog import comes_true
 from tests.support.clock import FakeClock
 from tests.support.stores import begun, kept_by
@@ -88,8 +89,8 @@ def test_a_successor_reads_a_save_that_was_replaced_while_no_epoch_could_begin(t
 
 
 def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(policy, "_HARVEST_EVERY", 0)
-    monkeypatch.setattr(policy, "_HARVEST_SHARE", np.inf)
+    monkeypatch.setattr(policy, "_SMALL_CHECKPOINT_EVERY", 0)
+    monkeypatch.setattr(policy, "_SMALL_CHECKPOINT_SHARE", np.inf)
     log = tmp_path / "log"
     with sk.Mesh((2,), on_failure="recover") as mesh:
         x, history = sk.reshape(sk.sin(sk.arange(63e4)), (900, 700)), []
@@ -105,8 +106,8 @@ def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
 
 
 def test_a_long_loops_state_is_copied_though_it_is_not_small(monkeypatch):
-    monkeypatch.setattr(policy, "_HARVEST_EVERY", 0)
-    monkeypatch.setattr(policy, "_HARVEST_SHARE", np.inf)
+    monkeypatch.setattr(policy, "_SMALL_CHECKPOINT_EVERY", 0)
+    monkeypatch.setattr(policy, "_SMALL_CHECKPOINT_SHARE", np.inf)
     monkeypatch.setattr(policy, "_LONG_LOOP", 20)
     with sk.Mesh((1,), on_failure="recover") as mesh, mesh._program.lock:
         x = sk.arange(2e6)
@@ -114,7 +115,7 @@ def test_a_long_loops_state_is_copied_though_it_is_not_small(monkeypatch):
             x = x + 1
         float(x.persist().sum())
         sk.ones(1)
-        assert x._get().node.is_cut
+        assert x._get().node.is_truncated
         lose(mesh)
         np.testing.assert_array_equal(x.to_numpy(), np.arange(2e6) + 30)
 
@@ -160,13 +161,13 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
 
 def unwatched(monkeypatch, store, machines):
     """A mesh whose store is neither repaired nor looked at in the background."""
-    monkeypatch.setattr(places.StandIns, "watch", lambda _: None)
+    monkeypatch.setattr(locations.StandIns, "watch", lambda _: None)
     return sk.Mesh(3, machines=machines, store=begun(store), on_failure="recover")
 
 
 @pytest.mark.parametrize("looks_in_vain", [0, 1])
 def test_a_recovery_outlasts_the_disks_servers(tmp_path, monkeypatch, looks_in_vain):
-    data, look = np.arange(1e6), places.Store.look_for_disks
+    data, poll = np.arange(1e6), locations.Store.look_for_disks
     with unwatched(monkeypatch, tmp_path, 3) as mesh:
         sk.save(sk.asarray(data), "state")
         saved = sk.load("state") + 1
@@ -174,7 +175,7 @@ def test_a_recovery_outlasts_the_disks_servers(tmp_path, monkeypatch, looks_in_v
         loaded = sk.load("state") * 2
         mesh.wait()
         looks = iter([bool] * looks_in_vain)
-        monkeypatch.setattr(places.Store, "look_for_disks", lambda own: next(looks, look)(own))
+        monkeypatch.setattr(locations.Store, "look_for_disks", lambda own: next(looks, poll)(own))
         for server in mesh._store._servers.values():
             server.kill()
             server.wait()

@@ -12,7 +12,7 @@ import skerry as sk
 from skerry.cluster import relay, session
 from skerry.cluster.failover import state_machine
 from tests.driver.recovery.test_blows import ROWS, bits, recovering, restarted, start, stir
-from tests.driver.recovery.test_successors import (
+from tests.driver.recovery.test_replacements import (
     calm,
     cases,
     machine_of,
@@ -91,8 +91,8 @@ def test_a_false_alarm_leaves_the_machines_below_where_they_were(monkeypatch):
     with recovering(deadline=25) as mesh:
         x, before, own = stir(start(), 2), mesh.workers, mesh._supervisor.current
         with paused(machine_of(mesh, 0)):
-            until(lambda: {(2, 0), (3, 0)} <= own.successions._dialled.keys())
-        until(lambda: not (cases(mesh) or own.successions._dialled))
+            until(lambda: {(2, 0), (3, 0)} <= own.coordinator._dialled.keys())
+        until(lambda: not (cases(mesh) or own.coordinator._dialled))
         assert bits(x := stir(x)) == calm(3) and mesh.workers == before
         signal_all(machine_of(mesh, 0), signal.SIGKILL)
         assert bits(stir(x)) == calm(4) and paths(mesh) == (1, 0)

@@ -8,9 +8,10 @@ import pytest
 
 import skerry as sk
 from skerry.driver.data import saving
-from skerry.driver.recovery import checkpoints, policy
+from skerry.driver.recovery import baselines, checkpoint_store, checkpoints, policy
 from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.io.store.protocol.terms import NoQuorum
+from tests.driver.recovery.test_blows import lose
 from tests.support.stores import begun
 
 DATA = np.arange(1200.0).reshape(40, 30)
@@ -27,10 +28,14 @@ def start():
     return sk.reshape(sk.arange(1200.0), (40, 30))
 
 
-def saves(mesh):
-    """The number of arrays in each save of the store."""
+def saves(mesh, measure=lambda version: version.nbytes // DATA.nbytes):
+    """The size of each save of the store, in maps."""
     with mesh._store.catalog() as catalog:
-        return sorted(len(catalog.find(x.name).arrays) for x in catalog.versions())
+        return sorted(measure(catalog.find(x.name)) for x in catalog.versions())
+
+
+def count_arrays(version):
+    return len(version.arrays)
 
 
 def secure(mesh):
@@ -42,14 +47,51 @@ def secure(mesh):
 def test_many_arrays_are_one_save_and_come_back(mesh):
     maps = [(start() + k).astype(["f8", "i4", "g"][k % 3]) for k in range(30)]
     assert mesh.release()
-    assert saves(mesh) == [30]
+    assert saves(mesh) == [35] and saves(mesh, count_arrays) == [3]  # one for each dtype
     for k, x in enumerate(maps):
         np.testing.assert_array_equal(x.to_numpy(), DATA + k)
 
 
+def unlike_arrays():
+    """Uneven, empty and replicated shards, and the terms of a partial, each with its values."""
+    x = start()
+    cuts = [(slice(k, 40 - k), slice(k)) for k in range(1, 12)] + [(slice(3),), (slice(0),)]
+    found = [(x[cut] * 2, DATA[cut] * 2) for cut in cuts]
+    found += [((x + k).redistribute((sk.Replicate(),)), DATA + k) for k in range(4)]
+    return found + [(sk.sum(x * k, axis=0), (DATA * k).sum(axis=0)) for k in range(4)]
+
+
+@pytest.mark.parametrize("most", [2**25, 2**15])
+def test_arrays_of_any_shape_are_joined_and_parted(mesh, monkeypatch, most):
+    monkeypatch.setattr(checkpoint_store, "_JOINED", most)
+    monkeypatch.setattr(checkpoints, "_ALONE", 1.0)
+    pairs = unlike_arrays()
+    assert mesh.release()
+    assert sum(saves(mesh, count_arrays)) in ((1, 2) if most == 2**25 else range(3, 9))
+    for x, want in pairs:
+        np.testing.assert_array_equal(x.to_numpy(), want)
+
+
+def test_a_replacement_reads_its_own_part_of_a_join(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "_SMALL", 0)
+    monkeypatch.setattr(checkpoints, "_ALONE", 1.0)
+    options = {"store": begun(tmp_path), "shard_above": 0, "on_failure": "recover"}
+    with sk.Mesh(3, machines=3, **options) as mesh:
+        pairs = unlike_arrays()
+        assert secure(mesh)
+        epochs = mesh.recovery_counts["baselines"]
+        monkeypatch.setattr(baselines.Baselines, "_is_urgent", lambda _: True)
+        while mesh.recovery_counts["baselines"] == epochs:
+            float(sk.sum(pairs[0][0]))
+        lose(mesh, 1)
+        for x, want in pairs:
+            np.testing.assert_array_equal((x + 1).to_numpy(), want + 1)
+        assert mesh.recovery_counts["successors"] == 1 and not mesh.recovery_counts["restarts"]
+
+
 def test_a_save_goes_with_the_last_of_its_arrays_and_a_large_one_goes_alone(mesh):
     maps, large = [start() + k for k in range(8)], sk.arange(10**5) * 2
-    assert secure(mesh) and saves(mesh) == [1, 8]
+    assert secure(mesh) and saves(mesh) == [8, 83]
     del large, maps[1:]
     assert mesh.release() and saves(mesh) == [8]
     np.testing.assert_array_equal(maps.pop().to_numpy(), DATA)

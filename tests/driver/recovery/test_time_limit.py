@@ -24,11 +24,11 @@ def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
         session = Stub(failure=None, finished=0, busy=False, worked=0.0, secured=0.0)
         supervisor.newest = supervisor.current = session
         launcher.ends = time.monotonic() + seconds
-        limit.look()
+        limit.poll()
 
     def release():
         released.append(supervisor.current)
-        limit.look()  # as its thread does, while the checkpoint is being written
+        limit.poll()  # as its thread does, while the checkpoint is being written
         return True
 
     busy = Stub(acquire=lambda blocking: False)
@@ -51,9 +51,9 @@ def test_a_jobs_overtime_does_not_make_the_next_seem_futile(began_with, is_futil
     supervisor = Stub(failure=None, newest=session, current=None)
     launcher = Stub(can_renew=True, ends=time.monotonic() + 60)
     limit = TimeLimit(Stub(), supervisor, Stub(), launcher)
-    limit.look()
+    limit.poll()
     launcher.ends, session.worked = time.monotonic() - 29, began_with + 29
-    limit.look()
+    limit.poll()
     assert launcher.is_futile == is_futile
 
 
@@ -86,8 +86,8 @@ def test_short_batches_do_not_get_a_job_that_fits_refused(shards):
     limit = shards * math.prod(shape) * 8 / 32
     with sk.Mesh((4, 8), dry_run=True, sandbox=False, memory_limit=limit, spill=False) as mesh:
         program = mesh._program
-        ShortBatches(program, Stub(ends=time.monotonic() + 60, can_renew=True)).look()
-        program.on_cut = lambda _: None  # They stay short, as they do if each is slow.
+        ShortBatches(program, Stub(ends=time.monotonic() + 60, can_renew=True)).poll()
+        program.short_batches.pace = lambda _: None  # They stay short, as if each were slow.
         inputs = reanalysis.inputs(sk, shape, 0)
         mesh.wait()
         results = reanalysis.run(sk, **{k: inputs.pop(k) for k in list(inputs)}, watch=False)
@@ -107,7 +107,7 @@ def limited(tmp_path):
             mesh._time_limit.between_batches()
 
         launcher = Stub(ends=time.monotonic() + 3600, can_renew=True)
-        ShortBatches(mesh._program, launcher, between).look()
+        ShortBatches(mesh._program, launcher, between).poll()
         x = sk.open_zarr(tmp_path / "in", placements=(sk.Shard(0),))
         for _ in range(40):
             x = sk.add(*sk.apply_gufunc(np.modf, "(n)->(n),(n)", x, output_dtypes=[float] * 2)) + 1

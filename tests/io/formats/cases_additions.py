@@ -128,7 +128,7 @@ def a_value_that_zarrs_packing_filter_cannot_hold_raises():
 
     Expected: `ValueError`, as for `scale_factor`. Got: 400 reads back as -255.36, as in zarr.
 
-    Cause: io/formats/writing/narrowing.py is asked only about the array's dtype, and not about the
+    Cause: io/formats/narrowing.py is asked only about the array's dtype, and not about the
     `astype` of its filters.
     """
     from numcodecs import FixedScaleOffset
@@ -143,7 +143,7 @@ def a_value_that_zarrs_packing_filter_cannot_hold_raises():
 
 @case("promise", seconds=90)
 def a_percent_sign_in_an_object_stores_path_is_part_of_the_name():
-    """P54, and data.md on what can be opened. For s3fs, and so for xarray, `run%3A00.zarr` is that
+    """P54, and what reading.md says can open. For s3fs, and so for xarray, `run%3A00.zarr` is that
     very key. `sk.open_zarr` and `sk.to_zarr` go to `run:00.zarr`. So the first finds nothing, and
     with `overwrite=True` the second returns while the named store keeps its old values.
 
@@ -216,7 +216,7 @@ def an_append_does_no_harm_to_a_reader_of_cell_areas():
 @known_bug
 @case("promise")
 def more_files_are_saved_at_once_than_there_are_descriptors_for():
-    """P41. Each file's draft holds two to the end."""
+    """P41. Each file's staged write holds two to the end."""
     if TRIGGER:
         resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
     with sk.Mesh(2):

@@ -22,8 +22,9 @@ def a_netcdf_write_waits_for_another_threads_long_write():
     Expected: our write waits its turn, as at 444eece. Got: after 20 s, a `StoreError` that says
     that its file "has not answered", though the disk is sound.
 
-    Cause: io/formats/netcdf/drafts.py `Draft.watch` and integrations/xarray/writers.py `_add` put
-    calls that wait for xarray's lock on HDF5 inside `moving`, which sees only their own thread.
+    Cause: io/formats/netcdf/staged_writes.py `StagedWrite.watch` and integrations/xarray/writers.py
+    `_add` put calls that wait for xarray's lock on HDF5 inside `moving`, which sees only their own
+    thread.
     """
     encoding = {"flag": {"zlib": True, "complevel": 9, "chunksizes": (10**6,)}}
 

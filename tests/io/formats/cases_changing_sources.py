@@ -25,7 +25,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.cases import TRIGGER, Skipped, case, main
 from tests.support.scenes.remote_files import DIMS, SKERRY, noise, web_server
 
 warnings.simplefilter("ignore")
@@ -166,10 +166,10 @@ def references_that_are_made_anew_do_not_give_new_values_the_old_dates():
     to 4 have the values of days 2 to 5.
 
     Cause: the store is pickled as the name of its references, so each worker reads them again.
-    `Stamps` in io/formats/zarr/stores.py gives that file no version: "a chunk that the references
-    hold themselves has no stamp".
+    `FileVersions` in io/formats/zarr/stores.py gives that file no version: "a chunk that the
+    references hold themselves has no file version".
 
-    Elsewhere: any change to references that leaves each chunk's stamp as it was.
+    Elsewhere: any change to references that leaves each chunk's file version as it was.
     """
 
     def write(first):
@@ -491,8 +491,8 @@ def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
     Cause: io/formats/zarr/stores.py `open_zarr` calls `zarr.open`, which asks for the metadata of
     both formats at once, and raises if any request is refused.
 
-    Elsewhere: an unwritten chunk is a 403 there too (`ZarrFile.stamp`), which is harder to mend,
-    since a chunk that is forbidden must never read as the fill value.
+    Elsewhere: an unwritten chunk is a 403 there too (`ZarrFile.file_version`), which is harder to
+    mend, since a chunk that is forbidden must never read as the fill value.
     """
     xr.Dataset({"sst": (DIMS, data := noise(8, 100))}).to_zarr("ocean/a.zarr", zarr_format=3)
     with web_server(absent=403 if TRIGGER else 404) as url, sk.Mesh(2):
@@ -503,8 +503,8 @@ def zarr_opens_from_a_bucket_that_hides_which_keys_it_has():
 
 @case("promise", seconds=90)
 def the_scripts_aws_keys_reach_the_workers_through_xarray_too():
-    """P191, and docs/data.md: "the driver's `AWS_*` variables ... are passed on to the workers".
-    Plain use: `xr.open_zarr("s3://...")`, as in docs/open-an-archive.md, with keys that the workers
+    """P191, and docs/reading.md: "the driver's `AWS_*` variables ... are passed on to the workers".
+    Plain use: `xr.open_zarr("s3://...")`, as in docs/reading.md, with keys that the workers
     were not started with. Here they are set after the mesh has opened, as in a notebook.
 
     Expected: the values, which `sk.open_zarr` gives. Got: `NoCredentialsError` at the read.
@@ -583,7 +583,7 @@ def a_busy_web_server_is_not_taken_to_say_that_a_chunk_is_absent():
     Expected: `StoreError`, from the opening or from the read. Got: zeros among the ones.
 
     Cause: fsspec's `HTTPFileSystem._info` turns every failure into `FileNotFoundError`, and
-    io/formats/zarr/arrays.py `ZarrFile.stamp` takes that for version 0, whatever its cause.
+    io/formats/zarr/arrays.py `ZarrFile.file_version` takes that for version 0, whatever its cause.
 
     Elsewhere: each other `except FileNotFoundError` around a request in io/formats/zarr/stores.py.
     """
@@ -608,8 +608,8 @@ def a_netcdf_4_append_takes_no_file_from_a_writer_whose_lock_is_off():
     Expected: the append is refused, or what the model writes afterwards is in the file. Got: the
     append returns, and the model goes on in a file with no name.
 
-    Cause: io/formats/netcdf/drafts.py `_refuse_if_writers_are_hidden` trusts a lock that the writer
-    never took, and `_refuse_if_written` looks through other processes only for NetCDF 3.
+    Cause: io/formats/netcdf/staged_writes.py `_refuse_if_writers_are_hidden` trusts a lock that the
+    writer never took, and `_refuse_if_written` looks through other processes only for NetCDF 3.
     """
     if os.geteuid() or not shutil.which("setpriv"):
         raise Skipped("it needs root and setpriv, to give the file to another account")
@@ -714,7 +714,7 @@ def a_cache_store_on_a_shared_disk_gives_no_old_chunks():
     rest are new.
 
     Cause: io/formats/zarr/stores.py `portable_store` goes past fsspec's caches but not zarr's,
-    while `Stamps` takes the versions from beneath both.
+    while `FileVersions` takes the versions from beneath both.
     """
     from zarr.experimental.cache_store import CacheStore
     from zarr.storage import LocalStore
@@ -838,11 +838,10 @@ def a_write_to_a_group_that_is_being_replaced_in_a_bucket_says_so():
                 ours.to_zarr("s3://ocean/a.zarr", group="run", mode="r+")
 
 
-@known_bug
 @case("wrong", seconds=90)
 def chunk_that_is_deleted_from_a_bucket_before_its_first_read_raises():
     """P53. Another program writes NaN over part of a large array, so zarr deletes those chunks.
-    Cause: the array is listed only as it is read, and a bucket keeps no trace of a deletion."""
+    A bucket keeps no trace of a deletion, so only a listing at the opening can tell."""
     with s3_server(), sk.Mesh(2):
         options = {"shape": (2000, 4), "chunks": (1, 4), "dtype": "f8", "fill_value": np.nan}
         array = zarr.create_array("s3://ocean/a.zarr", **options)

@@ -169,7 +169,7 @@ def a_dry_run_appends_nothing():
     assert np.array_equal(found, old), f"its shape went from {old.shape} to {found.shape}"
 
 
-# NetCDF, which is written as a draft and renamed
+# NetCDF, which is written as a staged write and renamed
 
 
 @case("lost", seconds=60)
@@ -226,9 +226,37 @@ def save_mfdataset_is_guarded_however_it_was_imported():
             assert np.array_equal(found, old), f"{name}: {np.isnan(found).mean():.0%} is now NaN"
 
 
+@case("lost", seconds=60)
+def save_mfdataset_replaces_all_or_none_of_a_dicts_datasets():
+    archive("in.zarr", 10, sst=noise(40, 50))
+    Path("in.zarr/sst/c/2/0").write_bytes(b"junk")
+    with sk.Mesh((2,)):
+        sound = dataset(sst=(new := noise(40, 50))).chunk(**SKERRY)
+        files = {"a.nc": sound, "b.nc": xr.open_zarr("in.zarr", **SKERRY)}
+        for name in files:
+            dataset(sst=-new).to_netcdf(name)
+        with contextlib.suppress(*REFUSALS):
+            save_mfdataset(files.values(), files.keys())
+        assert all(np.array_equal(xr.load_dataset(name).sst, -new) for name in files)
+        save_mfdataset((files | {"b.nc": sound}).values(), files.keys())
+        assert all(np.array_equal(xr.load_dataset(name).sst, new) for name in files)
+
+
+@case("lost", seconds=60)
+def one_of_many_netcdf_files_is_whole_before_it_takes_its_place():
+    """Whoever calls xarray's own writer as `save_mfdataset` does is to fill the file later."""
+    with sk.Mesh((2,)):
+        sound = dataset(sst=(new := noise(40, 50))).chunk(**SKERRY)
+        writer, store = xr.backends.writers.to_netcdf(sound, "a.nc", multifile=True)
+        assert np.array_equal(xr.load_dataset("a.nc").sst, new)
+        writer.sync(compute=True)
+        store.close()
+        assert np.array_equal(xr.load_dataset("a.nc").sst, new)
+
+
 @case("security", seconds=60)
 def a_private_netcdf_file_is_never_copied_where_others_can_read_it():
-    """The draft of an append to a file of mode 0600 is as closed as the file."""
+    """The staged write of an append to a file of mode 0600 is as closed as the file."""
     os.umask(0o022)
     dataset(secret=noise(4, 5)).to_netcdf("private.nc")
     os.chmod("private.nc", 0o600)
@@ -437,7 +465,7 @@ def a_paused_machine_writes_nothing_when_it_wakes():
 def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
     """Whatever a signal's handler raises during a write, no chunk lands afterwards."""
 
-    def has_chunks(path):  # in place or in a draft
+    def has_chunks(path):  # in place or in a staged write
         return any(path.glob("sst/**/c"))
 
     with sk.Mesh((2,)):
@@ -504,7 +532,7 @@ def a_name_with_brackets_does_not_cost_the_old_store():
 
 @case("lost", seconds=60)
 def a_folder_that_cannot_be_listed_is_not_left_out_of_a_replacement():
-    """One listing of the draft fails, as on NFS it may, and no chunk goes missing."""
+    """One listing of the staged write fails, as on NFS it may, and no chunk goes missing."""
     scandir, failed = os.scandir, []
 
     def flaky(path="."):
@@ -961,7 +989,7 @@ def a_copy_that_was_sent_before_a_pause_spoils_no_later_write():
     """A script that is paused as it publishes to S3 changes nothing once its lease has lapsed."""
     import obstore
 
-    from skerry.io.formats.writing import folders
+    from skerry.io.formats.publishing import folders
     from skerry.io.formats.zarr.publish.object_tree import Objects
 
     is_paused, woken, copy = threading.Event(), threading.Event(), Objects._copy

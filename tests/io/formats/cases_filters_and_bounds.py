@@ -30,7 +30,7 @@ def _through(filters, values, **encoding):
 
 @case("lost", seconds=60)
 def the_sea_beyond_a_coast_is_not_lost_to_a_delta_filter():
-    """data.md: what cannot be stored raises, and "Zarr's narrowing filters" are checked.
+    """writing.md: what cannot be stored raises, and "Zarr's narrowing filters" are checked.
 
     With CMIP's `_FillValue` of 1e20, [15.5, land, 16.5, 17.25] comes back as [15.5, land, 0, 0.75].
     With -9999 and differences in singles, land comes back as -9998.9996, which is no gap.
@@ -47,7 +47,7 @@ def the_sea_beyond_a_coast_is_not_lost_to_a_delta_filter():
 
 @case("lost", seconds=60)
 def a_filter_is_checked_with_what_the_one_before_gives_it():
-    """data.md, likewise. Scaled by 100 and then narrowed to int16, 400 comes back as -255.36. And
+    """Likewise. Scaled by 100 and then narrowed to int16, 400 comes back as -255.36. And
     1.25, which 444eece stored rightly, is refused.
 
     Cause: io/formats/zarr/filters.py `assign` checks every filter against the array's own values.
@@ -62,7 +62,7 @@ def a_filter_is_checked_with_what_the_one_before_gives_it():
 
 @case("lost", seconds=60)
 def integers_that_a_filter_scales_are_not_wrapped():
-    """data.md, likewise. An int16 of 400, scaled by 100, comes back as -255.
+    """Likewise. An int16 of 400, scaled by 100, comes back as -255.
 
     Cause: io/formats/zarr/filters.py `assign` scales in the array's dtype, so the check wraps too.
     """
@@ -155,7 +155,7 @@ def a_slow_addition_does_not_undo_a_colleagues_bounds():
 
 @case("wrong", seconds=60)
 def unsigned_integers_keep_their_values_in_netcdf_3():
-    """data.md: "A value that its stored type cannot hold raises". 2**64 - 3, with `_Unsigned`,
+    """writing.md: "A value that its stored type cannot hold raises". 2**64 - 3, with `_Unsigned`,
     comes back from NetCDF 3 as 2**32 - 3. 444eece refused it.
 
     Cause: integrations/xarray/encoding.py `checked_for_encoding` makes it -3, which xarray then
@@ -198,7 +198,7 @@ def a_dry_run_of_to_netcdf_has_the_real_figures_of_dates_and_of_netcdf_3():
 
 @case("lost", seconds=60)
 def unsigned_bytes_keep_their_values_over_a_wider_netcdf_variable():
-    """data.md: a stored variable reads back rightly, or the write raises.
+    """writing.md: a stored variable reads back rightly, or the write raises.
 
     A byte of 253 with `_Unsigned`, as satellite products have, is written with `mode="a"` over a
     wider variable. It comes back as 65533 from int16, and as -3 from floats. 444eece refused it.
@@ -218,7 +218,7 @@ def unsigned_bytes_keep_their_values_over_a_wider_netcdf_variable():
 
 @case("wrong", seconds=60)
 def a_region_does_not_turn_the_gaps_in_its_packed_chunk_into_values():
-    """data.md: a gap that cannot be stored raises. A template has a `FixedScaleOffset` filter. When
+    """writing.md: an unstorable gap raises. A template has a `FixedScaleOffset` filter. When
     two days of a chunk are filled, the others turn from NaN into the filter's offset, 15 degrees.
 
     Cause: io/formats/zarr/filters.py `assign` checks the new values, and not the rest of the chunk.
@@ -288,7 +288,7 @@ def a_dry_run_has_the_figures_of_a_netcdf_variable_that_is_written_over():
 
 @case("lost", seconds=60)
 def dates_that_dask_holds_beside_ours_are_not_wrapped():
-    """data.md: "variables that NumPy or Dask hold beside ours are checked too". In int32 seconds
+    """writing.md: "variables that NumPy or Dask hold beside ours are checked too". In int32 seconds
     since 1970, Dask's 2040 is stored as 1903. NumPy's is refused.
 
     Cause: xarray casts Dask's dates to the stored type as it encodes each block, so

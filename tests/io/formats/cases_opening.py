@@ -286,7 +286,7 @@ def a_file_can_be_opened_between_an_append_and_its_note_in_the_attributes():
 
 @case("wrong", seconds=60)
 def a_link_that_is_set_back_is_not_read_with_the_other_files_scale():
-    """Cause: a description is kept under a stamp that was taken before the file was read."""
+    """Cause: a description is kept under a file version that was taken before the file was read."""
 
     def link_to(name):
         os.symlink(name, "next.nc")

@@ -53,8 +53,8 @@ def two_programs_that_fill_one_shard_both_keep_their_values():
 
     Cause: io/formats/zarr/publish/staging.py. `StagedStore` redirects only `get`. Since 3.3, zarr
     reads part of a shard by `get` for the index and `get_ranges` for the chunks, and `WrapperStore`
-    hands `get_ranges` straight to the inner store. So `ChunkDraft.merge` reads `ours` from the
-    published shard, at the offsets of the staged one, and then deletes the staged one.
+    hands `get_ranges` straight to the inner store. So `ChunkStagedWrite.merge` reads `ours` from
+    the published shard, at the offsets of the staged one, and then deletes the staged one.
     Elsewhere: any other read through that store, and every other subclass of `WrapperStore`. Two
     tests in tests/io/formats/test_caches.py fail for that reason with zarr 3.5.
     """
@@ -188,7 +188,7 @@ def a_dataset_is_written_under_the_fused_pipeline_of_zarr():
 
     Cause: that pipeline calls `get_sync`, `set_sync` and `delete_sync`, which `WrapperStore` hands
     to the inner store. So they go round `StagedStore`, `SyncedStore` and `MetadataLast` in
-    io/formats/zarr/publish/, with their drafts, their syncs and their checks of links.
+    io/formats/zarr/publish/, with their staged writes, their syncs and their checks of links.
     Elsewhere: with "w" the write returns, but those chunks have not been synced.
     """
     import xarray as xr

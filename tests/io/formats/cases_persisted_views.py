@@ -87,7 +87,7 @@ def slice_that_was_checkpointed_before_it_was_persisted_may_be_written_to():
 
 @case("promise")
 def slice_taken_before_its_array_was_persisted_comes_from_memory():
-    """P57, P37; data.md: "its slices and joins come from memory". `persist` of a root leaves its
+    """P57, P37; reading.md: "its slices and joins come from memory". `persist` of a root leaves its
     family's views with their own reads of the file."""
     data = _file()
     with sk.Mesh(2):

@@ -47,9 +47,9 @@ def an_append_to_a_linked_group_spares_the_variable_of_that_name_in_the_main_fil
     Expected: the variable goes into the linked file, as with NumPy's arrays, or a refusal. Got: the
     append returns, the main file's own variable has been overwritten, and the new one is all NaN.
 
-    Cause: io/formats/netcdf/extents.py `allocated` opens the draft as a file object. HDF5 opens a
-    link's target with the same driver, and so finds the main file again. Nothing checks which file
-    the dataset is in, as `_index_of` in netcdf/hdf5_chunks.py does for reading.
+    Cause: io/formats/netcdf/extents.py `allocated` opens the staged write as a file object. HDF5
+    opens a link's target with the same driver, and so finds the main file again. Nothing checks
+    which file the dataset is in, as `_index_of` in netcdf/hdf5_chunks.py does for reading.
 
     Elsewhere: each `h5py.File` of a file object that follows a path.
     """
@@ -77,7 +77,7 @@ def a_gap_in_a_mask_is_not_written_as_true():
     Expected: `ValueError`, as for "a gap with no `_FillValue`" in an integer type, or gaps that
     read back as gaps. Got: the write returns, and every gap reads back as True.
 
-    Cause: io/formats/writing/narrowing.py `may_wrap` looks only at stored types of the kinds "iu",
+    Cause: io/formats/narrowing.py `may_wrap` looks only at stored types of the kinds "iu",
     so integrations/xarray/encoding.py `checked_for_encoding` adds no check.
 
     Elsewhere: every stored type that is not an integer, and every mode of writing.
@@ -102,7 +102,7 @@ def a_float_that_overflows_its_stored_type_raises():
 
     Expected: `ValueError`. Got: the append returns, and 1e40 is stored as infinity.
 
-    Cause: io/formats/writing/narrowing.py `may_wrap` checks only integer types.
+    Cause: io/formats/narrowing.py `may_wrap` checks only integer types.
     """
     xr.Dataset({"energy": (DIMS, np.ones((1, 100), "f4"))}).to_zarr("a.zarr")
     with sk.Mesh(2):

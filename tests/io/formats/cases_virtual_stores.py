@@ -25,8 +25,8 @@ def values_keep_their_labels_if_kerchunks_index_is_written_again():
     129 under the labels 0 to 29, with no error.
 
     Cause: fsspec pickles a file system as its arguments, so each worker reads the index anew, by
-    its name. io/formats/zarr/stores.py, `Stamps._of_entry`, gives a chunk only the version of the
-    file that it lies in, and nothing of the index or of the chunk's offset and length.
+    its name. io/formats/zarr/stores.py, `FileVersions._of_entry`, gives a chunk only the version of
+    the file that it lies in, and nothing of the index or of the chunk's offset and length.
     Elsewhere: chunks that the index holds itself have no version at all; references in Parquet; a
     recovery; and the digests of `resume=`.
     """
@@ -78,8 +78,8 @@ def a_file_behind_icechunks_virtual_chunks_is_not_read_in_two_versions():
     Expected: one version, or StoreError, as for the same file behind Kerchunk's references.
     Got: one opened array has old values in its first half and new ones in its second.
 
-    Cause: io/formats/zarr/stores.py, `Stamps.has_versions`, takes every Icechunk session for a
-    snapshot. A virtual chunk is only a path and an offset, and its file is in no snapshot.
+    Cause: io/formats/zarr/stores.py, `FileVersions.has_versions`, takes every Icechunk session for
+    a snapshot. A virtual chunk is only a path and an offset, and its file is in no snapshot.
     Elsewhere: any other second reading of such an array.
     """
     if not importlib.util.find_spec("icechunk"):

@@ -25,7 +25,7 @@ import zarr
 import skerry as sk
 from skerry.integrations import writing
 from skerry.io.formats.netcdf import contents
-from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import leases, trees
 from skerry.system.watchdog import comes_true

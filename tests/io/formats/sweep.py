@@ -22,7 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 import skerry as sk
 from skerry.driver.data import sinks
-from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.zarr.publish import leases
 from skerry.io.formats.zarr.publish.object_tree import Objects
 from skerry.system import linux
@@ -129,12 +129,13 @@ def second_write(kind, replaces):
 
 
 class Steps:
-    """A step is a change to a name that is not within a draft, or the start or end of a phase."""
+    """A step is a change to a name that is not within a staged write, or the start or end of a
+    phase."""
 
     def __init__(self):
         self.moment, self.count, self.can_exchange = -1, itertools.count(), True
         for name in "rename", "replace", "unlink", "rmdir":
-            self.watch(os, name, self.is_outside_drafts)
+            self.watch(os, name, self.is_outside_staged_writes)
         for name in "_copy", "_delete":
             self.watch(Objects, name, lambda *keys: folders.OURS not in keys[-1])
         self.watch(linux, "exchange", self.is_exchange)
@@ -152,7 +153,7 @@ class Steps:
 
         setattr(owner, name, watched)
 
-    def is_outside_drafts(self, *_, **options):
+    def is_outside_staged_writes(self, *_, **options):
         folder = options.get("dst_dir_fd", options.get("dir_fd"))
         if folder is None or not publish_steps.is_under_way():
             return False

@@ -25,7 +25,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.driver.data import sinks
 from skerry.integrations import writing
-from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.zarr.publish import disk_tree
 from skerry.io.formats.zarr.publish.leases import LEASES
 from skerry.io.formats.zarr.publish.object_tree import Objects
@@ -203,7 +203,7 @@ def test_a_claim_holds_where_locks_reach_no_other_machine(tmp_path, monkeypatch)
 def test_a_dead_writers_claim_is_taken_over(tmp_path, monkeypatch, is_here):
     """At once if it ran on this machine, and otherwise once it has been silent for long enough."""
     script = (
-        "import os; from skerry.io.formats.writing import folders\n"
+        "import os; from skerry.io.formats.publishing import folders\n"
         "with folders.claimed(os.open('.', os.O_RDONLY)): os._exit(0)"
     )
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
@@ -404,7 +404,7 @@ def test_a_delayed_write_does_not_fill_an_array_that_is_packed_otherwise(mesh, t
 def test_a_region_is_not_filled_if_it_has_been_packed_otherwise_since_it_was_opened(
     mesh, tmp_path, monkeypatch, version
 ):
-    """The store is replaced before we have a draft in it, whose loss would tell us."""
+    """The store is replaced before we have a staged write in it, whose loss would tell us."""
     target, write_into = tmp_path / "out", writing.write_into
 
     def overtaken(*arguments):

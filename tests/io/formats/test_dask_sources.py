@@ -235,16 +235,16 @@ def test_workers_refuse_a_netcdf_file_that_was_replaced(mesh, tmp_path, monkeypa
     values = np.ones((2**15, 6))  # too many to be sent with the graph
     monkeypatch.setattr(transfers, "_driver_room", lambda: values.nbytes)
     dataset(values).to_netcdf(path := tmp_path / "a.nc")
-    dataset(-values).to_netcdf(successor := tmp_path / "b.nc")
+    dataset(-values).to_netcdf(replacement := tmp_path / "b.nc")
 
     def persist(x, original=files.persist, **options):
-        os.replace(successor, path)
+        os.replace(replacement, path)
         return original(x, **options)
 
     with xr.open_dataset(path, chunks={"t": 2**12}) as opened:
         if is_meanwhile:
             monkeypatch.setattr(files, "persist", persist)
         else:
-            os.replace(successor, path)
+            os.replace(replacement, path)
         with pytest.raises(sk.StoreError, match="since it was opened"):
             sk.asarray(opened.v.data + 0)

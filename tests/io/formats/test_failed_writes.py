@@ -28,7 +28,7 @@ from zarr.storage import LocalStore
 import skerry as sk
 from skerry.driver.data import sinks
 from skerry.integrations import writing
-from skerry.io.formats.netcdf.drafts import draft_of_file
+from skerry.io.formats.netcdf.staged_writes import staged_write_of_file
 from skerry.io.formats.writing.targets import ZarrTarget
 from skerry.io.formats.zarr.publish.object_tree import Objects
 from skerry.io.formats.zarr.publish.staging import SyncedStore
@@ -196,9 +196,9 @@ def test_a_failure_while_swapping_objects_leaves_no_blanks_to_be_read(mesh, s3, 
         dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="w")
     with pytest.raises((KeyError, FileNotFoundError)):
         xr.open_zarr(target, group="g", chunks=None)
-    draft = "g/" + str(error.value).rpartition("/")[2]
-    assert draft.startswith("g/skerry-new-")  # and not named as litter
-    found = xr.open_zarr(target, group=draft, consolidated=False, chunks=None)
+    staged_write = "g/" + str(error.value).rpartition("/")[2]
+    assert staged_write.startswith("g/skerry-new-")  # and not named as litter
+    found = xr.open_zarr(target, group=staged_write, consolidated=False, chunks=None)
     xr.testing.assert_identical(found, dataset())
     with pytest.raises(sk.StoreError, match="there is a copy in"):
         dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="a")
@@ -406,7 +406,10 @@ def test_a_write_after_unify_chunks_is_not_lost(mesh):
 
 def test_an_append_to_netcdf_discards_nobody_elses(tmp_path):
     (path := tmp_path / "a.nc").write_text("old")
-    with pytest.raises(sk.StoreError, match="another program"), draft_of_file(path, copy=True):
+    with (
+        pytest.raises(sk.StoreError, match="another program"),
+        staged_write_of_file(path, copy=True),
+    ):
         path.write_text("old, theirs")
     assert files(tmp_path) == {"a.nc": b"old, theirs"}
 
@@ -421,7 +424,7 @@ def test_netcdf_is_written_from_a_folder_that_has_been_deleted(mesh, tmp_path, m
 
 def test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder(tmp_path, monkeypatch):
     """Its thread goes on, with a path that holds the number of a descriptor."""
-    (draft := tmp_path / "draft").mkdir()
+    (staged_write := tmp_path / "draft").mkdir()
     began, may_go_on, ended = (threading.Event() for _ in range(3))
     put, opened = zarr.storage._local._put, []
 
@@ -448,7 +451,7 @@ def test_a_chunk_whose_write_is_cancelled_lands_in_no_other_folder(tmp_path, mon
     asyncio.run(cancel_a_write())
     for descriptor in opened:
         os.close(descriptor)
-    assert list(tmp_path.rglob("0.0")) == [draft / "0.0"]
+    assert list(tmp_path.rglob("0.0")) == [staged_write / "0.0"]
 
 
 def test_no_chunk_lands_elsewhere_when_its_neighbour_fails(tmp_path, monkeypatch):

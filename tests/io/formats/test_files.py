@@ -162,8 +162,9 @@ def test_a_file_larger_than_the_mesh(tmp_path):
         assert float(x.sum()) == 3 * 512 * 512
         moved = x.redistribute((sk.Shard(1),))  # of which a selection would fit
         assert float(moved[101].max()) == 1
+        assert moved.sum().item() == 3 * 512 * 512  # and so does a stretch at a time
         with pytest.raises(sk.PlanError, match=r"(?s)memory_limit.*moved = x.redistribute"):
-            moved.sum().item()
+            np.sort(moved, axis=0).sum().item()
         assert float(x[101].max()) == 1
         assert mesh.stats().peak_bytes < 24e6
 

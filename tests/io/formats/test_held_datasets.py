@@ -110,12 +110,12 @@ def test_a_file_that_the_script_has_closed_can_be_written_again(sst, tmp_path, e
     assert float(result.mean()) == 15
 
 
-@pytest.mark.parametrize("successor", [b"junk", xr.Dataset({"other": 1})], ids=["junk", "other"])
-def test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read(sst, tmp_path, successor):
+@pytest.mark.parametrize("replacement", [b"junk", xr.Dataset({"other": 1})], ids=["junk", "other"])
+def test_one_whose_name_is_taken_does_no_harm_if_it_is_not_read(sst, tmp_path, replacement):
     climate(5).assign_attrs(offset=4).to_netcdf(path := tmp_path / "clim.nc")
     with xr.open_dataset(path, engine="netcdf4") as ref:
         pass
-    path.write_bytes(successor) if isinstance(successor, bytes) else successor.to_netcdf(path)
+    path.write_bytes(replacement) if isinstance(replacement, bytes) else replacement.to_netcdf(path)
     assert float(sst.map_blocks(lambda b: b - ref.offset, template=sst).mean()) == 16
     with pytest.raises(sk.StoreError):
         WAYS["closure"](sst, ref).compute()

@@ -13,7 +13,7 @@ import zarr.storage._local
 from xarray.backends.netCDF4_ import NetCDF4ArrayWrapper
 
 import skerry as sk
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.publishing import publish_steps
 
 
 def ocean():
@@ -36,15 +36,15 @@ def test_a_write_that_hangs_at_one_file_raises_and_is_never_published(
     mesh, tmp_path, monkeypatch, method, owner, call
 ):
     def hang(*arguments, **options):
-        if errand := publish_steps._current.get():
-            errands.append(errand)
+        if deferred_task := publish_steps._current.get():
+            deferred_tasks.append(deferred_task)
             monkeypatch.setattr(publish_steps, "PATIENCE", 0.5)
             thaw.wait()
         return real(*arguments, **options)
 
     write = getattr(xr.Dataset, method)
     write(old := xr.Dataset({"ice": ("y", np.zeros(2))}), path := tmp_path / "ocean")
-    real, thaw, errands = getattr(owner, call), threading.Event(), []
+    real, thaw, deferred_tasks = getattr(owner, call), threading.Event(), []
     monkeypatch.setattr(owner, call, hang)
     with ThreadPoolExecutor() as pool:
         try:
@@ -52,7 +52,7 @@ def test_a_write_that_hangs_at_one_file_raises_and_is_never_published(
                 pool.submit(write, ocean(), path, mode="a").result(30)
         finally:
             thaw.set()
-    errands[0].outlast()
+    deferred_tasks[0].outlast()
     with xr.open_dataset(path, engine="zarr" if method == "to_zarr" else None) as found:
         xr.testing.assert_identical(found, old)
 

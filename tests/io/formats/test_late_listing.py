@@ -2,8 +2,12 @@
 
 import os
 import pickle
+import subprocess
+import sys
 import threading
+import time
 import uuid
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,7 +18,7 @@ from numpy.testing import assert_array_equal
 import skerry as sk
 from skerry.io.formats import versions
 from skerry.io.formats.reading.archives import Watched
-from skerry.io.formats.zarr import listing, plain, stores
+from skerry.io.formats.zarr import clocks, listing, plain, stores
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -32,22 +36,34 @@ def create(store, version=3, value=1):
     return array
 
 
+def store_of(kind, variables):
+    url = f"s3://ocean/{uuid.uuid4().hex}"
+    where = {"key": "test", "secret": "test", "endpoint_url": variables["AWS_ENDPOINT_URL"]}
+    if kind == "s3fs":
+        return zarr.storage.FsspecStore.from_url(url, where)
+    return stores.store_at(url, variables, read_only=False)
+
+
 @pytest.fixture(params=["folder 2", "folder 3", "obstore 2", "s3fs 3"])
-def array(request, tmp_path):
+def array(request, tmp_path, monkeypatch):
+    """It counts as too large to list at the opening, whatever it looks like."""
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    monkeypatch.setattr(listing, "_AFFORDABLE", 0)
     kind, version = request.param.split()
     if kind == "folder":
         return create(tmp_path / "a.zarr", int(version))
-    variables, url = request.getfixturevalue("s3"), f"s3://ocean/{uuid.uuid4().hex}"
-    where = {"key": "test", "secret": "test", "endpoint_url": variables["AWS_ENDPOINT_URL"]}
-    if kind == "s3fs":
-        return create(zarr.storage.FsspecStore.from_url(url, where), int(version))
-    return create(stores.store_at(url, variables, read_only=False), int(version))
+    return create(store_of(kind, request.getfixturevalue("s3")), int(version))
+
+
+@pytest.fixture(params=["obstore", "s3fs"])
+def bucket(request, s3):
+    return store_of(request.param, s3)
 
 
 @pytest.fixture
 def looked_at(monkeypatch):
     """The names of the chunks whose versions this process has found."""
-    names, dated, under = [], versions.dated, stores.Stamps.under
+    names, dated, under = [], versions.dated, stores.FileVersions.under
 
     def listed(*args):
         for name, version in under(*args):
@@ -55,7 +71,7 @@ def looked_at(monkeypatch):
             yield name, version
 
     monkeypatch.setattr(versions, "dated", lambda x, *a, **k: names.append(x) or dated(x, *a, **k))
-    monkeypatch.setattr(stores.Stamps, "under", listed)
+    monkeypatch.setattr(stores.FileVersions, "under", listed)
     return lambda: [x for x in names if x[-1].isdigit()]
 
 
@@ -69,7 +85,97 @@ def test_opening_lists_nothing_and_a_read_only_its_own_range(mesh, array, looked
     assert not looked_at()
     assert_array_equal(part, 2)
     assert len(looked_at()) == 10
-    assert_array_equal(x[128:132, 0], [1, 1, np.nan, np.nan])
+    if stores.local_root(array.store):
+        assert_array_equal(x[128:132, 0], [1, 1, np.nan, np.nan])
+    else:
+        with pytest.raises(sk.StoreError, match="unchanging=True"):
+            x[128:132, 0].to_numpy()
+    vouched_for = sk.open_zarr(array, unchanging=True)
+    assert_array_equal(vouched_for[128:132, 0], [1, 1, np.nan, np.nan])
+
+
+def test_a_chunk_that_is_deleted_before_its_first_read_raises(mesh, array):
+    x = sk.open_zarr(array)
+    delete(array, FIRST.start)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[FIRST].to_numpy()
+
+
+def archive_in(store, rows, names="ab", tiles=1):
+    """Each variable has its first, its last and a middle row."""
+    options = {"shape": (rows, tiles), "chunks": (1, 1), "dtype": "f8", "fill_value": np.nan}
+    arrays = [zarr.create_array(store, name=x, dimension_names="tx", **options) for x in names]
+    for array in arrays:
+        array.oindex[[0, 500, rows - 1]] = 1
+    return arrays
+
+
+OPENERS = {
+    "ours": sk.open_zarr,
+    "xarray's": lambda x: {
+        k: v.data for k, v in xr.open_zarr(x, consolidated=False, **SKERRY).items()
+    },
+}
+
+
+@pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS)
+@pytest.mark.parametrize("kind", ["a missing day", "land", "unfinished", "begun late"])
+def test_a_sparse_archive_in_a_bucket_is_held_to_its_opening(mesh, bucket, kind, opener):
+    a, b = archive_in(
+        bucket, 20_000 if kind == "a missing day" else 100_000, tiles=1 + (kind == "land")
+    )
+    if holes := {"land": (slice(1), 1), "unfinished": (-1,), "begun late": (0,)}.get(kind):
+        b[holes] = np.nan
+    opened = opener(bucket)
+    delete(a, 500)
+    assert_array_equal(opened["b"][499:502, 0], [np.nan, 1, np.nan])
+    with pytest.raises(sk.StoreError, match="is gone"):
+        opened["a"][499:502].to_numpy()
+
+
+def test_forty_years_of_six_daily_variables_may_lack_a_day(mesh, bucket):
+    archive_in(bucket, 14_610, "abcdef")
+    assert_array_equal(sk.open_zarr(bucket)["f"][499:502, 0], [np.nan, 1, np.nan])
+
+
+@pytest.mark.parametrize("holed", "bc")
+def test_a_hole_in_any_one_of_many_variables_is_seen(mesh, s3, holed, monkeypatch):
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    names = "abcdefghijklmnopq"
+    arrays = archive_in(store := store_of("obstore", s3), 1001, names)
+    arrays[names.index(holed)][0] = np.nan
+    with listing.one_opening([], lambda: None):  # A group's members come in no fixed order.
+        opened = [listing.late(x, False) for x in arrays]
+    assert opened[names.index(holed)].file_versions([np.arange(1), np.arange(1)]) == 0
+    assert_array_equal(sk.open_zarr(store)[holed][:2, 0], [np.nan, np.nan])
+
+
+@pytest.mark.parametrize("opener", OPENERS.values(), ids=OPENERS)
+def test_one_that_looks_dense_is_not_listed_if_its_variables_add_up(
+    mesh, bucket, opener, looked_at
+):
+    archive_in(bucket, 40_000, "abc")
+    opened = opener(bucket)
+    assert len(looked_at()) <= 6  # the first and last of each
+    assert opened["c"][500] == 1
+    with pytest.raises(sk.StoreError, match="unchanging=True"):
+        opened["c"][501].to_numpy()
+
+
+def test_so_it_is_if_the_opening_is_what_first_loads_skerry(s3):
+    store = store_of("obstore", s3)
+    archive_in(store, 40_000, "abc")
+    script = f"""
+import pytest, xarray as xr, zarr, obstore.store
+client = obstore.store.from_url("s3://ocean/{store.store.prefix}")
+ds = xr.open_zarr(zarr.storage.ObjectStore(client), consolidated=False, **{SKERRY})
+assert ds.c[500] == 1
+with pytest.raises(Exception, match="unchanging=True"):
+    ds.c[501].compute()
+"""
+    subprocess.run(
+        [sys.executable, "-c", script], env=os.environ | s3 | {"AWS_ALLOW_HTTP": "true"}, check=True
+    )
 
 
 @pytest.mark.parametrize("row", [SECOND.start, SECOND.stop])
@@ -123,6 +229,84 @@ def test_older_files_that_take_an_arrays_place_raise(mesh, tmp_path, part, put):
         x[FIRST].to_numpy()
 
 
+def nested(path, version, value):
+    """Its chunks lie two folders deep, or three with format 3's `c`."""
+    keys = {"name": "default" if version == 3 else "v2", "separator": "/"}
+    options = {"shape": (600, 2, 2), "chunks": (1, 1, 1), "dtype": "f8", "fill_value": np.nan}
+    array = zarr.create_array(path, zarr_format=version, chunk_key_encoding=keys, **options)
+    array[7] = value
+    return array
+
+
+@pytest.mark.parametrize("part", ["c", "c/7", "c/7/0", "7", "7/0"])
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_so_does_a_folder_whose_entries_change_after_its_move(mesh, tmp_path, part, is_linked):
+    for name, value in ("a", 1), ("other", 2):
+        nested(tmp_path / name, 3 if "c" in part else 2, value)
+    place = tmp_path / "a" / part
+    if is_linked:
+        place.symlink_to(place := place.rename(tmp_path / "target"))
+    x = sk.open_zarr(tmp_path / "a")
+    place.rename(tmp_path / "away")
+    (tmp_path / "other" / part).rename(place)
+    (place / "partial").touch()
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[7, 0].to_numpy()
+
+
+@pytest.mark.parametrize("part", ["c/7", "c/7/0/0"])
+@pytest.mark.parametrize("change", ["swapped", "relinked", "gone"])
+@pytest.mark.parametrize("is_walked", [False, True])
+def test_so_does_a_link_that_leads_elsewhere(mesh, tmp_path, monkeypatch, part, change, is_walked):
+    if is_walked:
+        monkeypatch.setattr(listing, "_MOST_UNLISTED", 0)
+    for name, value in ("a", 1), ("b", 2):
+        nested(tmp_path / name, 3, value)
+        (tmp_path / f"of {name}").mkdir()
+        (tmp_path / name / part).rename(tmp_path / f"of {name}/x")
+    (tmp_path / "way").symlink_to("of a")
+    (link := tmp_path / "a" / part).symlink_to(os.path.relpath(tmp_path / "way/x", link.parent))
+    x, y = sk.open_zarr(tmp_path / "a"), sk.open_zarr(tmp_path / "a")
+    if not is_walked:  # A whole read has absent rows, which an append makes doubtful.
+        zarr.open_array(tmp_path / "a").append(np.ones((1, 2, 2)))
+    assert_array_equal(y[7], 1)
+    if change == "relinked":
+        (tmp_path / "way").unlink()
+        (tmp_path / "way").symlink_to("of b")
+    else:
+        (tmp_path / "of a").rename(tmp_path / "away")
+    if change == "swapped":
+        (tmp_path / "of b").rename(tmp_path / "of a")
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        (x if is_walked else x[7]).to_numpy()
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("rows", [1, 600], ids=["sparse", "dense"])
+def test_walking_a_folder_finds_what_asking_does(tmp_path, monkeypatch, version, rows):
+    (array := nested(tmp_path, version, 1))[:rows] = 2
+    array[7, 1] = np.nan
+    (tmp_path / array.metadata.encode_chunk_key((600, 0, 0)).partition("/0/")[0]).mkdir()
+    (tmp_path / (array.metadata.encode_chunk_key((7, 0, 0)) + "1")).touch()
+    monkeypatch.setattr(listing, "_MOST_UNLISTED", 0)
+    finder, numbers, found = listing._Folder(array), np.arange(1, 2400), []
+    assert finder._seems_sparse(numbers) == (rows == 1)
+    for is_walked in False, True:
+        monkeypatch.setattr(finder, "_seems_sparse", lambda _, x=is_walked: x)
+        found.append(finder.find(numbers))
+    assert_array_equal(*found)
+    assert_array_equal(found[0][0] > 0, ~np.isnan(array[:].ravel()[1:]))
+
+
+@pytest.mark.parametrize(("version", "axis"), [(3, 0), (3, 1), (3, 2), (2, 0), (2, 2)])
+def test_folders_that_an_append_adds_to_do_not_pass_for_moved(mesh, tmp_path, version, axis):
+    x = sk.open_zarr(array := nested(tmp_path, version, 1))
+    more = np.full([1 if k == axis else n for k, n in enumerate(array.shape)], np.nan)
+    more[7 if axis else 0] = 2
+    array.append(more, axis)
+    assert_array_equal(x[7], 1)
+
+
 def test_an_append_does_no_harm_to_the_chunks_that_were_there(mesh, array):
     x = sk.open_zarr(array)
     array.append(np.full((2, 4), 2.0))
@@ -163,14 +347,42 @@ def test_a_script_may_rewrite_each_new_chunk_once_it_has_read_it(mesh, tmp_path,
         x[FIRST].to_numpy()
 
 
-def test_a_clock_that_is_ahead_of_the_stores_mixes_no_versions(mesh, array, monkeypatch):
-    now = listing._Finder.now
-    monkeypatch.setattr(listing._Finder, "now", lambda self: now(self) + 600 * versions.SECOND)
+def set_our_clock(monkeypatch, seconds_ahead):
+    """A folder then passes for a file server's."""
+    ours = SimpleNamespace(time_ns=lambda: time.time_ns() + seconds_ahead * 10**9, sleep=time.sleep)
+    monkeypatch.setattr(clocks, "is_local", lambda _: False)
+    for module in clocks, listing:
+        monkeypatch.setattr(module, "time", ours)
+
+
+@pytest.mark.parametrize("seconds_ahead", [600, 86_400, -86_400])
+def test_the_stores_own_clock_dates_the_opening(mesh, array, monkeypatch, seconds_ahead):
+    set_our_clock(monkeypatch, seconds_ahead)
     x = sk.open_zarr(array)
-    assert x[FIRST].sum() == 40
-    array[FIRST] = array[SECOND] = 2
-    with pytest.raises(sk.StoreError, match=CHANGED):
+    array[SECOND] = 2
+    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
         x[SECOND].to_numpy()
+    assert x[FIRST].sum() == 40
+
+
+def test_if_that_cannot_be_read_a_recent_chunk_is_listed_or_refused(mesh, array, monkeypatch):
+    set_our_clock(monkeypatch, 600)
+    monkeypatch.setattr(clocks, "date_now", lambda _: 0)
+    late, vouched_for = sk.open_zarr(array), sk.open_zarr(array, unchanging=True)
+    monkeypatch.setattr(listing, "_AFFORDABLE", ROWS)
+    listed = sk.open_zarr(array)
+    array[SECOND] = 2
+    for x in late, listed:
+        with pytest.raises(sk.StoreError, match=CHANGED):
+            x[SECOND].to_numpy()
+    assert listed[FIRST].sum() == vouched_for[FIRST].sum() == 40
+
+
+def test_a_dry_run_opens_an_array_on_a_file_server(tmp_path, monkeypatch):
+    create(tmp_path)
+    set_our_clock(monkeypatch, 0)
+    with sk.Mesh(2, dry_run=True, sandbox=False):
+        assert sk.open_zarr(tmp_path, "sst")[FIRST].shape == (10, 4)
 
 
 def test_an_array_that_is_rewritten_as_it_is_read_gives_one_version_or_raises(mesh, array):

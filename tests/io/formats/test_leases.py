@@ -21,7 +21,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import leases, object_tree, transaction, trees
 from skerry.io.formats.zarr.publish.leases import LEASES
@@ -67,7 +67,8 @@ def stored(store, **where):
 
 @pytest.mark.parametrize("key", ["sst/c/0/0", "sst/zarr.json", "zarr.json"])
 def test_a_late_copy_of_a_replacement_spoils_nothing(mesh, objects, monkeypatch, unrenewed, key):
-    """It lands once all of the next one is in place, and before that clears other drafts away."""
+    """It lands once all of the next one is in place, and before that clears other staged writes
+    away."""
     archive(objects)
     write = partial(ours(-OLD).to_zarr, objects, mode="w")
     with paused(monkeypatch, "_copy", key.__eq__, write) as (_, wake):
@@ -94,9 +95,11 @@ def test_a_draft_that_is_taken_away_is_kept_if_it_may_be_the_only_copy(
     assert isinstance(first.exception(), sk.StoreError)
     tree = trees.tree_of(objects)
     for name in "sst", "salt":  # as the page on data says
-        for draft in filter(is_ours, tree.names(name)):
-            keys = tree.keys(chunks := f"{name}/{draft}/chunks")
-            tree.publish(chunks, name, keys if tree.read(f"{name}/{draft}/whole") == b"" else [])
+        for staged_write in filter(is_ours, tree.names(name)):
+            keys = tree.keys(chunks := f"{name}/{staged_write}/chunks")
+            tree.publish(
+                chunks, name, keys if tree.read(f"{name}/{staged_write}/whole") == b"" else []
+            )
     assert_array_equal(stored(objects).sst, -OLD)
 
 

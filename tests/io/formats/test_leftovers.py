@@ -24,7 +24,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.driver.data import sinks
-from skerry.io.formats.writing import folders
+from skerry.io.formats.publishing import folders
 from skerry.io.formats.zarr.publish import identity, trees
 from skerry.io.formats.zarr.publish.tree import is_ours
 from tests.io.formats import sweep
@@ -207,7 +207,8 @@ def test_a_delayed_write_does_not_fill_a_new_store_with_the_same_dates(mesh, any
 def test_a_delayed_write_does_not_fill_a_store_whose_replacement_was_under_way(
     mesh, objects, monkeypatch
 ):
-    """That has listed what to delete before our drafts were begun, so they are still there."""
+    """That has listed what to delete before our staged writes were begun, so they are still
+    there."""
     later = ours(OLD + 20).to_zarr(objects, mode="w", compute=False)
     tree, write = trees.tree_of(objects), sinks.write
     old = [key for key in tree.keys("") if "skerry" in key]

@@ -15,7 +15,7 @@ import zarr
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats.writing import folders
+from skerry.io.formats.publishing import folders
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import leases, object_tree, trees
 from skerry.io.formats.zarr.publish.object_tree import Objects
@@ -154,8 +154,8 @@ def test_our_own_deletion_of_metadata_that_got_no_answer_keeps_us_out(monkeypatc
 @pytest.mark.usefixtures("unrenewed")
 def test_a_dead_writers_copies_lose_their_source(monkeypatch):
     tree = trees.tree_of(zarr.storage.ObjectStore(obstore.store.MemoryStore()))
-    tree.write(source := f"{folders.DRAFT}0/c/0", b"old")
-    (lease := leases.Lease(tree, ""))._drafts = {f"{folders.DRAFT}0"}
+    tree.write(source := f"{folders.STAGED_WRITE}0/c/0", b"old")
+    (lease := leases.Lease(tree, ""))._staged_writes = {f"{folders.STAGED_WRITE}0"}
     lease._write()
     monkeypatch.setattr(leases, "_has_ended", lambda _: True)
     monkeypatch.setattr(leases, "_long_dead", [])

@@ -56,14 +56,14 @@ def publish(ds, path, engine, **options):
 @pytest.fixture
 def meanwhile(monkeypatch):
     """`meanwhile(change)` has that called once, just before a file's `sst` is stamped."""
-    stamp, changes = archives.Watched.__init__, []
+    file_version, changes = archives.Watched.__init__, []
 
-    def change_and_stamp(self, file, *rest):
+    def change_and_file_version(self, file, *rest):
         if changes and (file.name.endswith("sst") or file.shape == (4, 5)):
             changes.pop()()
-        stamp(self, file, *rest)
+        file_version(self, file, *rest)
 
-    monkeypatch.setattr(archives.Watched, "__init__", change_and_stamp)
+    monkeypatch.setattr(archives.Watched, "__init__", change_and_file_version)
     yield changes.append
     assert not changes
 

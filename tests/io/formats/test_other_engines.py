@@ -3,6 +3,7 @@
 import os
 import threading
 
+import netCDF4
 import numpy as np
 import pytest
 import rioxarray
@@ -47,6 +48,59 @@ def test_workers_read_only_the_maps_that_are_used(mesh, tmp_path, is_chunked_lat
 
 def test_an_array_that_cannot_be_pickled_is_read_at_once(mesh, tmp_path):
     assert float(opened(tmp_path / "a.grib", threading.Lock(), **SKERRY).max()) == os.getpid()
+
+
+def described(folder, **options):
+    """A control file names those that have the values. Each is kept open, and may be absent."""
+
+    class Days(xr.backends.BackendArray):
+        shape, dtype = (3, 512, 1024), np.dtype("f8")
+
+        def __init__(self):
+            names = (str(folder / f"{day}.nc") for day in range(3))
+            self.files = {
+                x: xr.backends.CachingFileManager(netCDF4.Dataset, x, mode="r") for x in names
+            }
+
+        def __getitem__(self, key):
+            def value(name):
+                return float(self.files[name].acquire().value) if os.path.exists(name) else 0.0
+
+            names = np.array(list(self.files))[key.tuple[0]]
+            values = np.vectorize(value)(names)[..., None, None]
+            return np.broadcast_to(values, names.shape + self.shape[1:])[..., *key.tuple[1:]]
+
+    class Engine(xr.backends.BackendEntrypoint):
+        def open_dataset(self, filename_or_obj, *, drop_variables=None):
+            return xr.Dataset({"v": (list("tyx"), indexing.LazilyIndexedArray(Days()))})
+
+    return xr.open_dataset(folder / "a.ctl", engine=Engine, **options).v
+
+
+def write_day(path, value):
+    xr.Dataset(attrs={"value": value}).to_netcdf(f"{path}.new")
+    os.replace(f"{path}.new", path)
+
+
+@pytest.mark.parametrize("is_chunked_later", [False, True])
+@pytest.mark.parametrize("change", ["replaced", "deleted", "added", "another"])
+def test_the_other_files_that_an_engine_reads_are_watched(mesh, tmp_path, change, is_chunked_later):
+    (tmp_path / "a.ctl").write_text("three days")
+    write_day(tmp_path / "0.nc", 1), write_day(tmp_path / "1.nc", 2)
+    v = described(tmp_path, **({} if is_chunked_later else SKERRY))
+    if change == "deleted":
+        os.remove(tmp_path / "1.nc")
+    else:
+        write_day(tmp_path / {"replaced": "1.nc", "added": "2.nc"}.get(change, "out.nc"), 7)
+    v = v.chunk(**SKERRY) if is_chunked_later else v
+    assert v[0].max() == 1
+    if change == "another":
+        assert_array_equal(v.max(["y", "x"]), [1, 2, 0])
+    else:
+        with pytest.raises(sk.StoreError, match=r"needs .*[12]\.nc, which has changed"):
+            v[1:].max().compute()
+    now = {"replaced": [1, 7, 0], "deleted": [1, 0, 0], "added": [1, 2, 7]}.get(change, [1, 2, 0])
+    assert_array_equal(described(tmp_path, **SKERRY).max(["y", "x"]), now)
 
 
 def write_raster(path, value):

@@ -9,7 +9,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.publishing import publish_steps
 from skerry.system.watchdog import comes_true
 from skerry.units import GiB
 from tests.support.stores import begun

@@ -209,7 +209,7 @@ def test_or_afterwards_if_the_store_fails_and_the_file_is_still_the_source(tmp_p
 
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
     with sk.Mesh(1, store=begun((tmp_path / "store").as_uri())) as mesh:
-        mesh._program.checkpoints._shelve = fail
+        mesh._program.checkpoints._write_checkpoint = fail
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000))
         with pytest.raises(sk.PlanError, match=REFUSAL):
             x.persist()
@@ -229,7 +229,7 @@ def test_without_a_copy_it_only_caches(mesh, tmp_path):
 @pytest.mark.parametrize("kind", ["dataset", "array", "tree", "no chunks", "dates"])
 def test_xarray_refuses_alike_and_takes_the_same_argument(mesh, tmp_path, monkeypatch, kind):
     monkeypatch.setattr(copies, "MOST_ON_DISK", 0)
-    monkeypatch.setattr(mesh._program.checkpoints, "_shelve", None)
+    monkeypatch.setattr(mesh._program.checkpoints, "_write_checkpoint", None)
     monkeypatch.setattr("skerry.integrations.xarray.persisting._MOST_ON_DRIVER", 0)
     data = np.arange(2**21).astype("M8[ns]" if kind == "dates" else float)
     xr.Dataset({"sst": ("x", data)}).to_zarr(tmp_path, consolidated=False)
@@ -276,7 +276,7 @@ def test_and_so_does_one_whose_checkpoint_fails(tmp_path):
         raise sk.StoreError("the disk has filled")
 
     with sk.Mesh(2, store=begun((tmp_path / "store").as_uri()), on_failure="recover") as mesh:
-        mesh._program.checkpoints._shelve = fail
+        mesh._program.checkpoints._write_checkpoint = fail
         x = opened(tmp_path / "x", np.ones((1000, 1000)), (500, 1000)).persist()
         shutil.rmtree(tmp_path / "x")
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
@@ -407,7 +407,7 @@ def test_a_release_while_the_store_is_away_does_not_give_up_the_copy_there(tmp_p
         shutil.rmtree(tmp_path / "x")
         chunk = next(tmp_path.glob("store/.skerry/versions/*/data/c*"))
         chunk.rename(tmp_path / "away")
-        mesh._program.checkpoints._shelve = fail
+        mesh._program.checkpoints._write_checkpoint = fail
         assert not mesh.release()
         (tmp_path / "away").rename(chunk)
         os.kill(mesh.workers[0].pid, signal.SIGKILL)

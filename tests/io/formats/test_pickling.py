@@ -99,3 +99,15 @@ def test_a_function_still_cannot_hold_one(mesh, paths):
     ):
         with pytest.raises(TypeError, match="cannot be pickled"):
             apply(lambda block: block + held.ndim).compute()
+
+
+def test_a_process_that_imports_skerry_only_by_unpickling_has_our_wrappers(mesh, tmp_path):
+    sk.to_zarr(sk.arange(6.0), tmp_path / "x")
+    code = (
+        "import pickle, sys, pandas as pd\n"
+        "x = pickle.load(sys.stdin.buffer)\n"
+        "print(pd.Series([1.0, 2.0, 3.0]).isin([x[2]]).tolist())"
+    )
+    pickled = pickle.dumps(sk.open_zarr(tmp_path / "x"))
+    done = subprocess.run([sys.executable, "-c", code], input=pickled, stdout=-1, check=True)
+    assert done.stdout == b"[False, True, False]\n"

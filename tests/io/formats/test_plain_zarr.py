@@ -112,7 +112,7 @@ def test_a_chunk_that_changes_in_a_bucket_is_refused(bucket, monkeypatch, option
 def test_a_folder_is_published_only_if_no_writer_was_given_up(
     mesh, tmp_path, monkeypatch, recovers
 ):
-    """One that was may wake, and write in a folder of the draft that it has open."""
+    """One that was may wake, and write in a folder of the staged write that it has open."""
     moved, move, counts = [], disk_tree._move, iter(range(10**6))
     monkeypatch.setattr(
         disk_tree, "_move", lambda name, *rest: (moved.append(name), move(name, *rest))

@@ -22,7 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats.writing import folders, publish_steps
+from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.writing.targets import ZarrTarget
 from skerry.io.formats.zarr.publish import disk_tree, object_tree, trees
 from skerry.io.formats.zarr.publish.exchanging import Lobby
@@ -83,7 +83,8 @@ def least_steps(request):
 
 @contextlib.contextmanager
 def before_each_step(monkeypatch, act):
-    """A step is a change to a name that is not within a draft. Around an exchange, so is a sync."""
+    """A step is a change to a name that is not within a staged write. Around an exchange, so is a
+    sync."""
     busy = threading.RLock()
 
     def watched(function):

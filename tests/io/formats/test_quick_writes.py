@@ -1,9 +1,11 @@
 """Writes choose zstd's level by trial, and small variables go together."""
 
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
 import zarr
+import zstandard
 
 import skerry as sk
 from skerry.api.functions import products
@@ -34,6 +36,18 @@ def test_a_level_is_lowered_only_if_the_chunk_hardly_grows(chunk, level):
     assert codecs.quickest_like(OPEN, chunk) == (Codec("zstd", {"level": level}),)
     chosen = (Codec("zstd", {"level": 5}),)
     assert codecs.quickest_like(chosen, chunk) == chosen
+
+
+@pytest.mark.parametrize("checksum", [False, True])
+def test_anomalies_that_need_short_matches_get_a_quicker_setting_too(checksum):
+    years = noise(20 * 2**16).round(2).astype("f4").reshape(20, -1)
+    chunk = (years - years.mean(0))[:10]
+    usual = (Codec("zstd", {"level": 0, "checksum": checksum}),)
+    stored = codecs.encode(quick := codecs.quickest_like(usual, chunk), chunk)
+    assert quick[0].setting["min_match"] == 5
+    assert len(stored) < 1.02 * len(codecs.encode(usual, chunk))
+    assert zstandard.get_frame_parameters(stored).has_checksum == checksum
+    assert numcodecs.Zstd().decode(stored) == chunk.tobytes()
 
 
 def test_a_blocks_level_does_not_depend_on_when_its_thread_runs(tmp_path, monkeypatch):

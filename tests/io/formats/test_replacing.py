@@ -15,7 +15,7 @@ from zarr.storage import LocalStore
 
 import skerry as sk
 from skerry.cli import main
-from skerry.io.formats.writing import folders
+from skerry.io.formats.publishing import folders
 from skerry.io.formats.zarr.publish import replacing, transaction, trees
 from skerry.system import linux
 from tests.support.stores import begun
@@ -82,11 +82,11 @@ def test_a_failure_while_swapping_leaves_the_old_array(mesh, tmp_path, monkeypat
 
 
 def test_a_draft_that_an_earlier_version_left_as_the_only_copy_is_kept(mesh, tmp_path):
-    zarr.create_array(draft := tmp_path / ".skerry-draft-0a1b2c3d", data=NEW, chunks=(5,))
-    (draft / ".skerry-untouched").touch()
+    zarr.create_array(staged_write := tmp_path / ".skerry-draft-0a1b2c3d", data=NEW, chunks=(5,))
+    (staged_write / ".skerry-untouched").touch()
     with pytest.raises(sk.StoreError, match="No space"):  # nor does a second failure lose it
         sk.to_zarr(sk.asarray(NEW), Full(tmp_path), chunks=(5,), overwrite=True)
-    sk.to_zarr(sk.open_zarr(draft), tmp_path, overwrite=True)
+    sk.to_zarr(sk.open_zarr(staged_write), tmp_path, overwrite=True)
     assert_array_equal(zarr.open_array(tmp_path)[...], NEW)
     assert sorted(os.listdir(tmp_path)) == ["c", "zarr.json"]
 

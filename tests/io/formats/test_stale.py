@@ -221,12 +221,12 @@ def test_a_change_within_one_tick_of_a_coarse_clock_is_noticed(tmp_path, monkeyp
         return SimpleNamespace(**fields, st_ctime_ns=changed, st_mtime_ns=changed)
 
     monkeypatch.setattr(versions, "nfs", SimpleNamespace(stat=lambda path, _: coarse(path)))
-    stamps = []
+    file_versions = []
     for names in "ab", "a":
         for name in names:
             (tmp_path / name).write_bytes(os.urandom(8))
-        stamps += [versions.of_path(str(tmp_path / name)) for name in names]
-    assert len(set(stamps)) == 3
+        file_versions += [versions.of_path(str(tmp_path / name)) for name in names]
+    assert len(set(file_versions)) == 3
 
 
 def replace_netcdf(path, value, scale):

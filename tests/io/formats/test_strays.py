@@ -21,18 +21,18 @@ def succeeded(request):
 
 @pytest.fixture
 def written_by_workers(monkeypatch, tmp_path, succeeded):
-    """Whether a path is one that was there as the workers ended. Meanwhile a successor may have
+    """Whether a path is one that was there as the workers ended. Meanwhile a replacement may have
     taken over, which `mesh.recoveries` has yet to count."""
-    held, successors, write = [], [], files.sinks.write
+    held, replacements, write = [], [], files.sinks.write
 
     def watched(*jobs):
         receipts = write(*jobs)
         held.extend(os.open(path, os.O_PATH) for path in tmp_path.rglob("*") if _is_data(path))
-        successors.extend([None] * succeeded)
+        replacements.extend([None] * succeeded)
         return receipts
 
     monkeypatch.setattr(files.sinks, "write", watched)
-    monkeypatch.setattr(sk.Mesh, "_turnover", property(lambda _: len(successors)))
+    monkeypatch.setattr(sk.Mesh, "_turnover", property(lambda _: len(replacements)))
     yield lambda path: any(os.path.samestat(path.stat(), os.fstat(x)) for x in held)
     for descriptor in held:
         os.close(descriptor)

@@ -21,7 +21,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.io.formats.writing import folders
+from skerry.io.formats.publishing import folders
 from skerry.system import linux, syscalls
 from skerry.system.watchdog import comes_true
 from tests.io.formats import sweep

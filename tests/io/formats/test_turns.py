@@ -10,7 +10,7 @@ import pytest
 import xarray as xr
 
 import skerry as sk
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.publishing import publish_steps
 
 VALUES = np.arange(12.0).reshape(3, 4)
 

@@ -252,7 +252,7 @@ def last_rsync_of_a_stopped_store_misses_a_commit():
 
     Cause: rsync goes by size, and by time in whole seconds. `StoredDocuments.put` in
     io/store/disks/documents.py gives a new record the old one's name, its size and perhaps its
-    second. No page says to pass `--checksum`. The roster is rewritten in the same way.
+    second. No page says to pass `--checksum`. The membership is rewritten in the same way.
     """
     copy = rsync("--delete", "saves/", "moved/")
     with sk.Mesh(2, store=begun("saves")):
@@ -271,9 +271,9 @@ def abandoned_save_lets_an_earlier_one_replace_a_later():
 
     Expected: the third. Got: the first, and no error in any script.
 
-    Cause: `reserve_again` in io/store/protocol/records.py takes a fresh stamp, above every other,
-    once a later save has been abandoned. It does not look whether `reserved` shows a running one.
-    Every save that has taken its place before it is written comes that way.
+    Cause: `reserve_again` in io/store/protocol/records.py takes a fresh commit ID, above every
+    other, once a later save has been abandoned. It does not look whether `reserved` shows a running
+    one. Every save that has taken its place before it is written comes that way.
     """
     store("init", "./saves")
     with contextlib.ExitStack() as stack:
@@ -300,7 +300,7 @@ def one_failed_listing_lets_an_older_save_replace_a_damaged_record():
     Expected: the later version, or `StoreError`. Got: the earlier, with no error.
 
     Cause: `_need_no_doubts` in io/store/access.py takes a census with no quorum for one with no
-    doubts. The disk answers the change of roster that follows, which writes over the record.
+    doubts. The disk answers the change of membership that follows, which writes over the record.
     """
     with Servers("abc") as servers, sk.Mesh(1, store=servers.url):
         put_in_doubt(servers)
@@ -373,7 +373,7 @@ def restored_disk_gives_a_mesh_an_older_version_than_it_has_saved():
     loads has itself made the later save.
 
     Cause: `Lookup.find` in io/store/lookup.py believes one disk of two, and the `Store` keeps no
-    note of the highest stamp that it has seen for a name.
+    note of the highest commit ID that it has seen for a name.
     """
     with Servers("ab") as servers, sk.Mesh(2, store=servers.url):
         sk.save(sk.full(1000, 1), "state")

@@ -131,8 +131,8 @@ def one_slow_voter_holds_every_save_for_many_minutes():
     Got: no word for 347 to 489 s, and then they return. Eight jobs with syncs of 1 s take 421 to
     477 s. One job alone takes 66 s, or 193 s with syncs of 5 s. The case gives them 100 s.
 
-    Cause: `Fleet.ask` in io/store/disks/fleet.py waits for every voter in each round, though a
-    majority has answered. And two syncs outlast `_TURN` (3 s) in disks/volume.py, so the server's
+    Cause: `DiskPool.ask` in io/store/disks/disk_pool.py waits for every voter in each round, though
+    a majority has answered. And two syncs outlast `_TURN` (3 s) in disks/volume.py, so the server's
     own threads take the records' lock from one another, and no record was written in a minute.
     `_take_turn` counts every new holder as progress, so no watchdog ends it. Look also at whatever
     else writes records.
@@ -225,7 +225,7 @@ def slow_saver_sets_the_link_back_for_a_moment():
 
     P52. Rare: two savers of one name, and a reader at that moment, which lasts as long as the first
     saver is held up there. Expected: the later version. Got: the earlier, if a reader has pinned
-    it. Cause: `Shared._keep_up` in io/store/places.py sets the link first, and reads the record
+    it. Cause: `Shared._keep_up` in io/store/locations.py sets the link first, and reads the record
     after.
     """
     at_home()
@@ -254,8 +254,8 @@ def save_that_began_in_an_outage_replaces_a_later_one():
 
     P45. It takes an ordinary fault, and two savers of one name. The first is suspended for a
     moment. Expected: the later save stays, or the first raises. Got: the first one's values.
-    Cause: `Store.take_place` in io/store/places.py gives up in half a second, and the save then
-    takes a fresh stamp whenever it reaches the store.
+    Cause: `Store.take_place` in io/store/locations.py gives up in half a second, and the save then
+    takes a fresh commit ID whenever it reaches the store.
     """
     with Servers("abc") as servers:
         servers.begin()

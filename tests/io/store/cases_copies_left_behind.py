@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import skerry as sk
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from tests.io.store.cases_missing_and_hung_mounts import hung
 from tests.support.cases import TRIGGER, case, main
 from tests.support.scenes.stores import (
@@ -59,8 +59,8 @@ def disk_of_the_copy_that_a_move_left_behind_is_refused():
     saving.md: disks "that bring changes from a copy in other folders are refused". Got: the removal
     spreads, the save is deleted, and repair exits with 0.
 
-    Cause: `_knew_a_double` in protocol/company.py accepts any place that the witness has had,
-    and the store's disks were once in the old folders. The control renames those first.
+    Cause: `_knew_a_double` in protocol/copy_detection.py accepts any place that the witness has
+    had, and the store's disks were once in the old folders. The control renames those first.
     """
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "old"):
@@ -88,7 +88,8 @@ def disks_of_a_copy_are_refused_though_they_start_first():
     spreads, and deletes the last chunks. The control starts the store's own disk first.
 
     Cause: the two note their new places at once, as any pass of repair does. `has_strayed` in
-    `_knew_a_double` (protocol/company.py) is then false, though they remember the third's double.
+    `_knew_a_double` (protocol/copy_detection.py) is then false, though they remember the third's
+    double.
     """
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "data"):
@@ -117,7 +118,7 @@ def open_mesh_notices_that_its_mount_has_left_a_copy():
     until the deadline, and then raise", also "if only a copy is left". Got: a load gives an old
     version, and a save returns, and is hidden once the drive is back.
 
-    Cause: `InFolder.recognise` in io/store/places.py calls `mounts.check` only at the first use.
+    Cause: `InFolder.recognise` in io/store/locations.py calls `mounts.check` only at the first use.
     """
     at_home()
     old, new, result = (noise(100, seed=k) for k in range(3))
@@ -149,7 +150,7 @@ def missing_mount_is_noticed_though_the_old_drive_is_at_the_same_point():
     saving.md: saves and loads raise "if only a copy is left under the missing mount". Got: an old
     version, and a save that is hidden once the drive is back.
 
-    Cause: `check` in io/store/mounts.py wants the present mount point strictly above the noted one.
+    Cause: `check` in disks/mounts.py wants the present mount point strictly above the noted one.
     """
     at_home()
     old, new, result = (noise(100, seed=k) for k in range(3))
@@ -179,11 +180,14 @@ def copy_to_a_drive(old):
 
 @case("lost")
 def save_notices_that_its_mount_has_left_a_copy_since_it_took_its_stamp():
-    """Every chunk then goes to the copy, which has the store's roster, and takes the commit."""
+    """Every chunk then goes to the copy, which has the store's membership, and takes the commit."""
     copy_to_a_drive(noise(100))
     with contextlib.ExitStack() as mount:
         mount.enter_context(drive_at("data", "drive"))
-        Draft.begin = lambda *x, begin=Draft.begin: (TRIGGER and mount.close(), begin(*x))
+        StagedWrite.begin = lambda *x, begin=StagedWrite.begin: (
+            TRIGGER and mount.close(),
+            begin(*x),
+        )
         with sk.Mesh(1, store=begun("data/saves"), deadline=5):
             is_saved = saves(new := noise(100, seed=1), "state")
     with drive_at("data", "drive"), sk.Mesh(1, store="data/saves"):
@@ -208,7 +212,7 @@ def drive_that_a_store_has_left_is_refused_in_the_new_ones_place():
 
 @case("promise")
 def server_starts_on_a_folder_that_is_declared_new_where_a_mount_was():
-    """own-disks.md: "If you have put in a new drive, run `mkdir -p FOLDER/versions` first"."""
+    """store.md: "If you have put in a new drive, run `mkdir -p FOLDER/versions` first"."""
     with Servers("ab") as servers:
         os.mkdir("data")
         with drive_at("data", "drive"), serving(servers, "data", "a"):
@@ -243,7 +247,7 @@ def check_that_a_job_ends(folder, where):
 def mesh_ends_though_the_folder_of_its_file_url_hangs():
     """P7, P51. Expected: `StoreError` within 30 s, as for the plain path. Got: it waits for ever.
 
-    Cause: `open_store` in io/store/places.py calls `os.path.isdir(root)` without `_in_time`.
+    Cause: `open_store` in io/store/locations.py calls `os.path.isdir(root)` without `_in_time`.
     """
     at_home()
     assert not store("init", "scratch/saves")[0]

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from skerry.io.store import standalone
-from skerry.io.store.disks.keys import key_of
+from skerry.io.store.format.keys import key_of
 from tests.io.store.test_standalone import Servers
 from tests.support.cases import TRIGGER, case, main
 
@@ -31,7 +31,7 @@ def disk_server_copies_only_from_the_stores_own_servers():
         path = f"{key_of('x', 'ann')}-{'0' * 16}-{'0' * 8}/c.0"
         source = ["127.0.0.1", other.getsockname()[1] if TRIGGER else servers.ports[1]]
         with standalone.Standalone(servers.url).catalog() as catalog, contextlib.suppress(OSError):
-            catalog.fleet.call("machine-0", "fetch", path, 1000, "", 1, {"machine-1": source})
+            catalog.disk_pool.call("machine-0", "fetch", path, 1000, "", 1, {"machine-1": source})
     finally:
         servers.stop(*servers.processes)
     assert not was_called.is_set(), "it has called a port that is no server's"

@@ -89,7 +89,7 @@ def hold_a_save_whose_clock_is_ahead(first_line=""):
 time.time_ns = lambda now=time.time_ns: now() + {TRIGGER * 3600 * 10**9}
 import skerry as sk
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks import keys
+from skerry.io.store.format import keys
 {first_line}
 Catalog._admit = lambda *x, admit=Catalog._admit: (print(flush=True), os.read(0, 1), admit(*x))[2]
 with sk.Mesh(1, store="s"):

@@ -38,7 +38,7 @@ def missing_mount_is_noticed_though_the_store_was_copied_from_under_it():
     Expected: saves and loads raise. Got: a load gives the version from before the move, and a save
     returns, and is hidden once the drive is back. Nothing raises then either.
 
-    Cause: `check` in io/store/mounts.py compares the mounts only if the identities differ, and
+    Cause: `check` in disks/mounts.py compares the mounts only if the identities differ, and
     `remember` then writes over the note.
     """
     at_home()
@@ -65,8 +65,8 @@ def missing_mount_is_noticed_though_the_store_was_copied_from_under_it():
 @case("wrong")
 def half_restored_store_is_refused_though_its_roster_is_yet_to_come():
     """A restore that keeps dates is cut short, or is still running, within `records`. `cp -a` and
-    `tar` take a folder's entries in no fixed order, so that folder may come first, and its roster
-    after some records.
+    `tar` take a folder's entries in no fixed order, so that folder may come first, and its
+    membership after some records.
 
     P4, and saving.md: such a copy "refuses the names that it does not have, until it is whole or
     you run `repair`".
@@ -74,16 +74,17 @@ def half_restored_store_is_refused_though_its_roster_is_yet_to_come():
     Expected: `StoreError`. Got: `FileNotFoundError`, on which the manual's script starts again from
     zeros, and saves those over its progress.
 
-    Cause: `_restore_only_roster` in io/store/access.py makes a roster for any load, and that one
-    counts only the entries that have arrived. No entry there has its manifest, which would tell.
+    Cause: `_restore_only_membership` in io/store/access.py makes a membership for any load, and
+    that one counts only the entries that have arrived. No entry there has its manifest, which would
+    tell.
     """
     at_home()
     names = [f"run-{k}" for k in range(4)]
     with sk.Mesh(1, store=begun("backup")):
         assert all(saves(np.ones(10), name) for name in names)
-    *entries, roster = sorted(Path("backup/.skerry/records").iterdir())
+    *entries, membership = sorted(Path("backup/.skerry/records").iterdir())
     os.makedirs("saves/.skerry/records")
-    for file in entries[0], entries[1] if TRIGGER else roster:
+    for file in entries[0], entries[1] if TRIGGER else membership:
         shutil.copy2(file, "saves/.skerry/records")
     with sk.Mesh(1, store="saves"):
         denied = [name for name in names if isinstance(loaded(name), FileNotFoundError)]
@@ -199,7 +200,7 @@ def save_to_a_clusters_disks_ends_though_the_home_folder_hangs():
 def save_to_stand_in_disks_ends_though_their_file_system_hangs():
     """P7, P51. Expected: `StoreError` within 30 s, as from a plain folder. Got: it waits for ever.
 
-    Cause: `StandIns._start` and `_unserved` in io/store/places.py call `kinds.stand_ins` without
+    Cause: `StandIns._start` and `_unserved` in io/store/locations.py call `kinds.stand_ins` without
     `_in_time`.
     """
     at_home()

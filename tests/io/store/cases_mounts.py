@@ -133,7 +133,7 @@ def up_begins_a_second_store_under_a_missing_mount():
 
     Cause: `_begin_store` in tools/cli/up.py runs `init` at every start, which saving.md says must
     be kept out of anything automatic. `claim` in node/config.py makes all the missing parents, and
-    no note of the mount (io/store/mounts.py) is kept for any `--data` folder.
+    no note of the mount (disks/mounts.py) is kept for any `--data` folder.
     """
     at_home()
     data, first, second = os.path.abspath("scratch/ann/skerry"), noise(100), noise(100, seed=1)
@@ -262,7 +262,7 @@ def served_disks_opened_as_a_folder_give_the_older_version():
     `verify` lists the latest as `~you/x` and "ok", but a load of that says that nothing is saved.
 
     Cause: whether names have owners goes by how the store is reached (`Served.__init__` in
-    io/store/places.py), and the store does not record it. `Person.parse` then makes another key.
+    io/store/locations.py), and the store does not record it. `Person.parse` then makes another key.
     """
     at_home()
     old, new = noise(100), noise(100, seed=1)
@@ -377,7 +377,7 @@ def save_under_a_missing_mount_from_an_account_with_no_note():
 
     P4, P129. It takes an ordinary fault, and a job in a container or on its first use of the store.
     Expected: a refusal. Got: the save returns, and later loads give the version before it.
-    Cause: only the note in `~/.local/state` (io/store/mounts.py) tells a mount point from a folder.
+    Cause: only the note in `~/.local/state` (disks/mounts.py) tells a mount point from a folder.
     """
     at_home()
     hidden_save(contextlib.nullcontext(), "container-home" if TRIGGER else "home")
@@ -435,11 +435,11 @@ def blank_file_system_in_the_stores_place_passes_for_a_deleted_store():
 def job_that_starts_during_a_restore_is_told_that_nothing_is_saved():
     """S4. A job starts while `tar` is putting a folder store back, and starts from the beginning.
 
-    P4, P208. Rare: the archive must have the roster before that name's record and manifest. Two
+    P4, P208. Rare: the archive must have the membership before that name's record and manifest. Two
     runs of `tar` stand in for a slow one. Expected: the save, or a `StoreError` that is no
     `FileNotFoundError`. Got: "nothing is saved". The job's own save then returns, and `tar` writes
     the older record over it, so that it is cleared away as abandoned. Cause: `Lookup._resolve` in
-    io/store/lookup.py takes a roster to show that all records are there.
+    io/store/lookup.py takes a membership to show that all records are there.
     """
     at_home()
     old, new = noise(100), noise(100, seed=1)
@@ -465,7 +465,8 @@ def containers_on_one_host_are_given_both_copies():
     P5. It takes an ordinary fault, in that deployment. The third server has another host name,
     machine id and boot id, as another machine would. In the control the two share an address.
     Expected: the third has a copy of every file. Got: some are only on the lost host.
-    Cause: `Fleet.relist` in io/store/disks/fleet.py tells machines apart by their addresses alone.
+    Cause: `DiskPool.relist` in io/store/disks/disk_pool.py tells machines apart by their addresses
+    alone.
     """
     import ctypes
     import uuid
@@ -514,7 +515,7 @@ def disk_of_a_copy_brings_the_copys_removal_with_it():
     P4, P107, P209. Rare: saving.md warns against it. Expected: the save loads, or the disk is
     refused as a stranger. Got: "nothing is saved", and the other disks' chunks are cleared away.
     Cause: a copy has the store's identity and epoch, so `merged` in io/store/protocol/voter.py lets
-    its higher stamp win.
+    its higher commit ID win.
     """
     at_home()
     x = noise(200_000)

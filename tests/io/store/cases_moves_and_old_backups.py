@@ -45,7 +45,7 @@ def store_is_taken_again_after_its_backup_was_checked_at_the_same_path():
     copy" whose mount "is missing". The control checks the backup where it lies.
 
     Cause: `verify` notes the backup as the latest sighting, so `_has_gone_back` in
-    io/store/mounts.py takes the store for a drive that was left.
+    disks/mounts.py takes the store for a drive that was left.
     """
     at_home()
     with drive_at("view", "saves"), sk.Mesh(1, store=begun("view")):
@@ -67,7 +67,7 @@ def drive_that_a_store_has_left_is_refused_on_a_machine_that_missed_the_move():
     saving.md: "A folder store is also refused on a drive that it has moved from." Got: the old
     version, with no error, though the note at home shows the move.
 
-    Cause: `_has_gone_back` in io/store/mounts.py looked only at this host's sightings.
+    Cause: `_has_gone_back` in disks/mounts.py looked only at this host's sightings.
     """
     at_home()
     if ctypes.CDLL(None).unshare(0x04000000):
@@ -216,8 +216,8 @@ def store_that_has_moved_back_takes_a_disk_from_its_backup():
 
     P209: it "is brought up to date". Got: the whole store stops.
 
-    Cause: `known == last == met_from` in `_knew_a_double` (protocol/company.py): b last met c in
-    the other folder, where the restored c has never been.
+    Cause: `known == last == met_from` in `_knew_a_double` (protocol/copy_detection.py): b last met
+    c in the other folder, where the restored c has never been.
     """
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "data"):
@@ -242,7 +242,7 @@ def store_that_has_moved_back_takes_a_disk_from_its_backup():
 def disk_backed_up_before_the_upgrade_is_restored_on_another_drive():
     """P209, P217. Got: the whole store stops. The control's backup is made after the upgrade.
 
-    Cause: `"company" not in other`, in `_knew_a_double` (protocol/company.py).
+    Cause: `"company" not in other`, in `_knew_a_double` (protocol/copy_detection.py).
     """
     with Servers("abc", repair_after=600) as servers:
         with serving(servers, "data"):
@@ -250,9 +250,11 @@ def disk_backed_up_before_the_upgrade_is_restored_on_another_drive():
             save_to(servers, "thesis")
         copy("data/c", "restored")
         if TRIGGER:  # as 444eece wrote it
-            seat = (documents := StoredDocuments(Folder("restored", True), True)).get("roster")
-            earlier = seat.keys() - {"places", "company", "met_from"}
-            documents.put("roster", {k: seat[k] for k in earlier})
+            voter_state = (documents := StoredDocuments(Folder("restored", True), True)).get(
+                "roster"
+            )
+            earlier = voter_state.keys() - {"places", "company", "met_from"}
+            documents.put("roster", {k: voter_state[k] for k in earlier})
         with serving(servers, "data", "ab"):
             save_to(servers, "later")
             servers.drives["c"] = ["restored"]
@@ -296,7 +298,7 @@ def running_server_does_not_save_to_the_copy_under_a_further_drives_mount():
     """Further folders were copied to drives that are mounted over the old files. Those mounts go
     under the running servers, and a save returns. A restart mounts them again.
 
-    own-disks.md: "A server does without a further drive that is not mounted". Got: the save is
+    store.md: "A server does without a further drive that is not mounted". Got: the save is
     LOST. The control keeps the mounts.
 
     Cause: `DiskServer` (disks/server.py) gave `mounts.guard` only the first folder.

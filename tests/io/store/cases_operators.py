@@ -117,7 +117,7 @@ def one_lost_machine_stops_all_loads_while_two_are_being_added():
     Trigger: two are added to three. The first old server is restarted with the longer list, and is
     lost before the next has been.
     Cause: it gave the new disks votes at once (`View.wanted`), though it alone of the old servers
-    has their addresses. The roster has only names, so a script finds two of five voters.
+    has their addresses. The membership has only names, so a script finds two of five voters.
     """
     with Servers("abc", spare="de") as servers:
         servers.begin()

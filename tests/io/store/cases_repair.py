@@ -125,8 +125,9 @@ def read_only_disk_keeps_its_vote_and_the_next_loss_stops_all_saves():
     saves would go on.
 
     Cause: `Access.ready` in io/store/access.py finds a disk unfit only if it fails during a change
-    of the roster, and `View.can_vote` looks only at the seat. `tidy` fails to bring it the records
-    at every pass, and ignores that. A voter that another program has filled should be the same.
+    of the membership, and `View.can_vote` looks only at the voter state. `tidy` fails to bring it
+    the records at every pass, and ignores that. A voter that another program has filled should be
+    the same.
     """
     with Servers("abcd") as servers, contextlib.ExitStack() as stack:
         servers.begin()
@@ -155,7 +156,7 @@ def restarting_racks_in_turn_stops_loads():
 
     P142, P47. It takes ordinary maintenance. Expected: loads go on, as four sound disks of six are
     up. Got: `StoreError`, until the second rack is back. The control waits for the votes.
-    Cause: `View.wanted` in io/store/protocol/membership.py shrinks the voters to two racks.
+    Cause: `View.wanted` in io/store/protocol/reconfiguration.py shrinks the voters to two racks.
     """
     x, racks = noise(200_000), dict(zip("abcdef", ["r1", "r1", "r2", "r2", "r3", "r3"]))
     with Servers("abcdef", racks=racks) as servers:
@@ -198,12 +199,12 @@ def lists_in_different_orders_leave_nobody_to_repair():
 
 @case("lost", seconds=120)
 def salvage_chooses_other_voters_and_misses_their_pins():
-    """S3. The rosters are purged, and `repair` removes a version that a suspended script has
+    """S3. The memberships are purged, and `repair` removes a version that a suspended script has
     loaded.
 
     P46, P209. Rare: the voters must not be the first disks by name, as after a store has grown.
     Here each of two machines has been given a second disk. Expected: the script can still read.
-    Cause: `Access._restore_roster` in io/store/access.py chooses the voters anew, and
+    Cause: `Access._restore_membership` in io/store/access.py chooses the voters anew, and
     `Retention.pinned` asks only those.
     """
     with Servers("xy") as servers:
@@ -216,8 +217,8 @@ def salvage_chooses_other_voters_and_misses_their_pins():
         with reader_of_a_replaced_version(servers) as reader:
             reader.send_signal(signal.SIGSTOP)
             servers.stop(*"xyab")
-            for roster in Path().glob("?/records/roster") if TRIGGER else ():
-                roster.unlink()
+            for membership in Path().glob("?/records/roster") if TRIGGER else ():
+                membership.unlink()
             servers.start(*"xyab")
             store("repair", servers.url)
             reader.send_signal(signal.SIGCONT)

@@ -19,8 +19,8 @@ def store_takes_a_disk_from_a_backup_that_was_only_checked():
     saving.md refuses only disks that bring changes. Got: every load is refused, and the error says
     that the store's own two disks "came from another folder". The control never serves the backup.
 
-    Cause: `is_left_behind` in protocol/company.py holds of the store's own disks, with the backup's
-    as their witness, and they have the later records.
+    Cause: `is_left_behind` in protocol/copy_detection.py holds of the store's own disks, with the
+    backup's as their witness, and they have the later records.
     """
     for attempt in range(12 if TRIGGER else 1):  # About one in three escapes it by chance.
         os.mkdir(folder := f"try-{attempt}")
@@ -52,7 +52,7 @@ def further_drive_is_missed_though_its_mount_point_has_an_empty_versions():
     """`mkdir -p FOLDER/versions` was once run before the further drives were mounted. The servers
     then use the drives. One day they start without them.
 
-    own-disks.md: "A server does without a further drive that is not mounted".
+    store.md: "A server does without a further drive that is not mounted".
     """
     arrays = {f"x{k}": noise(300, 300, seed=k) for k in range(12)}
     with Servers("abc", repair_after=600) as servers:

@@ -70,7 +70,7 @@ def one_silent_disk_lets_a_save_replace_a_later_one_that_has_returned():
 
     Cause: `Catalog._reserve` (io/store/catalog.py) reads the clock only after `ready()` and
     `_admit` have waited up to 8 s for every disk, also for `take_place`. A mesh that has met the
-    silence before does not wait, and so gets the lower stamp.
+    silence before does not wait, and so gets the lower commit ID.
     journal/bugs/waiting-save-lost-its-place.md admits this only for a store that cannot be reached.
     Anything else that delays `take_place` has the same effect.
     """
@@ -99,16 +99,17 @@ def one_silent_disk_lets_a_save_replace_a_later_one_that_has_returned():
 
 @case("promise", seconds=240)
 def a_machine_that_is_switched_off_holds_up_every_step_of_a_save():
-    """P212, and own-disks.md: "A machine that is switched off costs each mesh one wait of 8 s". An
+    """P212, and store.md: "A machine that is switched off costs each mesh one wait of 8 s". An
     ordinary fault: one of three disk servers is switched off, on the drivers' own Ethernet.
 
     Expected: about 8 s in all for two tiny saves and loads. Got: 30 to 50 s for each save and about
     15 s for each load. Once it has lost its vote, each still takes 6 s, for as long as it is off.
 
     Cause: a connection to such a machine fails after 3 s with EHOSTUNREACH, which in Python is a
-    bare `OSError`. `Fleet.call` (io/store/disks/fleet.py) takes only `TimeoutError` for silence, so
-    the disk is asked again in every round, and `Store._absent` never has it. Nothing in src/ names
-    EHOSTUNREACH or ENETUNREACH: see also `Courier._note`, `reading._failure` and `Holder.pin`.
+    bare `OSError`. `DiskPool.call` (io/store/disks/disk_pool.py) takes only `TimeoutError` for
+    silence, so the disk is asked again in every round, and `Store._absent` never has it. Nothing in
+    src/ names EHOSTUNREACH or ENETUNREACH: see also `HedgedClient._note`, `reading._failure` and
+    `Holder.pin`.
     """
     with Lab(3) as lab:
         import skerry as sk

@@ -312,7 +312,8 @@ with sk.Mesh(2, machines=2, store="store", shard_above=0):
 
 @case("lost")
 def damaged_record_is_repaired_though_a_dead_save_lies_beside_it():
-    """A damaged record is written again, though a killed driver has left a draft of that name."""
+    """A damaged record is written again, though a killed driver has left a staged write of that
+    name."""
     save("x", field(0), "store", machines=2)
     subprocess.run([sys.executable, "-c", KILLED_IN_A_SAVE], timeout=60)
     assert list(Path("store").glob("*/leases/*")), "the set-up left no dead save"
@@ -660,9 +661,9 @@ def names_and_keys_may_be_numpys_strings():
 @case("promise", seconds=180)
 def pauses_while_chunks_are_written_fail_no_save():
     """In a store of two machines, one pauses for 10 s each time that the workers begin to write."""
-    from skerry.io.store.saving import Draft
+    from skerry.io.store.saving import StagedWrite
 
-    def begin_and_pause(*arguments, real=Draft.begin):
+    def begin_and_pause(*arguments, real=StagedWrite.begin):
         real(*arguments)
         (server := servers.running["b"]).send_signal(signal.SIGSTOP)
         threading.Timer(10, server.send_signal, [signal.SIGCONT]).start()
@@ -670,7 +671,7 @@ def pauses_while_chunks_are_written_fail_no_save():
     with Servers(repair_after=600, a=1, b=2) as servers:
         servers.start("ab")
         with sk.Mesh(2, store=servers.url("a"), deadline=60):
-            Draft.begin = begin_and_pause
+            StagedWrite.begin = begin_and_pause
             sk.save(sk.zeros(3), "x")
             assert float(sk.load("x").sum()) == 0
 
@@ -678,9 +679,9 @@ def pauses_while_chunks_are_written_fail_no_save():
 @case("hang", measured=True)
 def save_is_refused_in_time_if_one_of_two_disks_stays_silent():
     """Waiting for a disk that may only have paused does not put the error off beyond 30 s."""
-    from skerry.io.store.saving import Draft
+    from skerry.io.store.saving import StagedWrite
 
-    def begin_and_pause(*arguments, real=Draft.begin):
+    def begin_and_pause(*arguments, real=StagedWrite.begin):
         real(*arguments)
         servers.running["b"].send_signal(signal.SIGSTOP)
 
@@ -688,7 +689,7 @@ def save_is_refused_in_time_if_one_of_two_disks_stays_silent():
         servers.start("ab")
         with sk.Mesh(2, store=servers.url("a")):
             sk.save(sk.ones(3), "x")
-            Draft.begin = begin_and_pause
+            StagedWrite.begin = begin_and_pause
             for _ in "during", "before":
                 began = time.monotonic()
                 with contextlib.suppress(sk.StoreError):
@@ -700,15 +701,15 @@ def save_is_refused_in_time_if_one_of_two_disks_stays_silent():
 
 
 def pause_once_a_save_has_begun(servers, names, then=bool):
-    from skerry.io.store.saving import Draft
+    from skerry.io.store.saving import StagedWrite
 
-    def begin_and_pause(*arguments, real=Draft.begin):
+    def begin_and_pause(*arguments, real=StagedWrite.begin):
         real(*arguments)
-        Draft.begin = real
+        StagedWrite.begin = real
         signal_to(servers, names, signal.SIGSTOP)
         then()
 
-    Draft.begin = begin_and_pause
+    StagedWrite.begin = begin_and_pause
 
 
 def signal_to(servers, names, number):
@@ -741,7 +742,7 @@ def large_mesh_hears_in_time_that_its_save_lacks_disks():
 @case("hang", measured=True)
 def large_mesh_hears_in_time_that_its_load_lacks_disks():
     """The workers' waits for one silent disk after another do not add up."""
-    from skerry.io.store.places import Store
+    from skerry.io.store.locations import Store
 
     def pause_and_find(*arguments, real=Store.source):
         signal_to(servers, "abc", signal.SIGSTOP)
@@ -1064,17 +1065,17 @@ def store_of_several_disks_outlives_every_roster():
 def explaining_a_load_does_not_make_a_lost_roster_again():
     """P42. A real load would."""
     save("x", field(0), store := Path("saves").absolute())
-    (roster := store / ".skerry/records/roster").unlink()
+    (membership := store / ".skerry/records/roster").unlink()
     Path("job.py").write_text(
         f"import skerry as sk\nwith sk.Mesh(2, store={str(store)!r}):\n    sk.load('x') + 1\n"
     )
     subprocess.run([*SKERRY, "explain", "job.py", "--mesh", "2"], check=True, timeout=60)
-    assert not roster.exists(), "the explanation wrote a roster"
+    assert not membership.exists(), "the explanation wrote a membership"
 
 
 @case("promise", seconds=120, measured=True, long=True)
 def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
-    """P51. Clearing up must hear of the timeout that the look at the roster's age has met."""
+    """P51. Clearing up must hear of the timeout that the look at the membership's age has met."""
     from skerry.io.store.disks.bucket import Bucket
     from tests.io.formats.cases_files import s3_server
 
@@ -1100,7 +1101,7 @@ def a_bucket_that_falls_silent_just_after_a_commit_is_waited_for_only_once():
 @case("promise", seconds=60)
 def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
     """Both were then asked last, in their usual order, and no third request is hedged."""
-    from skerry.io.store.disks.courier import HEDGES, courier_for
+    from skerry.io.store.disks.hedged_client import HEDGES, hedged_client_for
     from skerry.io.store.disks.link import DiskAddress
 
     def read(seconds):
@@ -1111,9 +1112,11 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
                 raise TimeoutError
             time.sleep(seconds)
 
-        assert "sound" in courier.race(["silent", "sound"], request, 1, "load").results
+        assert "sound" in hedged_client.race(["silent", "sound"], request, 1, "load").results
 
-    courier = courier_for(tuple(DiskAddress(x, x) for x in ("silent", "sound")), None, "get")
+    hedged_client = hedged_client_for(
+        tuple(DiskAddress(x, x) for x in ("silent", "sound")), None, "get"
+    )
     timeouts = []
     with ThreadPoolExecutor(HEDGES) as threads:  # as a worker's two threads do
         list(threads.map(read, [1] * HEDGES))

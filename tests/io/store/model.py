@@ -7,14 +7,14 @@ is a crash, and in every state a load is tried with any disks missing. The fault
 - once, one disk forgets everything, or goes back to how it was at any earlier moment. From then on
   it is the only one that may fail to answer, which is promise 3's "one at a time". A scenario
   may also have that disk refuse some writes all along, as one that is full does;
-- or instead, a store's only disk loses its roster and keeps its records, and is founded again.
+- or instead, a store's only disk loses its membership and keeps its records, and is founded again.
 
 A scenario may begin with two stores, which have each saved the name. Whatever is done where they
 meet, no disk of one may take the other's record.
 
 A save may have a manifest, which a load must then find on a disk that answers.
 
-A scenario may begin with disks that have lost their rosters. In every state a repair must then
+A scenario may begin with disks that have lost their memberships. In every state a repair must then
 succeed, and a load after it. The first disk may go back to before the loss, after the salvage.
 
 `cut_short` does one thing at a time, and so can afford more disks, any of which may be missing.
@@ -30,19 +30,25 @@ from collections.abc import Callable, Generator, Iterator, Sequence
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.io.store.protocol import company, manifests, membership, records, salvaging
+from skerry.io.store.protocol import copy_detection, manifests, reconfiguration, records, salvaging
 from skerry.io.store.protocol.order import Unseen
 from skerry.io.store.protocol.terms import (
     Busy,
+    Membership,
     NoQuorum,
-    Roster,
     Round,
+    commit_id,
     next_after,
-    stamp,
 )
-from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
+from skerry.io.store.protocol.voter import (
+    BLANK_ENTRY,
+    BLANK_VOTER_STATE,
+    VOTER_STATE,
+    Refused,
+    Voter,
+)
 
-KEY, FIRST, RIVAL = "name", stamp(1, "5"), stamp(1, "6")
+KEY, FIRST, RIVAL = "name", commit_id(1, "5"), commit_id(1, "6")
 MANIFESTS = "manifests"
 Actor = Callable[[], Generator[Any, Any, None]]  # yields a Round, or an event for the history
 
@@ -60,8 +66,8 @@ class Scenario(NamedTuple):
     always_loads: bool = True  # with a disk missing, too
     refused: tuple[str, ...] = ()  # the methods that the first disk has no room for
     rivals: str = ""  # the members of a later store, which may have been the first one's before
-    purged: bool = False  # the only disk forgets nothing but its roster
-    unseated: str = ""  # the disks that have lost their roster at the start
+    purged: bool = False  # the only disk forgets nothing but its membership
+    unseated: str = ""  # the disks that have lost their membership at the start
 
 
 class History(NamedTuple):
@@ -88,12 +94,14 @@ class State(NamedTuple):
     forgot: str | None = None
 
 
-def saver(roster: Roster | str, nonce: str) -> Actor:
-    """Given disks instead of a roster, it looks for one."""
+def saver(membership: Membership | str, nonce: str) -> Actor:
+    """Given disks instead of a membership, it looks for one."""
 
     def act() -> Generator[Any, Any, None]:
         own = (
-            roster if isinstance(roster, Roster) else (yield from membership.survey(roster)).roster
+            membership
+            if isinstance(membership, Membership)
+            else (yield from reconfiguration.survey(membership)).membership
         )
         version = yield from records.reserve(own, KEY, 0, nonce)
         yield "written", version
@@ -107,76 +115,76 @@ def publisher(disks: str, nonce: str) -> Actor:
     """A save of format 2. Its manifest goes first."""
 
     def act() -> Generator[Any, Any, None]:
-        roster = roster_of(disks)
-        version = yield from records.reserve(roster, KEY, 0, nonce)
+        membership = membership_of(disks)
+        version = yield from records.reserve(membership, KEY, 0, nonce)
         yield "written", version
-        yield from manifests.write(roster, version, ["text"])
+        yield from manifests.write(membership, version, ["text"])
         record = {"version": version, "format": 2, "arrays": {}}
-        yield "returned", (yield from records.commit(roster, KEY, record))
+        yield "returned", (yield from records.commit(membership, KEY, record))
 
     return act
 
 
-def retrier(roster: Roster, nonce: str) -> Actor:
-    """Its first attempt ends after it has taken a stamp, as when a worker is lost."""
+def retrier(membership: Membership, nonce: str) -> Actor:
+    """Its first attempt ends after it has taken a commit ID, as when a worker is lost."""
 
     def act() -> Generator[Any, Any, None]:
-        first = yield from records.reserve(roster, KEY, 0, nonce)
-        version = yield from records.reserve_again(roster, KEY, first, 0, "7")
+        first = yield from records.reserve(membership, KEY, 0, nonce)
+        version = yield from records.reserve_again(membership, KEY, first, 0, "7")
         yield "written", version
-        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        found = yield from records.commit(membership, KEY, {"version": version, "arrays": []})
         yield "returned", found
 
     return act
 
 
-def rewriter(roster: Roster, nonce: str, writes_again: bool = True) -> Actor:
+def rewriter(membership: Membership, nonce: str, writes_again: bool = True) -> Actor:
     """If a cleaner's promises bar its commit, it makes a second attempt, as a real save does."""
 
     def act() -> Generator[Any, Any, None]:
-        first = yield from records.reserve(roster, KEY, 0, nonce)
+        first = yield from records.reserve(membership, KEY, 0, nonce)
         yield "written", first
         try:
-            found = yield from records.commit(roster, KEY, {"version": first, "arrays": []})
+            found = yield from records.commit(membership, KEY, {"version": first, "arrays": []})
         except records.Barred:
-            second = yield from records.reserve_again(roster, KEY, first, 0, "7")
+            second = yield from records.reserve_again(membership, KEY, first, 0, "7")
             if second != next_after(first):
                 return
             if writes_again:
                 yield "written", second
-            found = yield from records.commit(roster, KEY, {"version": second, "arrays": []})
+            found = yield from records.commit(membership, KEY, {"version": second, "arrays": []})
         yield "returned", found
 
     return act
 
 
-def cleaner(roster: Roster, version: str) -> Actor:
+def cleaner(membership: Membership, version: str) -> Actor:
     def act() -> Generator[Any, Any, None]:
-        yield "collected", (yield from records.abandon(roster, KEY, version, "c"))
+        yield "collected", (yield from records.abandon(membership, KEY, version, "c"))
 
     return act
 
 
-def loader(roster: Roster) -> Actor:
+def loader(membership: Membership) -> Actor:
     def act() -> Generator[Any, Any, None]:
-        yield "collected", (yield from records.look_up(roster, KEY))
+        yield "collected", (yield from records.look_up(membership, KEY))
 
     return act
 
 
 def changer(disks: str, members: str, nonce: str) -> Actor:
     def act() -> Generator[Any, Any, None]:
-        view = yield from membership.survey(disks)
-        yield from membership.change(view, tuple(members), nonce)
+        view = yield from reconfiguration.survey(disks)
+        yield from reconfiguration.change(view, tuple(members), nonce)
 
     return act
 
 
 def restorer(disk: str, nonce: str) -> Actor:
-    """A store of one disk changes its roster only when it has none."""
+    """A store of one disk changes its membership only when it has none."""
 
     def act() -> Generator[Any, Any, None]:
-        if not (view := (yield from membership.survey([disk]))).roster.epoch:
+        if not (view := (yield from reconfiguration.survey([disk]))).membership.epoch:
             yield from salvaging.salvage(view, [disk], nonce, is_alone=True)
 
     return act
@@ -186,10 +194,10 @@ def repairer(disks: Sequence[str], nonce: str, attempts: int = 2) -> Actor:
     """It looks at the disks as `Catalog.view` does for a repair, and again after a change."""
 
     def attempt() -> Generator[Any, Any, None]:
-        view = yield from membership.survey(disks)
-        if len(view.seats) == len(disks):
-            yield from salvaging.give_up_roster(view, disks)
-        if not view.roster.epoch:
+        view = yield from reconfiguration.survey(disks)
+        if len(view.voter_states) == len(disks):
+            yield from salvaging.give_up_membership(view, disks)
+        if not view.membership.epoch:
             yield from salvaging.salvage(view, disks, nonce)
 
     def act() -> Generator[Any, Any, None]:
@@ -204,40 +212,47 @@ def chooser(disks: str, nonce: str, unfit: str = "", together: str = "") -> Acto
     """It chooses the members as a save does. The disks in `together` are on one machine."""
 
     def act() -> Generator[Any, Any, None]:
-        view = yield from membership.survey(disks)
+        view = yield from reconfiguration.survey(disks)
         members = view.wanted((), unfit, lambda disk: together if disk in together else disk)
-        yield from membership.change(view, members, nonce)
+        yield from reconfiguration.change(view, members, nonce)
 
     return act
 
 
-def roster_of(members: str, store: str = "s") -> Roster:
-    return Roster(store, 1, tuple(members))
+def membership_of(members: str, store: str = "s") -> Membership:
+    return Membership(store, 1, tuple(members))
 
 
 def _first_contents(scenario: Scenario, disk: str) -> str:
     for members, store, version in (scenario.rivals, "r", RIVAL), (scenario.members, "s", FIRST):
         if disk in members:
             entry = BLANK_ENTRY | {"stamp": version, "record": {"version": version, "arrays": []}}
-            seat = BLANK_SEAT | {"roster": roster_of(members, store), "caught_up": True}
-            return _text({SEAT: seat, KEY: entry | {"store": seat["roster"].label}})
+            voter_state = BLANK_VOTER_STATE | {
+                "roster": membership_of(members, store),
+                "caught_up": True,
+            }
+            return _text(
+                {VOTER_STATE: voter_state, KEY: entry | {"store": voter_state["roster"].label}}
+            )
     return _text({})
 
 
 def explore(scenario: Scenario) -> int:
     """The number of states. Raises `Violation`, with the steps that lead to it."""
-    look = _problem_of_salvage if scenario.unseated else _problem
-    look = _problem_of_meeting if scenario.rivals else look
+    poll = _problem_of_salvage if scenario.unseated else _problem
+    poll = _problem_of_meeting if scenario.rivals else poll
     first = {disk: _first_contents(scenario, disk) for disk in scenario.disks}
     start = State(
-        tuple(_without_seat(x) if disk in scenario.unseated else x for disk, x in first.items()),
+        tuple(
+            _without_voter_state(x) if disk in scenario.unseated else x for disk, x in first.items()
+        ),
         (Process(),) * len(scenario.actors),
     )
     pasts = (first[scenario.disks[0]],)
     stack, seen = [(start, pasts, ())], {(start, pasts)}
     while stack:
         state, pasts, path = stack.pop()
-        if problem := look(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
+        if problem := poll(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
             raise Violation("\n".join([problem, *_unwound(path)]))
         for label, after in _steps(scenario, state, pasts):
             node = after, _pasts(scenario, after, pasts)
@@ -258,7 +273,9 @@ def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator
     # A disk whose message was lost counts as down until that round ends.
     may_forget = not (state.forgot or (scenario.unseated and not _is_salvaged(state)))
     if may_forget and all(p.lost in (None, scenario.disks[0]) for p in state.processes):
-        for past in [_without_seat(state.disks[0])] if scenario.purged else (*pasts, _text({})):
+        for past in (
+            [_without_voter_state(state.disks[0])] if scenario.purged else (*pasts, _text({}))
+        ):
             after = state._replace(disks=_with(state.disks, 0, past), forgot=scenario.disks[0])
             yield f"{scenario.disks[0]} goes back to {past}", after
     for who, process in enumerate(state.processes):
@@ -274,12 +291,17 @@ def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator
 
 
 def _is_salvaged(state: State) -> bool:
-    seats = (json.loads(disk).get(SEAT, BLANK_SEAT) for disk in state.disks)
-    return all(seat["caught_up"] and Roster.of(seat["roster"]).ancestors for seat in seats)
+    voter_states = (json.loads(disk).get(VOTER_STATE, BLANK_VOTER_STATE) for disk in state.disks)
+    return all(
+        voter_state["caught_up"] and Membership.of(voter_state["roster"]).ancestors
+        for voter_state in voter_states
+    )
 
 
-def _without_seat(disk: str) -> str:
-    return _text({key: document for key, document in json.loads(disk).items() if key != SEAT})
+def _without_voter_state(disk: str) -> str:
+    return _text(
+        {key: document for key, document in json.loads(disk).items() if key != VOTER_STATE}
+    )
 
 
 def _started(scenario: Scenario, state: State, who: int) -> State:
@@ -354,9 +376,12 @@ def _noted(state: State, who: int, event: str, subject: Any) -> State:
 def _problem(
     names: str, always_loads: bool, disks: tuple[str, ...], history: History, forgot: str | None
 ) -> str | None:
-    seats = [Roster.of(json.loads(disk).get(SEAT, BLANK_SEAT)["roster"]) for disk in disks]
-    if any(a.epoch == b.epoch and a != b for a in seats for b in seats):
-        return f"two rosters have one epoch: {seats}"
+    voter_states = [
+        Membership.of(json.loads(disk).get(VOTER_STATE, BLANK_VOTER_STATE)["roster"])
+        for disk in disks
+    ]
+    if any(a.epoch == b.epoch and a != b for a in voter_states for b in voter_states):
+        return f"two memberships have one epoch: {voter_states}"
     for missing in (None, *(forgot or names)):
         present = {name: disk for name, disk in zip(names, disks) if name != missing}
         version = _load(present, is_alone=len(names) == 1)
@@ -383,7 +408,7 @@ def _problem_of_meeting(
 ) -> str | None:
     """The first disk may be emptied, and then joins either store."""
     for name, disk in zip(names, map(json.loads, disks)):
-        entry, store = disk.get(KEY, {}), disk.get(SEAT, BLANK_SEAT)["roster"][0]
+        entry, store = disk.get(KEY, {}), disk.get(VOTER_STATE, BLANK_VOTER_STATE)["roster"][0]
         origin = {FIRST: "s", RIVAL: "r"}.get((entry.get("record") or {}).get("version"), "")
         if len({store, origin, entry.get("store", [""])[0]} - {""}) > 1:
             return f"{name} has parts of two stores: {disk}"
@@ -404,8 +429,9 @@ def _problem_of_salvage(
 
 
 def cut_short(names: str, members: str, wanted: str) -> int:
-    """A change of roster stops at any step. Any disks then save by themselves, if they can, and one
-    may be emptied. Any disks then load and list, both before and after trying to change the roster.
+    """A change of membership stops at any step. Any disks then save by themselves, if they can, and
+    one may be emptied. Any disks then load and list, both before and after trying to change the
+    membership.
 
     It returns the number of states, or raises `Violation`.
     """
@@ -445,20 +471,20 @@ def lost_together(
     """
 
     def save() -> Generator[Any, Any, str]:
-        version = yield from records.reserve(roster, KEY, 2, "9")
-        yield from manifests.write(roster, version, ["text"], copies, dict(zip(members, racks)))
-        yield from records.commit(roster, KEY, {"version": version, "arrays": {}}, copies)
+        version = yield from records.reserve(membership, KEY, 2, "9")
+        yield from manifests.write(membership, version, ["text"], copies, dict(zip(members, racks)))
+        yield from records.commit(membership, KEY, {"version": version, "arrays": {}}, copies)
         return version
 
     def forget(dead: str) -> Generator[Any, Any, None]:
-        view = yield from membership.survey(f"{names}Z")
-        yield from membership.change(view, view.wanted(dead), "f", dead)
+        view = yield from reconfiguration.survey(f"{names}Z")
+        yield from reconfiguration.change(view, view.wanted(dead), "f", dead)
 
-    scenario, roster = Scenario(names, members, ()), roster_of(members)
+    scenario, membership = Scenario(names, members, ()), membership_of(members)
     ends = set(_ends(save, (), {name: _first_contents(scenario, name) for name in names}))
     for (disks, version), dead in itertools.product(ends, losses):
         left = {name: disk for name, disk in zip(names, disks) if name not in dead}
-        if len(set(dead) & set(members)) > roster.spare:
+        if len(set(dead) & set(members)) > membership.spare:
             _run(forget(dead), left := left | {"Z": _text({})})
         if not any(version in json.loads(disk).get(MANIFESTS, ()) for disk in left.values()):
             raise Violation(f"without {dead} there is no manifest, in {disks}")
@@ -503,9 +529,9 @@ def _cuts(procedure: Generator[Any, Any, None], disks: dict[str, str]) -> Iterat
 
 
 def _saving(disks: str) -> Generator[Any, Any, str]:
-    roster = (yield from membership.survey(disks)).roster
-    version = yield from records.reserve(roster, KEY, 0, "9")
-    yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+    membership = (yield from reconfiguration.survey(disks)).membership
+    version = yield from records.reserve(membership, KEY, 0, "9")
+    yield from records.commit(membership, KEY, {"version": version, "arrays": []})
     return version
 
 
@@ -513,11 +539,11 @@ def _answers(names: str, disks: dict[str, str]) -> set[str | None]:
     """The versions that a load and a listing give. None stands for a refusal."""
 
     def read(is_listing: bool) -> Generator[Any, Any, str]:
-        roster = (yield from membership.survey(names)).roster
+        membership = (yield from reconfiguration.survey(names)).membership
         if is_listing:
-            entry = (yield from records.look_up_all(roster)).entries.get(KEY, BLANK_ENTRY)
+            entry = (yield from records.look_up_all(membership)).entries.get(KEY, BLANK_ENTRY)
             return (entry["record"] or records.NOTHING)["version"]
-        return (yield from records.look_up(roster, KEY)).record["version"]
+        return (yield from records.look_up(membership, KEY)).record["version"]
 
     return {_run(read(is_listing), dict(disks)) for is_listing in (False, True)}
 
@@ -526,8 +552,8 @@ def _load(disks: dict[str, str], is_alone: bool) -> str | None:
     def load() -> Generator[Any, Any, records.Found]:
         if is_alone and disks:
             yield from restorer(*disks, "z")()
-        view = yield from membership.survey(list(disks))
-        return (yield from records.look_up(view.roster, KEY))
+        view = yield from reconfiguration.survey(list(disks))
+        return (yield from records.look_up(view.membership, KEY))
 
     found = _run(load(), disks)
     return None if found is None else found.record["version"]
@@ -554,7 +580,7 @@ class _Documents(dict[str, Any]):
     put, put_all = dict.__setitem__, dict.update
 
     def names(self) -> list[str]:
-        return [key for key in self if key not in (SEAT, MANIFESTS)]
+        return [key for key in self if key not in (VOTER_STATE, MANIFESTS)]
 
 
 @cache
@@ -627,14 +653,16 @@ def forget() -> None:
 
 def _at(disks: dict[str, str], moved: str, place: str) -> dict[str, str]:
     documents = {x: json.loads(disks[x]) for x in moved}
-    return disks | {x: _text(y | {SEAT: y[SEAT] | {"at": place}}) for x, y in documents.items()}
+    return disks | {
+        x: _text(y | {VOTER_STATE: y[VOTER_STATE] | {"at": place}}) for x, y in documents.items()
+    }
 
 
 def _saved(disks: dict[str, str], some: str) -> tuple[dict[str, str], str]:
     """The disks after `some` of them have taken a save, and its version."""
 
     def saving() -> Generator[Any, Any, str]:
-        yield from company.note(*(yield from membership.survey(list(disks))))
+        yield from copy_detection.note(*(yield from reconfiguration.survey(list(disks))))
         return (yield from _saving("".join(disks)))
 
     if not (version := _run(saving(), present := {x: disks[x] for x in some})):
@@ -646,9 +674,9 @@ def _after_running(disks: dict[str, str], some: str, repairs: bool = False) -> d
     """The disks after `some` of them have run without the rest."""
 
     def running() -> Generator[Any, Any, None]:
-        yield from company.note(*(view := (yield from membership.survey(list(disks)))))
+        yield from copy_detection.note(*(view := (yield from reconfiguration.survey(list(disks)))))
         if repairs:
-            yield from records.mend(view.roster, KEY)
+            yield from records.mend(view.membership, KEY)
 
     _run(running(), present := {x: disks[x] for x in some})
     return disks | present
@@ -661,8 +689,8 @@ def _quorums(names: str) -> list[str]:
 def moved_and_copied(names: str, is_old: bool) -> int:
     """Any disks are moved and any then save, twice over. No load may be refused for that. A copy
     is then used by any of its disks, and some of those meet the store's: no load may give the
-    copy's save if a disk answers whose double took part. Seats that are `is_old` have no company.
-    The copy's disks may start first.
+    copy's save if a disk answers whose double took part. Voter states that are `is_old` have no
+    company. The copy's disks may start first.
     """
     first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
     first = {x: y.replace('"company": {}, ', "") if is_old else y for x, y in first.items()}
@@ -716,12 +744,12 @@ def replaced_and_restored(names: str) -> int:
     first, count = _saved(_at(first, names, "home"), names)[0], 0
 
     def refilling() -> Generator[Any, Any, None]:
-        yield from membership.change((yield from membership.survey(names)), names, "8")
+        yield from reconfiguration.change((yield from reconfiguration.survey(names)), names, "8")
 
     pairs, quorums = itertools.permutations(names, 2), _quorums(names)
     for (new, restored), users, early in itertools.product(pairs, quorums, quorums):
         _run(refilling(), disks := first | {new: _text({})})
-        disks = _at(_at(disks, names, "home"), new, "new")  # A new roster drops each "at".
+        disks = _at(_at(disks, names, "home"), new, "new")  # A new membership drops each "at".
         disks, version = _saved(_after_running(disks, names), users)
         disks, count = disks | {restored: first[restored]}, count + 1
         _run(refilling(), present := {x: disks[x] for x in early})

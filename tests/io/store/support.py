@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from skerry.io.store.repair import inspect
 
 SHAPE = (301, 703)  # several chunks for each of a few workers
@@ -39,7 +39,7 @@ def is_whole(root: Path, but: str = "") -> bool:
     with open_store(root, 2, idle=True).catalog() as catalog:
         view = catalog.view()
         healths = [inspect(catalog, version, deep=True) for version in catalog.versions()]
-        choices = sorted(view.seats), sorted(view.seats.keys() - {but})
+        choices = sorted(view.voter_states), sorted(view.voter_states.keys() - {but})
         return any(map(view.is_ready, choices)) and not any(health.short for health in healths)
 
 

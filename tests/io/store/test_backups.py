@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from skerry.io.store import repair
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, version_folders
 from tests.io.store.test_crashes import load, save, store_at
@@ -59,7 +59,8 @@ def test_repair_fails_for_damage_that_it_cannot_mend(tmp_path):
 
 @pytest.mark.skipif(not shutil.which("rsync"), reason="it needs rsync")
 def test_the_manual_backs_up_and_restores(tmp_path, monkeypatch):
-    section = (ROOT / "docs/saving.md").read_text().split("## Backing up")[1].split("\n## ")[0]
+    page = (ROOT / "docs/backups.md").read_text()
+    section = page.split("## A store in a folder")[1].split("\n## ")[0]
     commands = [x.split("#")[0].split() for x in re.findall(r"^    (.+)", section, re.MULTILINE)]
     monkeypatch.chdir(tmp_path)
     os.mkdir("backups")

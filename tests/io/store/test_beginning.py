@@ -9,7 +9,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import kinds
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from tests.io.store.support import is_whole
 from tests.io.store.test_crashes import load, save
 from tests.io.store.test_identity import files_in
@@ -115,7 +115,7 @@ def test_a_store_may_become_stand_in_disks_while_another_script_begins_it_again(
         store.begin()
 
     sk.init_store(tmp_path)
-    monkeypatch.setattr("skerry.io.store.places.InFolder.begin", begin)
+    monkeypatch.setattr("skerry.io.store.locations.InFolder.begin", begin)
     sk.init_store(tmp_path)
     assert sorted(os.listdir(tmp_path)) == ["machine-0", "machine-1"]
 

@@ -15,7 +15,7 @@ import pytest
 import skerry as sk
 from skerry.io.store import chunks, repair
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.places import Store
+from skerry.io.store.locations import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
 from tests.io.store.support import chunk_files, eventually, version_folders
@@ -180,11 +180,11 @@ def test_a_save_that_was_taken_for_abandoned_cannot_commit(tmp_path):
 SAVER = """
 import itertools, os, signal, sys
 import skerry as sk
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 sk.init_store(sys.argv[1])
 with sk.Mesh(3, machines=3, store=sys.argv[1], shard_above=0):
     sk.save(sk.full((301, 703), 1), "x")
-    Draft.finish = lambda _: os.kill(os.getpid(), signal.SIGKILL)
+    StagedWrite.finish = lambda _: os.kill(os.getpid(), signal.SIGKILL)
     sk.save(sk.full((301, 703), 2), "x")
 """
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store.disks.keys import key_of
 from skerry.io.store.format import cuts
+from skerry.io.store.format.keys import key_of
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.versions import Version
 from skerry.layout import Layout

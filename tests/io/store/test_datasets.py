@@ -13,7 +13,7 @@ import xarray as xr
 
 import skerry as sk
 from skerry.io.store.format import format2
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from skerry.tools.cli import main
 from tests.driver.recovery.test_blows import lose
 from tests.driver.recovery.test_resuming import rerun, unfinished
@@ -166,7 +166,7 @@ def test_an_opened_file_is_written_alike_after_a_save(plain, tmp_path):
 def test_a_save_that_fails_leaves_the_old_labels_with_the_old_arrays(plain, monkeypatch):
     sk.save(old := LINE.assign_coords(x=[1, 2, 3]), "whole")
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr(Draft, "finish", lambda _: 1 / 0)
+        patch.setattr(StagedWrite, "finish", lambda _: 1 / 0)
         sk.save(dataset(), "whole")
     same(sk.load("whole", placements=(sk.Shard(0),)), old)
 

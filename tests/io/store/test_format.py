@@ -16,11 +16,11 @@ from skerry.io.store.disks import link
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.guard import LONGEST_MANIFEST
-from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format import format2
+from skerry.io.store.format.keys import key_of
 from skerry.io.store.homes import Homes
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from skerry.layout import Layout, Spec
 from skerry.net import rpc, tls
 from skerry.tools.cli import main

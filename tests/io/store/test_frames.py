@@ -59,6 +59,23 @@ def test_a_frame_is_the_same_with_or_without_a_loop_and_blosc_reads_it(monkeypat
         assert got.tobytes() == want.tobytes()
 
 
+@pytest.mark.parametrize("has_loop", [False, True])
+@pytest.mark.parametrize("box", VIEWS)
+def test_a_short_chunk_is_padded_with_zeros(monkeypatch, has_loop, box):
+    monkeypatch.setattr(cache, "find", loop_for if has_loop else lambda _: None)
+    x, padded = smooth("d")[box], np.zeros(SHAPE)
+    padded[whole(x.shape)] = x
+    room = memoryview(bytearray(b"\xff" * (padded.nbytes + 100)))
+    assert room[: frames.compress(x, room, SHAPE)] == frame_of(padded)
+
+
+def test_a_frame_is_the_same_if_numcodecs_hides_its_library(monkeypatch):
+    monkeypatch.setattr(cache, "find", loop_for)
+    usual = frame_of(x := np.where(smooth("d") < 17.5, smooth("d"), 0).round(2))
+    monkeypatch.setattr(frames, "_lz4", lambda: None)
+    assert frame_of(x) == usual and np.array_equal(decoded(usual, x), x)
+
+
 @pytest.mark.parametrize("kind", ["doubles", "complex", "widened", "land", "integers"])
 def test_a_frame_is_about_as_short_as_bloscs(kind):
     x = 17 + np.random.default_rng(0).random((200, 400))

@@ -47,10 +47,10 @@ def mend(store, **options):
         repair.repair(catalog, deep=True, abandoned_after=0.0, **options)
 
 
-def lose_rosters(root, but=""):
-    for roster in root.glob("?/records/roster"):
-        if roster.parent.parent.name not in but:
-            roster.unlink()
+def lose_memberships(root, but=""):
+    for membership in root.glob("?/records/roster"):
+        if membership.parent.parent.name not in but:
+            membership.unlink()
 
 
 def salvage(store):
@@ -71,7 +71,7 @@ def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
     save_as("y", cluster(tmp_path, "ABC"), 0)
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "BC"), 2)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     with cluster(tmp_path, "ABC").catalog() as catalog:
         catalog.salvages = True
         catalog.answering()
@@ -87,7 +87,7 @@ def test_a_salvage_brings_the_newest_record_to_a_disk_that_missed_it(tmp_path):
 def test_a_salvage_changes_nothing_if_a_disk_is_a_stranger(tmp_path, stores, met):
     for number, disks in enumerate(stores):
         save(cluster(tmp_path, disks), number)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     before = files_in(tmp_path)
     with pytest.raises(sk.StoreError, match=r"different stores \(A[, BC]*; D[, EF]*\)"):
         salvage(cluster(tmp_path, met))
@@ -100,7 +100,7 @@ def test_a_salvage_changes_nothing_if_a_disk_is_a_stranger(tmp_path, stores, met
 def test_a_salvage_knows_a_disk_that_has_missed_every_save(tmp_path):
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "BC"), 2)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     salvage(store := cluster(tmp_path, "ABC"))
     assert saves_in(store) == {"x": 2}
 
@@ -116,7 +116,7 @@ def test_a_disk_with_no_identity_is_taken_only_once_it_is_given_the_others_recor
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "BC"), 2)
     strip_identities(tmp_path)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     with pytest.raises(sk.StoreError, match=r"\(A; B, C\).* replace its records folder"):
         salvage(cluster(tmp_path, "ABC"))
     shutil.rmtree(tmp_path / "A/records")
@@ -130,7 +130,7 @@ def test_a_repair_gives_older_entries_their_identity(tmp_path):
     strip_identities(tmp_path)
     mend(store)
     identity = (disk := Disk(f"{tmp_path}/A")).call("seat")["roster"][0]
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     assert disk.call("seat")["records_of"] == identity
 
 
@@ -148,7 +148,7 @@ def test_a_disk_from_before_a_salvage_is_brought_up_to_date(tmp_path, disks, sin
         save_as("y", store, 0)
         store.remove("x")
     for _ in range(1 + (since == "a salvage")):
-        lose_rosters(tmp_path)
+        lose_memberships(tmp_path)
         salvage(store)
     if since.startswith("a save"):
         save(store, 2)
@@ -164,7 +164,7 @@ def diverge(root, salvaged, later):
     save(cluster(root / "own", "AB"), 0)
     shutil.copytree(root / "own", root / "copy")
     for side in salvaged:
-        lose_rosters(root / side)
+        lose_memberships(root / side)
         salvage(cluster(root / side, "AB"))
     for side in sorted(["own", "copy"], key=later.__eq__):
         save(cluster(root / side, "AB"), 1 + (side == "copy"))
@@ -203,10 +203,10 @@ def test_such_a_copys_disk_supplies_no_record_if_it_answers_late(tmp_path):
 def test_a_salvage_of_some_disks_does_not_swallow_the_rest(tmp_path, halves, salvaged):
     save(cluster(tmp_path, "ABCDE"), 9)
     for disks in salvaged:
-        lose_rosters(tmp_path, but=set("ABCDE") - set(disks))
+        lose_memberships(tmp_path, but=set("ABCDE") - set(disks))
         salvage(cluster(tmp_path, disks))
     for number, disks in enumerate(halves):
-        if len(salvaged) == 1:  # The rest go on with the old roster, and give the others up.
+        if len(salvaged) == 1:  # The rest go on with the old membership, and give the others up.
             mend(cluster(tmp_path, disks), dead=set("ABCDE") - set(disks))
         save(cluster(tmp_path, disks), number)
     with pytest.raises(sk.StoreError, match="different stores"):
@@ -219,7 +219,7 @@ def test_a_repair_does_without_the_last_roster_and_finds_the_newest_save(tmp_pat
     save_as("y", cluster(tmp_path, "ABC"), 0)
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "AB"), 2)
-    lose_rosters(tmp_path, but=left)
+    lose_memberships(tmp_path, but=left)
     with pytest.raises(sk.StoreError):
         save(cluster(tmp_path, "ABC"), 3)
     salvage(store := cluster(tmp_path, "ABC"))
@@ -230,7 +230,7 @@ def test_a_repair_does_without_the_last_roster_and_finds_the_newest_save(tmp_pat
 def test_the_last_roster_stays_unless_a_salvage_would_succeed(tmp_path, trouble):
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "DE"), 2)
-    lose_rosters(tmp_path, but="C")
+    lose_memberships(tmp_path, but="C")
     shutil.rmtree(tmp_path / "A")
     if trouble == "a stranger":
         (tmp_path / "D").rename(tmp_path / "A")
@@ -246,7 +246,7 @@ def test_the_last_roster_stays_if_a_record_has_gone_with_the_others(tmp_path, tr
     (name,) = {x.name for x in tmp_path.glob("*/records/*")} - {"roster"}
     save_as("y", cluster(tmp_path, "ABC"), 0)
     save(cluster(tmp_path, "AB"), 2)
-    lose_rosters(tmp_path, but="C")
+    lose_memberships(tmp_path, but="C")
     for disk in "AB":
         trouble(tmp_path / disk / "records" / name)
     held = version_folders(tmp_path)
@@ -258,19 +258,19 @@ def test_the_last_roster_stays_if_a_record_has_gone_with_the_others(tmp_path, tr
 def test_a_salvage_is_refused_if_disks_have_lost_their_records_too(tmp_path):
     save(cluster(tmp_path, "ABC"), 1)
     save(cluster(tmp_path, "AB"), 2)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     for disk in "AB":
         shutil.rmtree(tmp_path / disk / "records")
     held = version_folders(tmp_path)
     for action in salvage, salvage, load:
-        with pytest.raises(sk.StoreError, match="a sound roster"):
+        with pytest.raises(sk.StoreError, match="a sound membership"):
             action(cluster(tmp_path, "ABC"))
     assert version_folders(tmp_path) == held
 
 
 def test_a_refused_salvage_does_not_hold_up_the_next(tmp_path):
     save(cluster(tmp_path, "ABC"), 1)
-    lose_rosters(tmp_path)
+    lose_memberships(tmp_path)
     with pytest.raises(sk.StoreError, match="only 3 of 4"):
         salvage(cluster(tmp_path, "ABCD"))
     salvage(store := cluster(tmp_path, "ABC"))
@@ -279,11 +279,11 @@ def test_a_refused_salvage_does_not_hold_up_the_next(tmp_path):
     assert load(store) == 2
 
 
-MEETINGS = {  # each store's disks, those that meet, and those that have lost their roster
+MEETINGS = {  # each store's disks, those that meet, and those that have lost their membership
     "whole stores": (["AB", "CD"], "ABCD", ""),
     "one disk of each": (["AB", "CD"], "AC", ""),
     "one stranger": (["ABC", "DE"], "ABCD", ""),
-    "a stranger with no roster": (["ABC", "DE"], "ABCD", "D"),
+    "a stranger with no membership": (["ABC", "DE"], "ABCD", "D"),
     "a stranger with no vote": (["AB", "CDEFGHIJ"], "ABJ", ""),
     "three stores": (["AB", "CD", "EF"], "ABCDEF", ""),
 }
@@ -295,7 +295,7 @@ def test_stores_that_meet_stay_apart_and_whole(tmp_path, stores, met, unseated, 
     for number, disks in enumerate(stores):
         save(cluster(tmp_path, disks), number)
         if is_salvaged and not number:
-            lose_rosters(tmp_path)
+            lose_memberships(tmp_path)
             salvage(cluster(tmp_path, disks))
     for disk in unseated:
         (tmp_path / disk / "records/roster").unlink()
@@ -463,7 +463,7 @@ def test_a_damaged_record_stays_in_doubt_if_its_disk_starts_just_after_the_surve
     (record := next(tmp_path.glob("A/records/[0-9a-f]*"))).write_text("damaged")
     with cluster(tmp_path, "BC").catalog() as catalog:
         catalog.view()
-        cluster(tmp_path, "ABC").locate(catalog.fleet)
+        cluster(tmp_path, "ABC").locate(catalog.disk_pool)
         repair.tidy(catalog)
     assert record.read_text() == "damaged"
 
@@ -473,8 +473,10 @@ def used_copy(tmp_path, is_old=False):
     save(cluster(own, "ABC"), 1)
     for disk in "ABC" * is_old:  # as 444eece wrote them
         documents = StoredDocuments(Folder(str(own / disk)))
-        seat = documents.get("roster")
-        documents.put("roster", {k: seat[k] for k in seat.keys() - {"places", "company"}})
+        voter_state = documents.get("roster")
+        documents.put(
+            "roster", {k: voter_state[k] for k in voter_state.keys() - {"places", "company"}}
+        )
     cluster(copy := shutil.copytree(own, tmp_path / "copy"), "ABC").remove("x")
     return own, copy
 
@@ -496,8 +498,8 @@ def test_a_disk_of_a_copy_is_refused_if_it_starts_just_after_the_survey(tmp_path
     own, copy = used_copy(tmp_path)
     with cluster(own, surveyed).catalog() as catalog:
         catalog.view()
-        addresses = catalog.fleet.addresses | {"C": DiskAddress("C", str(copy / "C"))}
-        catalog.fleet.relist(addresses.values())
+        addresses = catalog.disk_pool.addresses | {"C": DiskAddress("C", str(copy / "C"))}
+        catalog.disk_pool.relist(addresses.values())
         with pytest.raises(NoQuorum, match="C came from another folder"):
             repair.tidy(catalog)
     assert load(cluster(own, "ABC")) == 1
@@ -570,8 +572,8 @@ def test_disks_that_answered_before_anothers_change_cause_no_further_one(tmp_pat
     save(cluster(tmp_path, "AB"), 1)
     early = {(x, "seat"): Disk(str(tmp_path / x)).call("seat") for x in "AB"}
     with cluster(tmp_path, "ABC").catalog() as other:
-        roster = other.ready()
+        membership = other.ready()
     with cluster(tmp_path, "ABC").catalog() as catalog:
-        call = catalog.fleet.call
-        catalog.fleet.call = lambda *request: early.pop(request[:2], None) or call(*request)
-        assert catalog.ready() == roster and not early
+        call = catalog.disk_pool.call
+        catalog.disk_pool.call = lambda *request: early.pop(request[:2], None) or call(*request)
+        assert catalog.ready() == membership and not early

@@ -11,11 +11,11 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store import chunks, copies, places, repair, standalone
+from skerry.io.store import chunks, copies, locations, repair, standalone
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.disks.hurry import Hurry
-from skerry.io.store.protocol import membership
+from skerry.io.store.disks.disk_pool import DiskPool
+from skerry.io.store.disks.stragglers import StragglerCutoff
+from skerry.io.store.protocol import reconfiguration
 from skerry.layout import Spec
 from skerry.net import rpc
 from skerry.tools.cli import store as commands
@@ -31,14 +31,14 @@ from tests.support.stores import begun
 def calls(monkeypatch, tmp_path):
     """Each disk and method that this process has asked for, but for earlier tests' folders."""
 
-    def call(fleet, disk, method, *arguments, real=Fleet.call, **more):
-        address = str(fleet.addresses.get(disk))
+    def call(disk_pool, disk, method, *arguments, real=DiskPool.call, **more):
+        address = str(disk_pool.addresses.get(disk))
         if f"{tmp_path}/" in address or f"{tmp_path.parent}/" not in address:
             made.append((disk, method))
-        return real(fleet, disk, method, *arguments, **more)
+        return real(disk_pool, disk, method, *arguments, **more)
 
     made = []
-    monkeypatch.setattr(Fleet, "call", call)
+    monkeypatch.setattr(DiskPool, "call", call)
     return made
 
 
@@ -50,7 +50,7 @@ def large(servers, monkeypatch):  # noqa: F811
         "from skerry.io.store import repair\nrepair.Scrubber = lambda *_, **__: None"
     )
     monkeypatch.setenv("PYTHONPATH", str(servers.root), prepend=":")
-    monkeypatch.setattr(places, "HURRIED", 60.0)
+    monkeypatch.setattr(locations, "HURRIED", 60.0)
     servers.add(7)
     servers.start(*range(10))
     servers.become("ann")
@@ -93,7 +93,7 @@ def test_a_small_save_asks_only_the_voters_and_its_own_disks(large, servers, cal
 
 def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypatch):  # noqa: F811
     """They would be waited for until long after this test has been stopped."""
-    monkeypatch.setattr(places, "HURRIED", 0.5)
+    monkeypatch.setattr(locations, "HURRIED", 0.5)
     monkeypatch.setattr(rpc, "SILENCE", 3600.0)
     known, fresh = (standalone.Standalone(servers.url) for _ in range(2))
     save(known, 1)
@@ -107,19 +107,19 @@ def test_no_save_waits_for_hung_disks_that_it_can_spare(large, servers, monkeypa
 
 
 def test_a_save_finds_a_lost_machines_disk_silent_while_it_writes(large, monkeypatch):
-    def call(fleet, disk, *arguments, real=Fleet.call, **more):
-        if disk == "machine-9" and placed and disk not in fleet.silent:
-            fleet.pass_over([disk])
+    def call(disk_pool, disk, *arguments, real=DiskPool.call, **more):
+        if disk == "machine-9" and placed and disk not in disk_pool.silent:
+            disk_pool.pass_over([disk])
             waited_in.append(arguments[0])
-        return real(fleet, disk, *arguments, **more)
+        return real(disk_pool, disk, *arguments, **more)
 
     def lose_the_machine():
         placed[0] = "machine-8"
         eventually(lambda: waited_in)
 
     placed, waited_in = {}, []
-    monkeypatch.setattr(Fleet, "call", call)
-    monkeypatch.setattr(places, "_REMOVED_LATER", 0)
+    monkeypatch.setattr(DiskPool, "call", call)
+    monkeypatch.setattr(locations, "_REMOVED_LATER", 0)
     large._own_disks = lambda machines: dict(machines) or {0: "machine-9"}
     save(large, 1, lose_the_machine, machines_now=placed.copy)
     assert "finish" not in waited_in and load(large) == 1
@@ -129,14 +129,14 @@ def test_a_save_finds_a_lost_machines_disk_silent_while_it_writes(large, monkeyp
 def late(monkeypatch):
     """Disks that are sound, but always answer too late for an operation that hurries."""
 
-    def wait_for(hurry, disk, call):
+    def wait_for(cutoff, disk, call):
         if disk in disks:
-            hurry.left.add(disk)
+            cutoff.left.add(disk)
             raise TimeoutError("it does not answer")
         return call()
 
     disks = set()
-    monkeypatch.setattr(Hurry, "wait_for", wait_for)
+    monkeypatch.setattr(StragglerCutoff, "wait_for", wait_for)
     return disks
 
 
@@ -145,7 +145,7 @@ def test_a_disk_that_is_only_late_serves_whatever_needs_it(large, servers, late,
     large.remember(None)
     assert not large.source(large.find("x"), "a", {}).disks.absent
     with monkeypatch.context() as patch:
-        patch.setattr(places, "_REMOVED_LATER", 0)
+        patch.setattr(locations, "_REMOVED_LATER", 0)
         save_on(large, "machine-9", 1)
     assert "machine-9" in large.find("x").disks
 
@@ -162,7 +162,7 @@ def test_a_large_load_tells_the_workers_of_a_hung_disk(large, monkeypatch):
         return real(link, *arguments, **more)
 
     monkeypatch.setattr(rpc.Client, "call", call)
-    monkeypatch.setattr(places, "_REMOVED_LATER", 0)
+    monkeypatch.setattr(locations, "_REMOVED_LATER", 0)
     pin = large.pin("x")
     assert large.source(pin.version, "a", {}).disks.absent == {"machine-9"}
 
@@ -172,14 +172,16 @@ def test_the_voters_alone_never_give_a_view_of_a_roster_that_has_been_replaced()
     members then goes back in time."""
     old, new = "ABCDEF", "UVWXYZ"
     first = {x: model._first_contents(model.Scenario(old + new, old, ()), x) for x in old + new}
-    earlier, saves = model._run(membership.survey(old + new), dict(first)), 0
+    earlier, saves = model._run(reconfiguration.survey(old + new), dict(first)), 0
     taking_part = {x: first[x] for x in "ABCD" + new}
     for cut in model._cuts(model.changer("ABCD" + new, new, "x")(), taking_part):
         if model._run(model._saving(new), {x: cut[x] for x in new}):
             saves, disks = saves + 1, first | cut | {"A": first["A"]}
             for some in model._subsets(old):
-                assert not model._run(membership.survey_again(earlier), {x: disks[x] for x in some})
-    assert saves and model._run(membership.survey_again(earlier), first)
+                assert not model._run(
+                    reconfiguration.survey_again(earlier), {x: disks[x] for x in some}
+                )
+    assert saves and model._run(reconfiguration.survey_again(earlier), first)
 
 
 def test_a_listing_takes_no_more_requests_for_more_names(tmp_path, calls, capsys):

@@ -12,9 +12,9 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import chunks
-from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.places import StandIns
-from skerry.io.store.saving import Draft
+from skerry.io.store.disks.disk_pool import DiskPool
+from skerry.io.store.locations import StandIns
+from skerry.io.store.saving import StagedWrite
 from skerry.tools.cli import main
 from tests.io.store.support import (
     chunk_files,
@@ -153,9 +153,10 @@ def test_too_few_disks_refuse_to_save_until_the_lost_one_is_forgotten(
 
 
 def cut_short(histories, folder, monkeypatch):
-    """A pair that was taking in a third disk, as it was just before the new roster's install."""
+    """A pair that was taking in a third disk, as it was just before the new membership's
+    install."""
 
-    def ask(self, disks, method, *arguments, real=Fleet.ask):
+    def ask(self, disks, method, *arguments, real=DiskPool.ask):
         if method == "install":
             raise KeyboardInterrupt
         return real(self, disks, method, *arguments)
@@ -163,7 +164,7 @@ def cut_short(histories, folder, monkeypatch):
     root = shutil.copytree(histories[2][1], folder / "store")
     (root / "machine-2").mkdir()
     with contextlib.closing(StandIns(str(root), 0)) as store, monkeypatch.context() as patch:
-        patch.setattr(Fleet, "ask", ask)
+        patch.setattr(DiskPool, "ask", ask)
         with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
             catalog.ready()
     return root
@@ -214,13 +215,13 @@ def test_a_change_that_was_cut_short_bears_one_loss_and_two_can_be_forgotten(
 
 
 def test_a_founding_that_was_cut_short_says_how_to_begin_again(workers, tmp_path, monkeypatch):
-    def ask(self, disks, method, *arguments, real=Fleet.ask):
+    def ask(self, disks, method, *arguments, real=DiskPool.ask):
         if method == "install":
             raise KeyboardInterrupt
         return real(self, disks, method, *arguments)
 
     with contextlib.closing(StandIns(str(tmp_path), 3)) as store, monkeypatch.context() as patch:
-        patch.setattr(Fleet, "ask", ask)
+        patch.setattr(DiskPool, "ask", ask)
         with pytest.raises(KeyboardInterrupt), store.catalog() as catalog:
             catalog.begin()
     for disk in "machine-1", "machine-2":
@@ -319,26 +320,26 @@ def test_a_disk_that_fails_during_a_save_only_costs_time(histories, tmp_path, mo
         server = mesh._store._servers["machine-1"]
         server.kill()
         server.wait()
-        getattr(Draft, stage)(*arguments)
+        getattr(StagedWrite, stage)(*arguments)
 
     root = shutil.copytree(histories[3][1], tmp_path / "store")
     with sk.Mesh(3, machines=3, store=begun(root), shard_above=0) as mesh:
-        monkeypatch.setattr(Draft, stage, once)
+        monkeypatch.setattr(StagedWrite, stage, once)
         sk.save(sk.asarray(field(2)), "x")
         assert same_bits(sk.load("x"), field(2)) and is_whole(root)
 
 
 def fall_silent_after(monkeypatch, last):
     """As when another thread's call times out just then, such as the one that renews a lease."""
-    call = Fleet.call
+    call = DiskPool.call
 
-    def calling(fleet, disk, method, *arguments, **more):
-        found = call(fleet, disk, method, *arguments, **more)
+    def calling(disk_pool, disk, method, *arguments, **more):
+        found = call(disk_pool, disk, method, *arguments, **more)
         if method == last:
-            fleet.silent.add(disk)
+            disk_pool.silent.add(disk)
         return found
 
-    monkeypatch.setattr(Fleet, "call", calling)
+    monkeypatch.setattr(DiskPool, "call", calling)
 
 
 def test_an_only_disk_that_falls_silent_raises_no_error_of_the_protocols(

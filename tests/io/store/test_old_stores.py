@@ -13,7 +13,7 @@ import skerry as sk
 from skerry.io.store.disks.bucket import Bucket
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.volume import Folder
-from skerry.io.store.protocol.terms import Roster
+from skerry.io.store.protocol.terms import Membership
 from skerry.tools.cli import main
 from tests.io.store.support import same_bits
 from tests.io.store.test_standalone import GRID, Servers
@@ -32,7 +32,7 @@ def assert_has_old_arrays():
 
 @contextlib.contextmanager
 def unpacked(request, commit, kind):
-    """The store's address and folder. What `skerry node` wrote is served as docs/own-disks.md
+    """The store's address and folder. What `skerry node` wrote is served as docs/store.md
     says, which needs no Ray."""
     root, monkeypatch = map(request.getfixturevalue, ("tmp_path", "monkeypatch"))
     monkeypatch.setenv("SKERRY_USER", "ann")
@@ -103,8 +103,8 @@ def test_it_loads_verifies_is_repaired_and_takes_saves(request, tmp_path, commit
 @pytest.mark.parametrize("kind", ["plain", "stand-ins"])
 def test_it_outlives_every_roster_though_its_records_have_no_identity(request, commit, kind):
     with unpacked(request, commit, kind) as (store, folder, _):
-        for roster in folder.glob("*/records/roster"):
-            roster.unlink()
+        for membership in folder.glob("*/records/roster"):
+            membership.unlink()
         assert main(["store", "repair", store]) == 0
         with sk.Mesh(2, store=store):
             assert_has_old_arrays()
@@ -115,10 +115,13 @@ def test_it_outlives_every_roster_though_only_some_disks_have_the_identity_yet(r
     with unpacked(request, "1df7273", "stand-ins") as (store, folder, _):
         for k in labelled:  # as the first repair would, if it were cut short
             documents = StoredDocuments(Folder(folder / f"machine-{k}"))
-            key, label = min(documents.names()), Roster.of(documents.get("roster")["roster"]).label
+            key, label = (
+                min(documents.names()),
+                Membership.of(documents.get("roster")["roster"]).label,
+            )
             documents.put(key, documents.get(key) | {"store": label})
-        for roster in folder.glob("*/records/roster"):
-            roster.unlink()
+        for membership in folder.glob("*/records/roster"):
+            membership.unlink()
         assert main(["store", "repair", store]) == 0
         with sk.Mesh(2, store=store):
             assert_has_old_arrays()
@@ -134,8 +137,8 @@ def test_a_joined_store_that_has_lost_every_roster_keeps_both_saves(request, has
     with unpacked(request, "1df7273", "joined") as (store, folder, _):
         repair = ["store", "repair", store, f"--secret-file={folder.parent}/secret"]
         assert not has_identity or main(repair) == 0
-        for roster in folder.glob("*/records/roster"):
-            roster.unlink()
+        for membership in folder.glob("*/records/roster"):
+            membership.unlink()
         assert main(repair) == main(repair) == 0
         with sk.Mesh(2, store=store) as mesh:
             assert_has_old_arrays()

@@ -12,7 +12,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import repair
-from skerry.io.store.places import open_store
+from skerry.io.store.locations import open_store
 from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save, store_at
@@ -134,7 +134,7 @@ def test_a_disk_that_stays_silent_is_never_taken_for_blank(servers, monkeypatch)
     store = Standalone(servers.url)
     store.deadline = 1.0
     with store.catalog() as catalog:  # so that the next operation knows which disk is silent
-        catalog.fleet.ask(list(catalog.fleet.addresses), "seat")
+        catalog.disk_pool.ask(list(catalog.disk_pool.addresses), "seat")
     with pytest.raises(sk.StoreError, match="no disk that answers has the store's records"):
         load(store)
 

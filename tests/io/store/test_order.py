@@ -12,9 +12,9 @@ from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.bucket import Bucket
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.places import Store, open_store
+from skerry.io.store.locations import Store, open_store
 from skerry.io.store.protocol.order import Seen
-from skerry.io.store.protocol.terms import stamp
+from skerry.io.store.protocol.terms import commit_id
 from skerry.io.store.protocol.voter import BLANK_ENTRY
 from skerry.tools.cli import main
 from tests.io.store.support import eventually
@@ -130,7 +130,7 @@ def test_two_saves_that_were_given_up_keep_their_order(tmp_path, wakings):
     saves = {}
     for number in 1, 2:
         store = opened(tmp_path, "AB")
-        saves[number] = store, (options := {"call": store.call("x"), "stamps": []})
+        saves[number] = store, (options := {"call": store.call("x"), "commit_ids": []})
         with pytest.raises(KeyboardInterrupt):
             save(store, number, give_up, **options)
     for number in wakings:
@@ -141,9 +141,9 @@ def test_two_saves_that_were_given_up_keep_their_order(tmp_path, wakings):
 
 
 def test_a_reservation_on_one_disk_vouches_for_no_lower_stamp():
-    seen = Seen().including([BLANK_ENTRY | {"reserved": stamp(9, "1")}])
-    assert not seen.lacks(BLANK_ENTRY | {"reserved": stamp(9, "1")})
-    assert seen.lacks(BLANK_ENTRY | {"reserved": stamp(5, "2")})
+    seen = Seen().including([BLANK_ENTRY | {"reserved": commit_id(9, "1")}])
+    assert not seen.lacks(BLANK_ENTRY | {"reserved": commit_id(9, "1")})
+    assert seen.lacks(BLANK_ENTRY | {"reserved": commit_id(5, "2")})
 
 
 @pytest.mark.parametrize("kind", ["folder", "stand-ins", "bucket", "servers"])
@@ -225,10 +225,12 @@ def test_a_buckets_records_are_read_together(s3, monkeypatch, fails):
     together, names = threading.Barrier(4, timeout=10), "abcd"
     with contextlib.closing(open_store(f"s3://ocean/together-{fails}")) as store:
         with store.catalog() as catalog:
-            stamps = [catalog.take_place(name) for name in names]
+            commit_ids = [catalog.take_place(name) for name in names]
         monkeypatch.setattr(Bucket, "read", read)
         assert Store._note_saves(store) != fails and not together.broken
-        assert [store.call(name).seen.highest for name in names] == ([""] * 4 if fails else stamps)
+        assert [store.call(name).seen.highest for name in names] == (
+            [""] * 4 if fails else commit_ids
+        )
 
 
 def test_a_mesh_that_opens_before_its_drive_is_mounted_looks_again(tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from skerry.io.store.knowledge import Call, Knowledge
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.order import Seen
-from skerry.io.store.protocol.terms import Round, stamp
+from skerry.io.store.protocol.terms import Round, commit_id
 from skerry.io.store.protocol.voter import Voter
 from tests.io.store import model
 from tests.io.store.model import FIRST, KEY, Scenario, Violation, explore
@@ -21,15 +21,15 @@ def saver(disks, clock, own, opens=False, tries_twice=False):
     """Its mesh opened before anything happened, unless it `opens` as it starts."""
 
     def act():
-        roster, seen = model.roster_of(disks), Seen(FIRST, own=own)
+        membership, seen = model.membership_of(disks), Seen(FIRST, own=own)
         if opens:
-            seen = seen.including((yield from records.entries_by_key(roster)).get(KEY, ()))
+            seen = seen.including((yield from records.entries_by_key(membership)).get(KEY, ()))
         nonce = own + KNEW * (seen.version > FIRST or bool(seen.begun)) + "0"
-        version = yield from records.reserve(roster, KEY, clock, nonce, seen)
+        version = yield from records.reserve(membership, KEY, clock, nonce, seen)
         if tries_twice:
-            version = yield from records.reserve_again(roster, KEY, version, clock, nonce, seen)
+            version = yield from records.reserve_again(membership, KEY, version, clock, nonce, seen)
         yield "written", version
-        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        found = yield from records.commit(membership, KEY, {"version": version, "arrays": []})
         yield "returned", found
 
     return act
@@ -37,11 +37,12 @@ def saver(disks, clock, own, opens=False, tries_twice=False):
 
 def mesh(disks, clock, own, calls_again=False, checks_tag=True):
     """It keeps real `Knowledge`. On one disk it only lists the record as it opens, as in a bucket,
-    and reads it after the call. A later call, which never arrives, stops its stamp being raised."""
+    and reads it after the call. A later call, which never arrives, stops its commit ID being
+    raised."""
 
     def act():
-        roster, knowledge = model.roster_of(disks), Knowledge(own, lambda: clock)
-        listed = (yield from records.entries_by_key(roster)).get(KEY, [])
+        membership, knowledge = model.membership_of(disks), Knowledge(own, lambda: clock)
+        listed = (yield from records.entries_by_key(membership)).get(KEY, [])
         knowledge.nonce = own + KNEW * (Seen(FIRST).including(listed).highest > FIRST) + "0"
         if len(disks) > 1:
             knowledge.note(KEY, listed)
@@ -53,13 +54,15 @@ def mesh(disks, clock, own, calls_again=False, checks_tag=True):
             knowledge.call(KEY)
         if call.tag:
             # The model merges pasts that led to the same requests, so this one shows the listing.
-            yield Round(disks, "read", (roster, repr(listed)))
-            now = (yield from records.entries_by_key(roster)).get(KEY, [])
+            yield Round(disks, "read", (membership, repr(listed)))
+            now = (yield from records.entries_by_key(membership)).get(KEY, [])
             call.learn(now if now == listed or not checks_tag else [])
-        version = yield from records.reserve_from(roster, KEY, call.stamp, call.raised, call.seen)
+        version = yield from records.reserve_from(
+            membership, KEY, call.commit_id, call.raised, call.seen
+        )
         assert version > call.seen.highest
         yield "written", version
-        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        found = yield from records.commit(membership, KEY, {"version": version, "arrays": []})
         yield "returned", found
 
     return act
@@ -75,7 +78,7 @@ def beside_a_resumed_job(disks, clock):
     """The job skips its save, since the first version stands. That counts as saving it again."""
 
     def job():
-        taken = yield from records.reaffirm(model.roster_of(disks), KEY, FIRST, "")
+        taken = yield from records.reaffirm(model.membership_of(disks), KEY, FIRST, "")
         yield "reaffirmed", taken
 
     return Scenario(disks, disks, (saver(disks, clock, "9"), job))
@@ -88,9 +91,9 @@ def pair(disks, clocks, second=(), **options):
 
 def passing_an_abandoned_save():
     def cleaner():
-        (entry,) = (yield from records.entries_by_key(roster := model.roster_of("A")))[KEY]
-        if entry["reserved"] > stamp(7, ""):
-            yield from model.cleaner(roster, entry["reserved"])()
+        (entry,) = (yield from records.entries_by_key(membership := model.membership_of("A")))[KEY]
+        if entry["reserved"] > commit_id(7, ""):
+            yield from model.cleaner(membership, entry["reserved"])()
 
     actors = saver("A", 3, "1", tries_twice=True), saver("A", 7, "9", opens=True), cleaner
     return Scenario("A", "A", actors, always_loads=False, purged=True)

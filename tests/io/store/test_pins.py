@@ -14,8 +14,8 @@ import pytest
 import skerry as sk
 from skerry.io.store import chunks, repair
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.keys import pin_name
-from skerry.io.store.places import open_store
+from skerry.io.store.format.keys import pin_name
+from skerry.io.store.locations import open_store
 from skerry.layout.tiles import extent, whole
 from skerry.tools.cli import main
 from skerry.worker.context import Worker
@@ -77,7 +77,7 @@ def test_a_source_finds_the_disks_that_answer_by_itself(tmp_path):
 
 def test_a_pin_lasts_while_its_driver_is_suspended_and_lapses_when_it_dies(tmp_path):
     code = f"""
-        from skerry.io.store.places import open_store
+        from skerry.io.store.locations import open_store
         pin = open_store({tmp_path.as_uri()!r}).pin("x")
         print()
         input()

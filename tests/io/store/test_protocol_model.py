@@ -4,43 +4,47 @@ import itertools
 
 import pytest
 
-from skerry.io.store.protocol import company, manifests, records
-from skerry.io.store.protocol.terms import NoQuorum, Roster, stamp
-from skerry.io.store.protocol.voter import BLANK_SEAT, SEAT, Voter
+from skerry.io.store.protocol import copy_detection, manifests, records
+from skerry.io.store.protocol.terms import Membership, NoQuorum, commit_id
+from skerry.io.store.protocol.voter import BLANK_VOTER_STATE, VOTER_STATE, Voter
 from tests.io.store import model
 from tests.io.store.model import Scenario, Violation, changer, cleaner, explore, loader, saver
 
 
 def two_savers(disks, **options):
-    roster = model.roster_of(disks)
-    return Scenario(disks, disks, (saver(roster, "9"), saver(roster, "1")), **options)
+    membership = model.membership_of(disks)
+    return Scenario(disks, disks, (saver(membership, "9"), saver(membership, "1")), **options)
 
 
 def cleaning(disks, **options):
-    roster = model.roster_of(disks)
-    return Scenario(disks, disks, (saver(roster, "9"), cleaner(roster, stamp(2, "9"))), **options)
+    membership = model.membership_of(disks)
+    return Scenario(
+        disks, disks, (saver(membership, "9"), cleaner(membership, commit_id(2, "9"))), **options
+    )
 
 
 def retrying(disks, other, **options):
-    roster = model.roster_of(disks)
-    second = saver(roster, "1") if other == "save" else cleaner(roster, stamp(2, "9"))
-    return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
+    membership = model.membership_of(disks)
+    second = saver(membership, "1") if other == "save" else cleaner(membership, commit_id(2, "9"))
+    return Scenario(disks, disks, (model.retrier(membership, "3"), second), **options)
 
 
 def lifting(disks):
-    roster = model.roster_of(disks)
-    return Scenario(disks, disks, (model.retrier(roster, "3"), cleaner(roster, stamp(5, "9"))))
+    membership = model.membership_of(disks)
+    return Scenario(
+        disks, disks, (model.retrier(membership, "3"), cleaner(membership, commit_id(5, "9")))
+    )
 
 
 def barring(disks, **options):
-    roster = model.roster_of(disks)
-    actors = model.rewriter(roster, "9", **options), cleaner(roster, stamp(2, "9"))
+    membership = model.membership_of(disks)
+    actors = model.rewriter(membership, "9", **options), cleaner(membership, commit_id(2, "9"))
     return Scenario(disks, disks, actors)
 
 
 def loading(disks):
-    roster = model.roster_of(disks)
-    return Scenario(disks, disks, (saver(roster, "9"), loader(roster)))
+    membership = model.membership_of(disks)
+    return Scenario(disks, disks, (saver(membership, "9"), loader(membership)))
 
 
 def changing(disks, members, *wanted):
@@ -77,7 +81,7 @@ def publishing(disks, **options):
 
 SMALL = {
     "a stranger": meeting,
-    "a stranger that has lost its roster": lambda: meeting("C"),
+    "a stranger that has lost its membership": lambda: meeting("C"),
     "a save with a manifest after a crash, on 2": lambda: publishing("AB", in_turn=True),
     "a save with a manifest after a crash, on 3": lambda: publishing("ABC", in_turn=True),
     "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
@@ -90,9 +94,9 @@ SMALL = {
     "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
     "a save that its cleaner bars, on 2": lambda: barring("AB"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
-    "two saves, and an only disk that loses its roster": purging,
+    "two saves, and an only disk that loses its membership": purging,
     "a salvage and a save": lambda: salvaging("ABC", "ABC", "save"),
-    "a salvage of two rosters in three, and a save": lambda: salvaging("ABC", "AB", "save"),
+    "a salvage of two memberships in three, and a save": lambda: salvaging("ABC", "AB", "save"),
 }
 LARGE = {
     "two saves with manifests at once, on 2": lambda: publishing("AB"),
@@ -116,7 +120,7 @@ LARGE = {
     "a save and the end of a machine's second vote": lambda: choosing("ABC", together="BC"),
     "two evictions at once": lambda: changing("ABC", "ABC", "AB", "BC"),
     "two salvages at once, on 2": lambda: salvaging("AB", "AB", "repair"),
-    "two salvages at once, of two rosters in three": lambda: salvaging("ABC", "AB", "repair"),
+    "two salvages at once, of two memberships in three": lambda: salvaging("ABC", "AB", "repair"),
 }
 
 
@@ -189,32 +193,36 @@ def test_it_catches_a_step_that_makes_only_two_copies(monkeypatch, module, step)
 
 
 def test_it_catches_a_commit_on_one_disk(monkeypatch):
-    monkeypatch.setattr(Roster, "to_write", 1)
+    monkeypatch.setattr(Membership, "to_write", 1)
     with pytest.raises(Violation):
         explore(two_savers("AB", in_turn=True))
 
 
 def test_it_catches_a_stamp_that_is_not_reserved(monkeypatch):
-    monkeypatch.setattr(Voter, "reserve", lambda self, roster, key, _: self._merge(roster, key))
+    monkeypatch.setattr(
+        Voter, "reserve", lambda self, membership, key, _: self._merge(membership, key)
+    )
     with pytest.raises(Violation):
         explore(two_savers("ABC", in_turn=True))
 
 
 def test_it_catches_a_cleaner_that_takes_no_promises(monkeypatch):
-    monkeypatch.setattr(Voter, "promise", lambda self, roster, key, _: self._merge(roster, key))
+    monkeypatch.setattr(
+        Voter, "promise", lambda self, membership, key, _: self._merge(membership, key)
+    )
     with pytest.raises(Violation):
         explore(cleaning("AB"))
 
 
 def test_it_catches_a_disk_that_is_known_only_by_its_roster(monkeypatch):
-    monkeypatch.setattr(Voter, "seat", lambda self: self._intact(SEAT) or BLANK_SEAT)
+    monkeypatch.setattr(Voter, "seat", lambda self: self._intact(VOTER_STATE) or BLANK_VOTER_STATE)
     with pytest.raises(Violation, match="two stores"):
         explore(meeting("C"))
 
 
 def test_it_catches_a_manifest_on_too_few_disks(monkeypatch):
-    def write(roster, *more):
-        if not (yield from manifests.copy_to(roster.members, roster, *more)):
+    def write(membership, *more):
+        if not (yield from manifests.copy_to(membership.members, membership, *more)):
             raise NoQuorum
 
     monkeypatch.setattr(manifests, "write", write)
@@ -223,7 +231,7 @@ def test_it_catches_a_manifest_on_too_few_disks(monkeypatch):
 
 
 def test_it_catches_collecting_too_eagerly(monkeypatch):
-    monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
+    monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.commit_id)
     with pytest.raises(Violation):
         explore(cleaning("AB"))
 
@@ -250,6 +258,6 @@ def test_a_restored_disk_is_no_witness_against_one_that_was_replaced_since(disks
 
 
 def test_it_catches_disks_that_note_no_company(monkeypatch):
-    monkeypatch.setattr(company, "_unaware", lambda *_: [])
+    monkeypatch.setattr(copy_detection, "_unaware", lambda *_: [])
     with pytest.raises(Violation, match="pass for the store's"):
         model.moved_and_copied("AB", is_old=False)

@@ -12,8 +12,8 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.homes import Homes
-from skerry.io.store.protocol.membership import View
-from skerry.io.store.protocol.terms import Roster
+from skerry.io.store.protocol.reconfiguration import View
+from skerry.io.store.protocol.terms import Membership
 from skerry.io.store.site import GROUP, Site, regroup
 from skerry.layout import Layout, Spec
 from skerry.node.racks import own_rack
@@ -33,8 +33,8 @@ def racks_of(*sizes):
 
 
 def view_of(racks, members=()):
-    seats = {disk: {"rack": rack} for disk, rack in racks.items()}
-    return View(Roster("s", 1, tuple(members)), seats)
+    voter_states = {disk: {"rack": rack} for disk, rack in racks.items()}
+    return View(Membership("s", 1, tuple(members)), voter_states)
 
 
 @pytest.mark.parametrize(

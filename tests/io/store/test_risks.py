@@ -15,8 +15,8 @@ from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog, Interrupted
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.drives import Folders
-from skerry.io.store.disks.keys import key_of
-from skerry.io.store.places import open_store
+from skerry.io.store.format.keys import key_of
+from skerry.io.store.locations import open_store
 from skerry.tools.cli import main
 from tests.io.store.cases_store import Servers
 from tests.io.store.support import chunk_files, eventually, field, same_bits
@@ -163,7 +163,7 @@ def test_a_pin_that_few_voters_have_is_kept_while_its_chunks_are_only_away(tmp_p
         for disk in newcomers:
             (tmp_path / disk / "pins" / pin.name).unlink()
         with store.catalog() as catalog:
-            catalog.fleet.pass_over(homes)
+            catalog.disk_pool.pass_over(homes)
             repair.repair(catalog, deep=False)
         assert (tmp_path / keeper / "pins" / pin.name).exists()
 
@@ -171,9 +171,13 @@ def test_a_pin_that_few_voters_have_is_kept_while_its_chunks_are_only_away(tmp_p
 def test_a_save_that_was_never_finished_or_was_removed_is_simply_not_there(tmp_path):
     """A requeued job starts afresh on `FileNotFoundError`, though chunks have been left behind."""
     with contextlib.closing(store_at(tmp_path, "AB")) as store:
-        with pytest.raises(Interrupted), store.catalog() as catalog, catalog.saving("x") as draft:
+        with (
+            pytest.raises(Interrupted),
+            store.catalog() as catalog,
+            catalog.saving("x") as staged_write,
+        ):
             for _ in "running", "abandoned":
-                catalog.fleet.ask("AB", "begin", {f"{draft.folder}/zarr.json": ""})
+                catalog.disk_pool.ask("AB", "begin", {f"{staged_write.folder}/zarr.json": ""})
                 assert load(store) is None
                 repair.tidy(catalog, abandoned_after=-1.0)
         save(store, 1)

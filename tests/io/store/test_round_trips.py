@@ -17,7 +17,7 @@ from zarr.storage import ObjectStore
 import skerry as sk
 from skerry.driver.data import saving
 from skerry.io.store.format.grids import grid_for, reading_layout
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.io.store.support import field, same_bits
@@ -158,16 +158,16 @@ def test_one_folder_warns_once_and_other_programs_open_it(tmp_path):
 
 
 def test_a_save_that_is_overtaken_leaves_the_link_to_the_one_that_won(tmp_path, monkeypatch):
-    store, finish = begun(f"file://{tmp_path}"), Draft.finish
+    store, finish = begun(f"file://{tmp_path}"), StagedWrite.finish
 
-    def save_again_first(draft):
+    def save_again_first(staged_write):
         monkeypatch.undo()
         with sk.Mesh(1, store=store):
             sk.save(sk.arange(7), "x")
-        finish(draft)
+        finish(staged_write)
 
     with sk.Mesh(1, store=store):
-        monkeypatch.setattr(Draft, "finish", save_again_first)
+        monkeypatch.setattr(StagedWrite, "finish", save_again_first)
         sk.save(sk.zeros(3), "x")
         assert same_bits(sk.load("x"), np.arange(7))
     assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], np.arange(7))

@@ -17,12 +17,12 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.stalls import HUNG_AFTER
 from skerry.io.store.format.grids import grid_for
 from skerry.io.store.homes import Homes
 from skerry.io.store.repair import repair
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from skerry.layout import Layout, Spec
 from skerry.worker import memory
 from tests.io.store.support import chunk_files, field, is_whole, same_bits, version_folders
@@ -33,29 +33,30 @@ LARGE = (1200, 1500)  # 14 MB
 
 
 def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monkeypatch):
-    begin, finish = Draft.begin, Draft.finish
+    begin, finish = StagedWrite.begin, StagedWrite.finish
 
-    def begin_and_pause(draft, *arguments):
-        begin(draft, *arguments)
-        assert "machine-2" in draft.room, draft._catalog.fleet.troubles()
+    def begin_and_pause(staged_write, *arguments):
+        begin(staged_write, *arguments)
+        assert "machine-2" in staged_write.room, staged_write._catalog.disk_pool.troubles()
         server.send_signal(signal.SIGSTOP)
 
-    def lose_and_finish(draft):
-        drafts.append(draft)
+    def lose_and_finish(staged_write):
+        staged_writes.append(staged_write)
         assert not chunk_files(tmp_path / "machine-2")
+        assert any("machine-2" in homes for homes in staged_write.version.arrays[None].homes)
         server.kill()
-        finish(draft)
+        finish(staged_write)
 
-    drafts = []
+    staged_writes = []
     (begun(tmp_path) / "machine-2").mkdir()
     with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
         mesh._store._scrubber.stop()  # the save itself must make two copies
         server = mesh._store._servers["machine-2"]
-        monkeypatch.setattr(Draft, "begin", begin_and_pause)
-        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        monkeypatch.setattr(StagedWrite, "begin", begin_and_pause)
+        monkeypatch.setattr(StagedWrite, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)), "x")
-        (draft,) = drafts
-        assert any("machine-2" in homes for homes in draft.version.arrays[None].homes)
+        (staged_write,) = staged_writes
+        assert "machine-2" not in staged_write.version.disks
         assert is_whole(tmp_path)
     shutil.rmtree(tmp_path / "machine-0")
     with sk.Mesh(1, store=tmp_path):
@@ -63,15 +64,15 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
 
 
 def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, monkeypatch):
-    begin, finish = Draft.begin, Draft.finish
+    begin, finish = StagedWrite.begin, StagedWrite.finish
 
     def begin_and_pause(*arguments):
         begin(*arguments)
         server.send_signal(signal.SIGSTOP)
 
-    def lose_and_finish(draft):
+    def lose_and_finish(staged_write):
         server.kill()
-        finish(draft)
+        finish(staged_write)
 
     def held(_, block):
         return np.full_like(block, memory.usage.held)
@@ -79,11 +80,14 @@ def test_a_request_that_a_save_leaves_behind_does_not_keep_the_shard(tmp_path, m
     (begun(tmp_path) / "machine-2").mkdir()
     with sk.Mesh(2, machines=2, store=tmp_path, setup=gc.disable) as mesh:
         server = mesh._store._servers["machine-2"]
-        monkeypatch.setattr(Draft, "begin", begin_and_pause)
-        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        monkeypatch.setattr(StagedWrite, "begin", begin_and_pause)
+        monkeypatch.setattr(StagedWrite, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)).compute(), "x")
-        seats = sk.zeros(2, placements=(sk.Shard(0),))
-        assert sk.local_map(held, seats, placements=seats.placements).to_numpy().max() < 2**20
+        voter_states = sk.zeros(2, placements=(sk.Shard(0),))
+        assert (
+            sk.local_map(held, voter_states, placements=voter_states.placements).to_numpy().max()
+            < 2**20
+        )
 
 
 def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):
@@ -100,19 +104,19 @@ def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):
 
 
 def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, monkeypatch):
-    finish, drafts = Draft.finish, []
+    finish, staged_writes = StagedWrite.finish, []
 
-    def lose_and_finish(draft):
-        drafts.append(draft)
+    def lose_and_finish(staged_write):
+        staged_writes.append(staged_write)
         assert chunk_files(tmp_path / "machine-1")
         shutil.rmtree(tmp_path / "machine-1" / "versions")
-        finish(draft)
+        finish(staged_write)
 
     with sk.Mesh(3, machines=3, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()
-        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        monkeypatch.setattr(StagedWrite, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)), "x")
-        assert len(drafts) == 1 and is_whole(tmp_path)
+        assert len(staged_writes) == 1 and is_whole(tmp_path)
         assert same_bits(sk.load("x"), field(0, LARGE))
 
 
@@ -120,24 +124,24 @@ def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, mon
 def test_background_repair_takes_few_chunks_at_once_while_a_job_runs(
     tmp_path, monkeypatch, is_busy
 ):
-    def calling(fleet, disk, method, *arguments, **more):
+    def calling(disk_pool, disk, method, *arguments, **more):
         if method == "is_busy" and not is_busy:
             return False  # other tests may be keeping this machine busy
         if method == "fetch":
             running.append(disk)
             most.append(len(running))
         try:
-            return call(fleet, disk, method, *arguments, **more)
+            return call(disk_pool, disk, method, *arguments, **more)
         finally:
             if method == "fetch":
                 running.remove(disk)
 
-    call, running, most = Fleet.call, [], []
+    call, running, most = DiskPool.call, [], []
     with sk.Mesh(2, machines=2, store=begun(tmp_path)) as mesh:
         mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         shutil.rmtree(tmp_path / "machine-1/versions")
-        monkeypatch.setattr(Fleet, "call", calling)
+        monkeypatch.setattr(DiskPool, "call", calling)
         with mesh._store.catalog() as job, job.saving("other"), mesh._store.catalog() as catalog:
             catalog.gives_way = True
             repair(catalog, deep=False)
@@ -179,21 +183,21 @@ def save_too_much():
     root = small_disks(40, 6, 6)
     with sk.Mesh(3, machines=3, store=begun(root)):
         sk.save(sk.arange(5), "x")
-        Draft.begin = None
+        StagedWrite.begin = None
         with pytest.raises(sk.StoreError, match=r"No space. It needs 27\.\d MiB.* Nothing was"):
             sk.save(sk.asarray(field(0, LARGE)), "x")
         assert int(sk.load("x").sum()) == 10
 
 
 def test_a_large_save_does_not_wait_for_the_old_version_to_go(tmp_path, monkeypatch):
-    def held_up(fleet, disk, method, *arguments, **more):
+    def held_up(disk_pool, disk, method, *arguments, **more):
         if method == "drop" and len(arguments) == 1:
             assert has_returned.wait(60)
-        return call(fleet, disk, method, *arguments, **more)
+        return call(disk_pool, disk, method, *arguments, **more)
 
-    call, has_returned = Fleet.call, threading.Event()
-    monkeypatch.setattr("skerry.io.store.places._REMOVED_LATER", 2**20)
-    monkeypatch.setattr(Fleet, "call", held_up)
+    call, has_returned = DiskPool.call, threading.Event()
+    monkeypatch.setattr("skerry.io.store.locations._REMOVED_LATER", 2**20)
+    monkeypatch.setattr(DiskPool, "call", held_up)
     with sk.Mesh(2, store=begun(tmp_path.as_uri())) as mesh:
         mesh._store._scrubber.stop()
         for seed in range(2):
@@ -210,8 +214,8 @@ def test_what_a_killed_driver_left_makes_way_for_the_next_save():
 def save_after_an_abandoned_draft():
     root = small_disks(20, 20)
     code = f"""
-        from skerry.io.store.saving import Draft
-        Draft.finish = lambda _: os.kill(os.getpid(), 9)
+        from skerry.io.store.saving import StagedWrite
+        StagedWrite.finish = lambda _: os.kill(os.getpid(), 9)
         with sk.Mesh(2, machines=2, store={str(begun(root))!r}):
             sk.save(sk.random.default_rng(0).integers(-2**63, 2**63 - 1, {LARGE}), "abandoned")
         """

@@ -20,12 +20,12 @@ import skerry as sk
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.disks.keys import key_of, pin_name, readers_key, split_version
+from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import disk_secret
+from skerry.io.store.format.keys import key_of, pin_name, readers_key, split_version
 from skerry.io.store.format.shards import crc
 from skerry.io.store.protocol.voter import Voter
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, eventually, field, same_bits
@@ -106,8 +106,8 @@ def test_a_repair_makes_every_roster_again(servers):
     with servers.mesh("ann"):
         sk.save(sk.asarray(field(0)), "x")
     servers.stop(0, 1, 2)
-    for roster in servers.root.glob("disks/*/records/roster"):
-        roster.unlink()
+    for membership in servers.root.glob("disks/*/records/roster"):
+        membership.unlink()
     servers.start(0, 1, 2)
     assert main(["store", "repair", servers.url]) == 1  # A guest may not.
     servers.become(None)
@@ -145,7 +145,7 @@ def test_a_guest_loads_though_a_disk_is_from_before_most_rosters_were_lost(serve
 
 
 @pytest.mark.parametrize(
-    ("files", "message"), [("roster", "sound roster"), ("*[0-9a-f]", "record is missing")]
+    ("files", "message"), [("roster", "sound membership"), ("*[0-9a-f]", "record is missing")]
 )
 def test_a_colleague_is_told_of_lost_records(servers, capsys, files, message):
     servers.start(0, 1, 2)
@@ -197,6 +197,20 @@ def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
     assert main(["store", "rm", "--force", servers.url, "~bob/x"]) == 0
 
 
+def test_a_reader_is_told_that_a_name_is_no_longer_shared(servers):
+    servers.start(0, 1, 2)
+    with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
+        sk.save(sk.asarray(field(0), device=bob), "x")
+        sk.share("x", "ann", device=bob)
+        held = sk.load("~bob/x", device=ann)
+        sk.share("x", [], device=bob)
+        with pytest.raises(sk.StoreError, match="has stopped sharing") as refusal:
+            held.to_numpy()
+        assert "failing" not in str(refusal.value)
+        sk.share("x", "ann", device=bob)
+        assert same_bits(held, field(0))
+
+
 def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, monkeypatch):
     def save_while_sharing_with(readers):
         def share_first(*arguments, commit=Catalog._commit):
@@ -210,8 +224,8 @@ def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, m
     def is_shown_to_ann():
         """By the servers, whatever her own library makes of it."""
         with ann._store.catalog() as catalog:
-            roster, disks = catalog.view().roster, catalog.answering()
-            replies = catalog.fleet.ask(disks, "read", roster, key_of("x", "bob")).values()
+            membership, disks = catalog.view().membership, catalog.answering()
+            replies = catalog.disk_pool.ask(disks, "read", membership, key_of("x", "bob")).values()
             assert len(catalog.versions()) == any("ticket" in x["entry"]["record"] for x in replies)
             return bool(catalog.versions())
 
@@ -233,8 +247,8 @@ def test_a_disk_that_missed_a_revocation_gives_no_ticket_for_a_later_save(server
 
     def tickets_for_ann():
         with ann._store.catalog() as catalog:
-            roster, disks = catalog.view().roster, catalog.answering()
-            replies = catalog.fleet.ask(disks, "read", roster, key).values()
+            membership, disks = catalog.view().membership, catalog.answering()
+            replies = catalog.disk_pool.ask(disks, "read", membership, key).values()
             assert len(replies) == 3
             return [x for x in replies if "ticket" in x["entry"]["record"]]
 
@@ -274,31 +288,35 @@ def test_nor_does_it_if_the_name_was_shared_by_a_machine_whose_clock_is_ahead(se
     stale.write_bytes(as_it_was)
     servers.become("ann")
     with standalone.Standalone(f"disks://{servers._entries[2]}").catalog() as catalog:
-        reply = catalog.fleet.call("machine-2", "read", catalog.view().roster, key)
+        reply = catalog.disk_pool.call("machine-2", "read", catalog.view().membership, key)
     assert "ticket" not in reply["entry"]["record"]
 
 
 def test_no_request_of_one_person_touches_anothers_save(servers):
-    """Ann knows every path and stamp of Bob's, and has the ticket that he gave to Carl."""
+    """Ann knows every path and commit ID of Bob's, and has the ticket that he gave to Carl."""
     servers.start(0, 1, 2)
     with servers.mesh("bob"):
         sk.save(sk.asarray(field(0)), "x")
         sk.share("x", "carl")
     servers.become("carl")
     version = standalone.Standalone(servers.url).find("~bob/x")
-    saved, (key, stamp) = version.arrays[None], split_version(version.folder)
+    saved, (key, commit_id) = version.arrays[None], split_version(version.folder)
     path = saved.key((0, 0))
     chunk = next(servers.root.glob(f"disks/*/versions/{path}")).read_bytes()
     before = {x: x.read_bytes() for x in servers.root.glob("disks/**/*") if x.is_file()}
     servers.become("ann")
     with standalone.Standalone(servers.url).catalog() as catalog:
-        roster, disk, high = catalog.view().roster, saved.homes[0][0], "f" * 16 + "-" + "0" * 8
+        membership, disk, high = (
+            catalog.view().membership,
+            saved.homes[0][0],
+            "f" * 16 + "-" + "0" * 8,
+        )
         own, theirs = key_of("x", "ann"), pin_name(version.folder, "0" * 8, "carl")
         forged = {"name": "x", "owner": "ann", "version": high, "arrays": [[None, saved]]}
         attacks = [
             ("get", path, ""),
             ("get", path, version.ticket),
-            ("get", f"{own}-{stamp}/../{path}", ""),
+            ("get", f"{own}-{commit_id}/../{path}", ""),
             ("get", path, "", 0, 9),
             ("get", path, version.ticket, -9, 9),
             ("put", path, crc(chunk), chunk),
@@ -317,23 +335,23 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("pin", [theirs]),
             ("pin", {pin_name(version.folder, "0" * 8, "ann"): ""}),
             ("pin", {pin_name(version.folder, "0" * 8, "ann"): version.ticket}),
-            ("pin", {pin_name(f"{own}-{stamp}", "0" * 8, "carl"): ""}),
+            ("pin", {pin_name(f"{own}-{commit_id}", "0" * 8, "carl"): ""}),
             ("unpin", [theirs]),
-            ("retire", f"{own}-{stamp}", forged),
-            ("reserve", roster, key, high),
-            ("promise", roster, key, high),
-            ("accept", roster, key, high, {"version": "", "arrays": None}),
-            ("accept", roster, own, high, forged),
-            ("prepare", roster, high),
-            ("propose", roster, high, roster),
-            ("install", [roster.store, 99, roster.members], {}),
-            ("put_manifest", version.folder, roster.store, 0, b"{}"),
-            ("put_manifest", f"{own}-{stamp}", roster.store, 99, b"{}"),
+            ("retire", f"{own}-{commit_id}", forged),
+            ("reserve", membership, key, high),
+            ("promise", membership, key, high),
+            ("accept", membership, key, high, {"version": "", "arrays": None}),
+            ("accept", membership, own, high, forged),
+            ("prepare", membership, high),
+            ("propose", membership, high, membership),
+            ("install", [membership.store, 99, membership.members], {}),
+            ("put_manifest", version.folder, membership.store, 0, b"{}"),
+            ("put_manifest", f"{own}-{commit_id}", membership.store, 99, b"{}"),
             ("get_manifest", version.folder, 0, ""),
             ("get_manifest", version.folder, 0, version.ticket),
-            ("get_manifest", f"{own}-{stamp}/../{version.folder}", 0, ""),
+            ("get_manifest", f"{own}-{commit_id}/../{version.folder}", 0, ""),
             ("hash_manifest", version.folder, 1),
-            ("resign", roster),
+            ("resign", membership),
             ("note_place", "0" * 16),
             ("note_company", {disk: "0" * 16}),
             ("contents",),
@@ -349,9 +367,15 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
         assert {x[0] for x in attacks} >= (Disk._METHODS | Voter.WRITES) - harmless
         for attack in attacks:
             with pytest.raises(OSError, match=r"not allowed|not a name"):
-                catalog.fleet.call(disk, *attack)
-        looks = [("read", roster, key), ("entries", roster), ("versions",), ("pins",), ("retired",)]
-        seen = str([catalog.fleet.call(disk, *look) for look in looks])
+                catalog.disk_pool.call(disk, *attack)
+        looks = [
+            ("read", membership, key),
+            ("entries", membership),
+            ("versions",),
+            ("pins",),
+            ("retired",),
+        ]
+        seen = str([catalog.disk_pool.call(disk, *poll) for poll in looks])
         assert "float64" not in seen and version.folder not in seen
     assert {x: x.read_bytes() for x in before} == before
     with servers.mesh("carl"):
@@ -365,10 +389,10 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
         sk.save(sk.asarray(field(0)), "x")
     victim = chunk_files(servers.root)[0]
     servers.become("bob")
-    stamp, sound_chunk = f"{1:016x}-{0:08x}", b"1" + crc(b"1").to_bytes(4, "little")
+    commit_id, sound_chunk = f"{1:016x}-{0:08x}", b"1" + crc(b"1").to_bytes(4, "little")
 
     def array(name, shape, dtype="uint8", chunk=(1,), homes=([],)):
-        folder = f"{key_of(name, 'bob')}-{stamp}/data"
+        folder = f"{key_of(name, 'bob')}-{commit_id}/data"
         return {"arrays": [[None, [folder, shape, dtype, 1, chunk, [2**62] * len(chunk), homes]]]}
 
     refused = {
@@ -385,16 +409,16 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
         "vast": array("vast", [2**60]),
     }
     with standalone.Standalone(servers.url).catalog() as catalog:
-        roster, disks = catalog.view().roster, list(catalog.fleet.addresses)
+        membership, disks = catalog.view().membership, list(catalog.disk_pool.addresses)
         for name, fields in (refused | taken).items():
-            record = {"name": name, "owner": "bob", "version": stamp} | fields
-            request = "accept", roster, key_of(name, "bob"), stamp, record
-            assert bool(catalog.fleet.ask(disks, *request)) == (name in taken), name
+            record = {"name": name, "owner": "bob", "version": commit_id} | fields
+            request = "accept", membership, key_of(name, "bob"), commit_id, record
+            assert bool(catalog.disk_pool.ask(disks, *request)) == (name in taken), name
             for disk in disks:
                 Disk(f"{servers.root}/disks/{disk}").call(*request)
         folder = refused["dtype"]["arrays"][0][1][0]
-        catalog.fleet.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
-        catalog.fleet.call(disks[0], "put", f"{folder}/c.0", crc(sound_chunk), sound_chunk)
+        catalog.disk_pool.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
+        catalog.disk_pool.call(disks[0], "put", f"{folder}/c.0", crc(sound_chunk), sound_chunk)
     count = len(chunk_files(servers.root))
     victim.unlink()
     eventually(lambda: len(chunk_files(servers.root)) == count)
@@ -539,11 +563,11 @@ def test_a_save_whose_record_the_servers_would_refuse_is_refused_before_it_write
     spec = Spec(Layout.replicated((1,), (2**34,)), np.dtype(float))
     store, specs = standalone.Standalone(servers.url), {f"x{k}": spec for k in range(140)}
     with store.catalog() as catalog, catalog.saving("x") as version:
-        draft = Draft(catalog, version, dict.fromkeys(catalog.answering(), math.inf))
+        staged_write = StagedWrite(catalog, version, dict.fromkeys(catalog.answering(), math.inf))
         with pytest.raises(sk.StoreError, match=r"140 arrays is too long .* several names"):
-            draft.begin(specs, {})
+            staged_write.begin(specs, {})
         version.arrays.clear()
-        draft.begin(dict(list(specs.items())[:120]), {})
+        staged_write.begin(dict(list(specs.items())[:120]), {})
         version.arrays.update({k: x.with_blank_marks() for k, x in version.arrays.items()})
     assert len(store.find("x").arrays) == 120
 
@@ -577,14 +601,16 @@ def test_what_one_person_writes_neither_ends_nor_forges_a_listing(servers, capsy
         sk.save(sk.ones(3), "x")
     servers.become("bob")
     with standalone.Standalone(servers.url).catalog() as catalog:
-        (roster, seats), stamp = catalog.view(), f"{1:016x}-{0:08x}"
+        (membership, voter_states), commit_id = catalog.view(), f"{1:016x}-{0:08x}"
         text = f'{{"attributes": {{"skerry_name": {name}}}}}'
-        files = {f"{key_of('a', 'bob')}-{stamp}/zarr.json": text}
-        assert catalog.fleet.ask(list(seats), "begin", files)
+        files = {f"{key_of('a', 'bob')}-{commit_id}/zarr.json": text}
+        assert catalog.disk_pool.ask(list(voter_states), "begin", files)
         key, homes = key_of("b", "bob"), [["\x1b[2J\n~ann/x"]]
-        arrays = [[None, [f"{key}-{stamp}/data", [1], "int8", 1, [1], [1], homes]]]
-        record = {"name": "b", "owner": "bob", "version": stamp, "arrays": arrays}
-        assert catalog.fleet.ask(list(seats), "accept", roster, key, stamp, record)
+        arrays = [[None, [f"{key}-{commit_id}/data", [1], "int8", 1, [1], [1], homes]]]
+        record = {"name": "b", "owner": "bob", "version": commit_id, "arrays": arrays}
+        assert catalog.disk_pool.ask(
+            list(voter_states), "accept", membership, key, commit_id, record
+        )
     servers.become(None)
     assert main(["store", "ls", servers.url]) == 0
     names = [line.partition("\t")[0] for line in capsys.readouterr().out.splitlines()]
@@ -749,8 +775,8 @@ def as_an_older_release(patch):
 
 def assert_hidden_from_ann(servers):
     with servers.mesh("ann") as ann, ann._store.catalog() as catalog:
-        roster, disks = catalog.view().roster, catalog.answering()
-        replies = catalog.fleet.ask(disks, "read", roster, key_of("x", "bob")).values()
+        membership, disks = catalog.view().membership, catalog.answering()
+        replies = catalog.disk_pool.ask(disks, "read", membership, key_of("x", "bob")).values()
         assert replies and not any("ticket" in x["entry"]["record"] for x in replies)
 
 
@@ -870,17 +896,19 @@ def test_servers_with_the_old_list_lead_to_those_that_have_been_added(servers):
 def test_a_pause_while_asked_for_its_list_is_not_counted_towards_the_next(servers, monkeypatch):
     def pause_during(method):
         servers.processes[0].send_signal(signal.SIGSTOP)
-        eventually(lambda: not fleet.ask(["machine-0"], method) and bool(fleet.silent))
-        since = fleet.still_silent()["machine-0"]
+        eventually(lambda: not disk_pool.ask(["machine-0"], method) and bool(disk_pool.silent))
+        since = disk_pool.still_silent()["machine-0"]
         servers.processes[0].send_signal(signal.SIGCONT)
         return since
 
     servers.start(0)
     servers.become(None)
     monkeypatch.setattr("skerry.net.rpc.SILENCE", 1.0)
-    with contextlib.closing(Fleet(standalone.Standalone(servers.url_of(0)).addresses())) as fleet:
+    with contextlib.closing(
+        DiskPool(standalone.Standalone(servers.url_of(0)).addresses())
+    ) as disk_pool:
         pause_during("disks")
-        eventually(lambda: fleet.ask_again(math.inf) and fleet.ask(["machine-0"], "seat"))
+        eventually(lambda: disk_pool.ask_again(math.inf) and disk_pool.ask(["machine-0"], "seat"))
         answered = time.monotonic()
         assert pause_during("seat") >= answered
 
@@ -889,7 +917,7 @@ def test_a_ticket_lapses_on_every_disk_when_its_holder_is_left_out_and_only_then
     def serving():
         with ann._store.catalog() as catalog:
             request = "get_manifest", pin.version.folder, 0, pin.version.ticket
-            return len(catalog.fleet.ask(catalog.answering(), *request))
+            return len(catalog.disk_pool.ask(catalog.answering(), *request))
 
     servers.start(0, 1, 2)
     with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
@@ -913,8 +941,8 @@ def test_a_ticket_lapses_on_every_disk_when_its_holder_is_left_out_and_only_then
 @pytest.mark.parametrize("readers", [["ann", "eve"], []])
 def test_a_server_that_was_stopped_asks_who_may_read_before_it_takes_a_ticket(servers, readers):
     def manifest():
-        with contextlib.closing(Fleet(anns.addresses())) as fleet:
-            return fleet.call("machine-2", "get_manifest", version.folder, 0, version.ticket)
+        with contextlib.closing(DiskPool(anns.addresses())) as disk_pool:
+            return disk_pool.call("machine-2", "get_manifest", version.folder, 0, version.ticket)
 
     servers.start(0, 1, 2, options=lambda _: ["--repair-after=600"])
     with servers.mesh("bob"):

@@ -18,8 +18,9 @@ from skerry.io.store import chunks, repair
 from skerry.io.store.disks import direct, stalls, warm
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.format import shards
-from skerry.io.store.format.grids import PEERS
+from skerry.io.store.format.grids import PEERS, grid_for
 from skerry.io.store.homes import Homes
+from skerry.io.store.saving import batches
 from skerry.layout import Layout, Spec
 from skerry.system.threads import attended, on_a_kept_thread
 from tests.io.store.support import chunk_files, same_bits
@@ -90,9 +91,29 @@ def test_a_disk_that_drops_out_of_a_stream_costs_no_copy(tmp_path, monkeypatch, 
     try:
         saved = save(store)
         assert victims and health(store) == (0, 0) and loads(store)
-        assert len(chunk_files(tmp_path)) == 2 * math.prod(saved.grid)  # and so no drafts
+        assert len(chunk_files(tmp_path)) == 2 * math.prod(saved.grid)  # and so no staged writes
     finally:
         over.set()
+
+
+def test_a_restarting_disk_is_not_credited_with_a_file_that_went_around_it(tmp_path, monkeypatch):
+    def call(self, method, *arguments, real=Disk.call, **more):
+        name = self._volume._root.name
+        if method == "append" and name != "A" and skipped.setdefault("only", name) == name:
+            raise OSError(errno.ECONNRESET, "it is away for a moment")
+        return real(self, method, *arguments, **more)
+
+    skipped, store = {}, store_at(tmp_path, "ABCDE")
+    with monkeypatch.context() as patch:
+        patch.setattr(Disk, "call", call)
+        files = math.prod(save(store).grid)
+    for path in set(chunk_files(tmp_path)) - set(chunk_files(tmp_path / "A")):
+        path.unlink()
+    with store.catalog() as catalog:
+        catalog.excused = frozenset(skipped.values())
+        catalog.disk_pool.pass_over(catalog.excused)
+        repair.repair(catalog, deep=False)
+    assert not chunk_files(tmp_path / skipped["only"]) and len(chunk_files(tmp_path)) == 2 * files
 
 
 def test_a_stream_is_synced_by_the_time_that_its_save_returns(tmp_path, monkeypatch):
@@ -187,9 +208,9 @@ def test_a_draft_is_added_to_only_as_it_was_left(tmp_path, change):
     (theirs := tmp_path / "theirs").write_bytes(2 * page)
     warm._files.clear()
     if change == "replaced":
-        (draft,) = chunk_files(tmp_path)
-        draft.unlink()
-        draft.hardlink_to(theirs)
+        (staged_write,) = chunk_files(tmp_path)
+        staged_write.unlink()
+        staged_write.hardlink_to(theirs)
     disk = Disk(str(tmp_path)) if change == "restarted" else disk
     start = len(page) * {"skipped": 3, "repeated": 1}.get(change, 2)
     with pytest.raises(OSError, match="lost or changed"):
@@ -249,7 +270,7 @@ def test_a_patch_reads_little_and_other_programs_read_it_all(tmp_path, request, 
             saved = version.arrays[None]
             for index in saved.indices():  # as if each were too large to be checked at once
                 file, disk = saved.file(index), saved.homes[saved.block_of(index)][0]
-                get = functools.partial(catalog.fleet.call, disk, "get", file.key, "")
+                get = functools.partial(catalog.disk_pool.call, disk, "get", file.key, "")
                 assert sum(map(len, shards.sound_pieces(file, [get], 1))) == file.size
     if kind == "folder":
         assert sum(x.stat().st_size for x in chunk_files(tmp_path / ".skerry")) < 0.9 * data.nbytes
@@ -278,3 +299,16 @@ def test_a_saves_arrays_share_their_requests(tmp_path, monkeypatch):
     store.save("x", specs, {0: "A"}, write)
     assert (asked["write"], asked["finish_all"], asked["finish"]) == (1, 2, 0)
     assert health(store) == (0, 0) and list(store.find("x").arrays) == list(arrays)
+
+
+def test_arrays_that_add_little_to_a_large_one_are_saved_beside_it():
+    rows = {"small": 1, "middling": 20, "large": 1600, "second": 70, "third": 30}  # MiB
+    layouts = {k: Layout.replicated((1,), (n, 2**17)) for k, n in rows.items()}
+    found = list(batches({k: Spec(x, np.dtype(float)) for k, x in layouts.items()}))
+    assert found == [["small", "middling", "second", "large"], ["third"]]
+
+
+@pytest.mark.parametrize("mesh", [(1, 2), (4, 4), (16, 32)])
+def test_a_large_shard_is_saved_where_it_lies(mesh):
+    layout = Layout.of(mesh, (50, 50, 540 * mesh[0], 540 * mesh[1]), [sk.Shard(2), sk.Shard(3)])
+    assert grid_for(Spec(layout, np.dtype(float))).layout == layout

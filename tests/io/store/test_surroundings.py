@@ -15,9 +15,9 @@ import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.volume import Folder
-from skerry.io.store.places import Shared, open_store
+from skerry.io.store.locations import Shared, open_store
 from skerry.io.store.protocol.terms import Awaited
-from skerry.io.store.saving import Draft
+from skerry.io.store.saving import StagedWrite
 from skerry.io.store.standalone import Standalone
 from skerry.tools.cli import main
 from tests.io.store.support import chunk_files, field, same_bits, version_folders
@@ -53,13 +53,13 @@ def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
     def rename_and_begin(*arguments):
         monkeypatch.undo()
         (tmp_path / moved).rename(tmp_path / f"{moved}.away")
-        Draft.begin(*arguments)
+        StagedWrite.begin(*arguments)
 
     (tmp_path / "lab/notes").mkdir(parents=True)
     with contextlib.closing(open_store(begun(tmp_path / "lab/saves"), machines)) as store:
         save(store, 1)
         store.deadline = 0.2
-        monkeypatch.setattr(Draft, "begin", rename_and_begin)
+        monkeypatch.setattr(StagedWrite, "begin", rename_and_begin)
         for attempt in lambda store: save(store, 2), load:
             with pytest.raises(sk.StoreError, match="no longer at"):
                 attempt(store)
@@ -69,10 +69,10 @@ def test_a_save_does_not_begin_a_store_that_is_renamed_under_it(
 
 
 def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monkeypatch):
-    """The folder goes once the save has its stamp, and is back when the save next needs it."""
+    """The folder goes once the save has its commit ID, and is back when the save next needs it."""
 
     def unmount_and_begin(*arguments):
-        monkeypatch.setattr(Draft, "begin", begin)
+        monkeypatch.setattr(StagedWrite, "begin", begin)
         root.rename(tmp_path / "real")
         monkeypatch.setattr(Shared, "recognise", mount)
         begin(*arguments)
@@ -84,8 +84,8 @@ def test_chunks_that_went_under_the_mount_point_are_not_committed(tmp_path, monk
         raise Awaited
 
     save(store := open_store(begun(root := tmp_path / "saves")), 1)
-    begin = Draft.begin
-    monkeypatch.setattr(Draft, "begin", unmount_and_begin)
+    begin = StagedWrite.begin
+    monkeypatch.setattr(StagedWrite, "begin", unmount_and_begin)
     save(store, 2)
     assert chunk_files(tmp_path / "below") and load(store) == 2
 
@@ -131,7 +131,7 @@ def test_a_purge_of_old_files_spares_all_that_a_new_save_needs(tmp_path, machine
     for path in files():
         if path.stat().st_mtime < time.time() - 30 * 86400:
             path.unlink()
-    assert load(open_store(tmp_path, idle=True)) == 2 and "roster" not in caplog.text
+    assert load(open_store(tmp_path, idle=True)) == 2 and "membership" not in caplog.text
 
 
 @pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, 9)])
@@ -326,7 +326,7 @@ def test_the_metadata_of_odd_arrays_is_found_sound(tmp_path):
 def test_no_store_is_begun_below_a_listed_mount_that_is_missing(tmp_path, monkeypatch):
     (point := tmp_path / "scratch").mkdir()
     (table := tmp_path / "fstab").write_text(f"a / ext4\n# b {tmp_path} nfs\nc {point} nfs\n")
-    monkeypatch.setattr("skerry.io.store.mounts._TABLE", table)
+    monkeypatch.setattr("skerry.io.store.disks.mounts._TABLE", table)
     with pytest.raises(sk.StoreError, match="scratch is not mounted"):
         sk.init_store(point / "saves")
     assert not list(point.iterdir())

@@ -1,12 +1,18 @@
 import inspect
+import itertools
 import math
 import zlib
 
+import numpy as np
 import pytest
 
+from skerry.layout import Layout, Spec
+from skerry.ops.reductions import Combine
 from skerry.plan.kernel import Kernel
 from skerry.plan.operation import RULES
+from skerry.plan.steps import Compute
 from skerry.tools.checking.checker import Checker
+from skerry.tools.checking.footprints import check_footprint
 from tests.ops.rules.calls import CALLED, WITHOUT_RULES, public_functions
 from tests.ops.rules.cases import CASES
 
@@ -78,11 +84,20 @@ def kernels_with_footprints(base=Kernel):
             yield kind
 
 
+def pieced_totals():
+    """No rule makes this kernel. The scheduler does, to join the totals of two stretches."""
+    for monoid, dtype in itertools.product(["sum", "prod", "min", "max"], ["f4", "f8", "i8"]):
+        spec = Spec(Layout.replicated((3,), (5, 7)), np.dtype(dtype))
+        step = Compute(Combine(monoid), (spec,))
+        assert check_footprint(np.random.default_rng(0), step, [spec, spec], ())
+    return {Combine}
+
+
 @pytest.mark.early
 @pytest.mark.timeout(900)  # It runs every case six times, beside all the other tests.
 def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
     wanted, forced = {(rule, way) for rule, own in WAYS.items() for way in own}, set()
-    pieced = set()
+    pieced = pieced_totals()
     cases = [*CASES, *(call for call in CALLED if call.name.startswith("take_along_axis"))]
     with meshes((3,)).as_default() as mesh:
         for seed in range(60):

@@ -127,7 +127,7 @@ def limited(mesh: sk.Mesh, limit: int | None, spill: bool = True) -> Iterator[No
         return session
 
     with (
-        mock.patch.multiple(ledger, limit=limit, disk=disk),
+        mock.patch.multiple(ledger, _granted=limit, disk=disk),
         mock.patch.object(mesh._supervisor, "_start", restart),
     ):
         yield

@@ -214,8 +214,7 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
             fused._program.flush()
             time.sleep(rng.choice([0, 0.001, 0.004]))
             fused.cancel()
-            if settle := fused._program.settle:  # which `cancel` leaves to whoever has the lock
-                settle()
+            fused._program.finish_cancelling()  # which `cancel` leaves to whoever has the lock
         if rng.random() < kills and fused.workers:
             with contextlib.suppress(psutil.NoSuchProcess):
                 worker = psutil.Process(rng.choice(fused.workers).pid)
@@ -270,7 +269,7 @@ def _counted(mesh: sk.Mesh, limit: int | None, disk: int | None, slack: float) -
         program.ask(_PEAK)
         ledger.peak = before = program.graph.nbytes
         with (
-            mock.patch.multiple(ledger, limit=limit, disk=disk),
+            mock.patch.multiple(ledger, _granted=limit, disk=disk),
             mock.patch.object(mesh._supervisor, "_start", restart),
         ):
             yield ledger

@@ -17,6 +17,7 @@ from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.program.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import magnitudes, reductions, views
@@ -178,7 +179,8 @@ def _by_group(
         own, policy = each(terms), terms.program.policy
         touched = sparse_groups(own.spec, policy, axis, codes, count) if is_line else ()
         params = GroupReduce(monoid, axis, codes.ndim, count, counted), work, starts, touched
-        totals = by_rule(group_reduction, [Array(own), codes], *params)
+        listed = transfers.as_runs(own.program, codes) if is_line else None
+        totals = by_rule(group_reduction, [Array(own), Array(listed) if listed else codes], *params)
         return operations.resolve(totals._get())
 
     can_overflow = magnitudes.can_overflow(monoid, final)

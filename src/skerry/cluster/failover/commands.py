@@ -87,6 +87,7 @@ class Launch:
     generation: int
     in_place: bool  # on the same computer
     doubted: tuple[AgentKey, ...]  # agents whose computers are to be used only as a last resort
+    may_crowd: bool  # Busy machines may take the ranks, as they may for anything but a trial.
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,7 @@ class Epoch:
         self.number = number
         self.before = self.sent = self.finished = before
         self.is_whole = True  # The history and the workers' logs are, for all that is known.
+        self.lost_logs: dict[int, str] = {}  # where and why, by rank
         self.awaits_verdict = False  # see `Note`
         self.users_batches: set[int] = set()  # finished ones that would run users' code again
         self.users_calls: set[int] = set()  # the calls that those make
@@ -41,7 +42,8 @@ class Epoch:
         if any(note.runs_users_code for note in notes):
             self.users_batches.add(done.number)
             self.users_calls.update(calls)
-        self.is_whole &= sum(note.has_lost_log for note in notes) <= self._logs_to_spare
+        self.lost_logs |= {rank: x.why_no_log for rank, x in done.notes.items() if x.why_no_log}
+        self.is_whole &= sum(bool(note.why_no_log) for note in notes) <= self._logs_to_spare
 
     @property
     def allows_promotion(self) -> bool:

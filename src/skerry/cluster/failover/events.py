@@ -74,6 +74,14 @@ class LogsDropped:
 
 
 @dataclass(frozen=True)
+class MoveAsked:
+    """These agents' ranks would be better off on other machines, within so many seconds."""
+
+    agents: tuple[AgentKey, ...]
+    seconds: float
+
+
+@dataclass(frozen=True)
 class CancelAsked:
     """The script abandons all that it has sent."""
 
@@ -143,6 +151,6 @@ class Findings:
 
 Outcome = Launched | LaunchFailed | Dialled | DialFailed  # Other threads post these.
 Message = Done | Failed | Fenced | Entered | Overdue  # These come up the control tree.
-Request = Submitted | EpochBegun | LogsDropped | CancelAsked | Resumed | Closed
+Request = Submitted | EpochBegun | LogsDropped | MoveAsked | CancelAsked | Resumed | Closed
 Answer = HistoryLost | ReplayFailed | Findings
 Event = Started | Tick | Turn | Replayed | Message | Request | Outcome | Answer

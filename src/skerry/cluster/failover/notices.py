@@ -1,13 +1,15 @@
 """Machines that have given notice, as a spot machine does shortly before it is taken away.
+An agent that the script wants moved is treated alike, but its notice is *optional*, and may lapse.
 
 A replacement repeats its whole epoch while the job goes on, so it would seldom catch up with a long
 one in time. The script is therefore asked to checkpoint and begin another epoch first.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Set
 from dataclasses import dataclass
 
 from skerry.cluster.failover.epoch import Epoch
+from skerry.cluster.failover.states import Leaving
 from skerry.cluster.messages import AgentKey
 
 _SHORT = 3.0  # seconds of work, in an epoch that is not worth a checkpoint
@@ -15,7 +17,7 @@ _SHORT = 3.0  # seconds of work, in an epoch that is not worth a checkpoint
 
 @dataclass
 class _Notice:
-    ends: float  # when the machine goes
+    verdict: Leaving
     waits_until: float | None  # for a new epoch, which has half of the notice
 
 
@@ -24,14 +26,28 @@ class Notices:
         self._by_agent: dict[AgentKey, _Notice] = {}
 
     def note(
-        self, now: float, leaving: Iterable[tuple[AgentKey, float]], epoch: Epoch | None
+        self,
+        now: float,
+        leaving: Iterable[tuple[AgentKey, float]],
+        epoch: Epoch | None,
+        is_optional: bool = False,
     ) -> None:
         """Note the agents that are leaving, and the seconds that each has left."""
         for key, left in leaving:
-            if key not in self._by_agent:
+            if not (known := self._by_agent.get(key)) or known.verdict.is_optional:
                 is_fit = epoch and epoch.is_whole and not epoch.users_batches
                 will_do = epoch and is_fit and epoch.seconds_after(now, 0) <= _SHORT
-                self._by_agent[key] = _Notice(now + left, None if will_do else now + left / 2)
+                waits_until = None if will_do else now + left / 2
+                self._by_agent[key] = _Notice(Leaving(now + left, is_optional), waits_until)
+
+    def drop_optional(self, is_over: Callable[[AgentKey, Leaving], bool]) -> None:
+        kept = self._by_agent.items()
+        self._by_agent = {
+            k: x for k, x in kept if not (x.verdict.is_optional and is_over(k, x.verdict))
+        }
+
+    def are_pending(self, retired: Set[AgentKey]) -> bool:
+        return not self._by_agent.keys() <= retired
 
     def note_epoch(self) -> None:
         """Note that a new epoch has begun."""
@@ -43,6 +59,6 @@ class Notices:
         waits = (x.waits_until - now for x in self._by_agent.values() if x.waits_until)
         return min((x for x in waits if x > 0), default=0.0)
 
-    def due(self, now: float) -> dict[AgentKey, float]:
-        """Return the agents whose replacements should be at work, and when each of them goes."""
-        return {k: x.ends for k, x in self._by_agent.items() if (x.waits_until or now) <= now}
+    def due(self, now: float) -> dict[AgentKey, Leaving]:
+        """Return the verdicts on the agents whose replacements should be at work."""
+        return {k: x.verdict for k, x in self._by_agent.items() if (x.waits_until or now) <= now}

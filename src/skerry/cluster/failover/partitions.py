@@ -29,7 +29,7 @@ class Partitions:
         """`earlier` names the machines at both ends of each cut that ended an earlier start."""
         self._earlier = Counter({x.machine: earlier.count(x.name) for x in agents})
         self.ends: tuple[str, ...] = ()  # the same, for this start
-        self.seat(agents)
+        self.assign(agents)
         self._deadline, self._emit = deadline, emit
         self.healed = 0  # how many links have come back
         self.cause: str | None = None  # the last cut
@@ -38,7 +38,7 @@ class Partitions:
         self._doubt: Reading | None = None  # of the last rank that had a silent link
         self._doubt_age = 0.0
 
-    def seat(self, agents: Sequence[AgentInfo]) -> None:
+    def assign(self, agents: Sequence[AgentInfo]) -> None:
         self._agent_of = {rank: agent for agent in agents for rank in agent.workers}
         self._names = {agent.machine: agent.name for agent in agents}
 

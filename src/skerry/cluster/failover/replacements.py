@@ -1,9 +1,9 @@
 """Replacing one machine's workers, while all the others keep their arrays.
 
-A replacement, which users know as a *successor*, starts as soon as a machine is suspected of being
-lost or slow, or gives notice. It *shadows* the mesh: it repeats the batches that every rank has
-finished, with its messages from the others' logs. That has no effect on anyone, so a false alarm
-only ends it.
+A replacement, which users know as a *replacement*, starts as soon as a machine is suspected of
+being lost or slow, or gives notice. It *shadows* the mesh: it repeats the batches that every rank
+has finished, with its messages from the others' logs. That has no effect on anyone, so a false
+alarm only ends it.
 
 It is *promoted* once the old machine is given up. Every worker then stops taking messages from
 that, and says what it has had. Only then is the replacement given the unfinished batches. If its
@@ -66,6 +66,7 @@ class Replacements:
         self.replaced_at: dict[int, float] = {}  # by rank
         self.failure: Failed | None = None  # a loss that cannot be made good
         self.recoveries = 0  # Replacements that overlap count as one.
+        self._ended: list[GivenUp] = []  # since the last recovery was counted
         self.promotions = 0
         self.last_cause: str | None = None
 
@@ -217,8 +218,16 @@ class Replacements:
                 cause = Failed(f"{name} has been keeping the others waiting")
                 self.give_up(now, own.old, GivenUp(cause, now, is_planned=True))
                 self._emit(do.Count("slow machines"))
+        elif isinstance(verdict, Leaving) and verdict.is_optional:
+            if may and team.finished >= epoch.finished and not own.is_held:
+                cause = Failed(f"{name} had more than its share of the ranks")
+                moved = GivenUp(cause, now, is_planned=True, is_move=True, is_told=True)
+                self.give_up(now, own.old, moved)
+                self._emit(do.Count("moves"))
         elif isinstance(verdict, Leaving):
-            is_due = team.finished >= epoch.finished or now > verdict.ends - _LAST_MOMENT
+            # Beside other workers it would hold the mesh to its own pace, and so never catch up.
+            goal = epoch.before if self._crowded_by(own) else epoch.finished
+            is_due = team.finished >= goal or now > verdict.ends - _LAST_MOMENT
             if may and is_due:
                 cause = Failed(f"{name} has given notice", suspect=own.old.machine)
                 self.give_up(now, own.old, GivenUp(cause, now, is_planned=True))
@@ -252,7 +261,8 @@ class Replacements:
         own.generation, own.progress = next(self._generations), Launching()
         lost = (x.old.key for x in self if x.cause and x.cause.suspect is not None)
         doubted = tuple(sorted({*self.doubted, *lost}))
-        self._emit(do.Launch(own.old.key, own.generation, in_place, doubted))
+        may_crowd = not isinstance(own.verdict, OnTrial)
+        self._emit(do.Launch(own.old.key, own.generation, in_place, doubted, may_crowd))
 
     def _note_failed_launch(self, own: Replacement, failure: LaunchFailed) -> None:
         verdict = own.verdict
@@ -293,6 +303,7 @@ class Replacements:
         self, now: float, own: Replacement, team: Team, verdict: GivenUp, epoch: Epoch
     ) -> None:
         self._tell(own, verdict)
+        self._emit(do.Count("crowded machines", self._crowded_by(own) * (not verdict.is_move)))
         team.agents, team.gate = _repeating(team.agents, epoch.sent), Gate.SHUT
         self.agents = self._agents_with(own)
         self._retire(own.old)
@@ -327,15 +338,22 @@ class Replacements:
                 self._emit(do.Join(key))
 
     def _end(self, own: Replacement) -> None:
-        assert own.cause
+        verdict = own.verdict
+        assert isinstance(verdict, GivenUp)
         del self.by_old[own.old.key]
-        if not self.pending:  # Not before, or a restart would count the same fault again.
-            self._emit(do.NoteFault())
-            self.recoveries += 1
-        self.last_cause = own.cause.reason
+        self._ended += [verdict] * (not verdict.is_move)
+        if self._ended and not self.pending:  # Not before, or a restart would count a fault again.
+            if not all(x.is_planned for x in self._ended):  # Checkpoints make those no cheaper.
+                self._emit(do.NoteFault())
+            self.recoveries, self.last_cause = self.recoveries + 1, self._ended[-1].cause.reason
+            self._ended = []
 
     def _conclude(self, now: float, own: Replacement, state: Promoted, epoch: Epoch) -> None:
         self.replaced_at |= dict.fromkeys(own.old.workers, now)
+        if isinstance(own.verdict, GivenUp) and own.verdict.is_move:
+            names = " and ".join(map(describe, own.agents))
+            self._emit(do.Log(f"the work of {describe(own.old)} has moved to {names}"))
+            return self._end(own)
         self._emit(do.Count("successors"))
         self._emit(do.Count("reserves", sum(x.was_reserve for x in own.agents)))
         self._end(own)
@@ -344,7 +362,7 @@ class Replacements:
             f"the mesh is back after {back:.1f} s: its new workers were running after {ran:.1f} s, "
             f"took over after {took:.1f} s, and repeated {state.repeats - epoch.before} batches"
         )
-        self._emit(do.Log(text, is_warning=True))
+        return self._emit(do.Log(text, is_warning=True))
 
     def _tell(self, own: Replacement, verdict: GivenUp) -> None:
         if not verdict.is_told:
@@ -361,6 +379,11 @@ class Replacements:
         self.orphans.forget(agent.key)
         for state in (x.progress for x in self if isinstance(x.progress, Fencing)):
             state.awaited.difference_update(_workers_of([agent]))
+
+    def _crowded_by(self, own: Replacement) -> int:
+        """Count the machines on which a team is beside other agents. Stand-ins have no names."""
+        busy = {x.name for x in self.agents if x.generation != own.generation} - {"", own.old.name}
+        return sum(x.name in busy for x in own.agents)
 
     def _agents_with(self, own: Replacement) -> tuple[AgentInfo, ...]:
         others = (agent for agent in self.agents if agent.key != own.old.key)

@@ -78,7 +78,12 @@ class Failover:
     """
 
     def __init__(
-        self, now: float, start: Start, deadline: float, cut_ends: Sequence[str], deaths: Deaths
+        self,
+        now: float,
+        start: Start,
+        deadline: float,
+        partition_ends: Sequence[str],
+        deaths: Deaths,
     ) -> None:
         self._start, self._commands = start, list[do.Command]()
         self._emit = self._commands.append
@@ -88,8 +93,8 @@ class Failover:
         self._epochs = itertools.count(1)
         self.replacements = Replacements(start, self._emit)
         self._triage = triage.Triage(start, self.replacements, deaths, self._emit)
-        self.partitions = Partitions(start.agents, deadline, cut_ends, self._emit)
-        self._seated = start.agents
+        self.partitions = Partitions(start.agents, deadline, partition_ends, self._emit)
+        self._assigned = start.agents
         self.reports: list[Failed] = []  # failures that are still unexplained
         self._hearsay: _Hearsay | None = None
         # Seconds for the silence of an agent that is above others to become known here.
@@ -123,6 +128,12 @@ class Failover:
     def may_begin_epoch(self) -> bool:
         """Whether the workers are idle, and no replacement needs the present epoch."""
         return isinstance(self.mode, Running) and not (self.busy or self.replacements.by_old)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether no rank is being moved, or is about to be."""
+        replacements = self.replacements
+        return not (replacements.by_old or self._triage.notices.are_pending(replacements.retired))
 
     @property
     def may_drop_logs(self) -> bool:
@@ -183,6 +194,8 @@ class Failover:
                 self._triage.notices.note_epoch()
             case on.LogsDropped() if self.may_drop_logs:
                 self._end_epoch()
+            case on.MoveAsked(agents, seconds) if self._start.keeps_logs and self.is_settled:
+                self._triage.notices.note(now, ((x, seconds) for x in agents), self.epoch, True)
             case on.CancelAsked() if isinstance(self.mode, Running):
                 self._cancel(now)
             case on.Resumed():
@@ -217,7 +230,7 @@ class Failover:
     def _submit(self, now: float, request: on.Submitted) -> None:
         self.sent += 1
         if self.epoch and not self.epoch.is_whole and self.may_drop_logs:
-            self._emit(do.Log("a log could not be kept, so for now a fault would cost a restart"))
+            self._emit(do.Log(self._why_not_whole(self.epoch)))
             self._emit(do.Count("logs lost"))
             self._end_epoch()
         epoch = self.epoch
@@ -226,6 +239,17 @@ class Failover:
             epoch.note_sent(now, self.sent, request.calls)
             self._emit(do.Record(work))
         self._emit(do.Broadcast(work))
+
+    def _why_not_whole(self, epoch: Epoch) -> str:
+        cause = "the driver could not keep its list of batches: it is too long, or $TMPDIR is full"
+        if lost := epoch.lost_logs:
+            rank, why = next(iter(lost.items()))
+            agent = next(x for x in self.replacements.agents if rank in x.workers)
+            others = f" Other ranks have lost theirs too ({len(lost) - 1})." * (len(lost) > 1)
+            cause = f"{describe(agent)} could not keep its message log{why}.{others}".rstrip(".")
+        return (
+            f"{cause}. Until the next save, load or checkpoint, a fault would restart every worker"
+        )
 
     def _begin_epoch(self, prologue: Work | None) -> None:
         self.epoch = Epoch(next(self._epochs), math.prod(self._start.mesh), self.sent)
@@ -269,9 +293,9 @@ class Failover:
             self._mend(now, turn)
         if not self.reports:
             self._hearsay = None
-        if self._seated is not self.replacements.agents:
-            self._seated, self._stall = self.replacements.agents, _Silence(now)
-            self.partitions.seat(self._seated)
+        if self._assigned is not self.replacements.agents:
+            self._assigned, self._stall = self.replacements.agents, _Silence(now)
+            self.partitions.assign(self._assigned)
         if isinstance(self.mode, CancelDeferred):
             self._cancel(self.mode.since)
         if self.reports:
@@ -297,7 +321,7 @@ class Failover:
         unexplained: Sequence[Reading] = readings
         if self._start.keeps_logs:
             self._triage.tick(now, news, self.epoch, self._obstacle(now, tick.at_risk))
-            unexplained = self._triage.without_explained_cuts(now, readings)
+            unexplained = self._triage.without_explained_partitions(now, readings)
         if partition := self.partitions.watch(unexplained, tick.elapsed):
             self.reports.append(partition)
         if self._has_stalled(now, news):
@@ -305,7 +329,7 @@ class Failover:
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
             reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
             self.reports.append(Failed(reason, waiting[0].site if waiting else 0))
-        elif self._deadlocks and (deadlock := self._deadlocks.look(readings, tick.elapsed)):
+        elif self._deadlocks and (deadlock := self._deadlocks.poll(readings, tick.elapsed)):
             self.reports.append(deadlock)
 
     def _has_stalled(self, now: float, news: Heartbeat) -> bool:

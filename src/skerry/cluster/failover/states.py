@@ -53,9 +53,13 @@ class OnTrial:
 
 @dataclass(frozen=True)
 class Leaving:
-    """It has given notice, and is replaced once its replacement has caught up, or at the last."""
+    """It has given notice, and is replaced once its replacement has caught up, or at the last.
+
+    If the move is only for a better balance, it is called off instead when its time `ends`.
+    """
 
     ends: float
+    is_optional: bool = False
 
 
 @dataclass
@@ -65,6 +69,7 @@ class GivenUp:
     is_planned: bool = (
         False  # It is being replaced because it is slow or leaving. It has not failed.
     )
+    is_move: bool = False  # It is planned, and only for a better balance. That is no recovery.
     is_sick: bool = False  # Its workers keep being killed, so its computer is to be left.
     attempt: int = 1  # It is higher if an earlier replacement of these ranks has been lost.
     is_told: bool = False  # The user has been warned.
@@ -165,6 +170,14 @@ class Replacement:
     @property
     def agents(self) -> tuple[AgentInfo, ...]:
         return team.agents if (team := self.team) else ()
+
+    @property
+    def is_optional(self) -> bool:
+        """Whether the old agent could carry on, so that this gives way to any other."""
+        verdict = self.verdict
+        return isinstance(verdict, OnTrial) or (
+            isinstance(verdict, Leaving) and verdict.is_optional
+        )
 
     @property
     def is_promoted(self) -> bool:

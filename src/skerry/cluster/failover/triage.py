@@ -80,18 +80,35 @@ class Triage:
         untried = doubts.keys() - replacements.spurned - replacements.by_old.keys()
         for agent in (x for x in replacements.agents if x.key in untried):
             if not (obstacle or replacements.with_member(agent.key)):
-                how = "silent" if isinstance(doubts[agent.key], Suspect) else "leaving"
-                self._emit(do.Log(f"{describe(agent)} is {how}, so a successor is starting"))
-                replacements.begin(now, agent, doubts[agent.key])
+                doubt = doubts[agent.key]
+                how = (
+                    "silent"
+                    if isinstance(doubt, Suspect)
+                    else "crowded"
+                    if doubt.is_optional
+                    else "leaving"
+                )
+                self._emit(do.Log(f"{describe(agent)} is {how}, so a replacement is starting"))
+                replacements.begin(now, agent, doubt)
         if not replacements.by_old:
             self._emit(do.StandBy(max((x.memory for x in news.readings), default=0)))
-        if replacements.by_old or news.leaving or not epoch or epoch.users_batches:
+        self._seek_straggler(now, news, epoch, obstacle)
+
+    def _seek_straggler(
+        self, now: float, news: Heartbeat, epoch: Epoch | None, obstacle: str | None
+    ) -> None:
+        replacements = self._replacements
+        # A machine that has taken another's ranks is crowded, and would pass for a slow one.
+        is_crowded = len({x.name or x.key for x in replacements.agents}) < len(replacements.agents)
+        if replacements.by_old or news.leaving or is_crowded or not epoch or epoch.users_batches:
             self._stragglers.forget()
         elif (old := self._stragglers.find(replacements.agents, news.readings)) and not obstacle:
-            self._emit(do.Log(f"{describe(old)} is slow, so a successor is trying its work"))
+            self._emit(do.Log(f"{describe(old)} is slow, so a replacement is trying its work"))
             replacements.begin(now, old, OnTrial(Trial(now, epoch)))
 
-    def without_explained_cuts(self, now: float, readings: Sequence[Reading]) -> Sequence[Reading]:
+    def without_explained_partitions(
+        self, now: float, readings: Sequence[Reading]
+    ) -> Sequence[Reading]:
         """Return the readings, without the silent links to machines that are being replaced."""
         ranks, replaced_at = self._ranks_in_doubt(), self._replacements.replaced_at
 
@@ -137,9 +154,10 @@ class Triage:
         return True
 
     def _end_trials(self, but: Replacement | None) -> None:
-        """A lost machine may need the spare on which a straggler's replacement is being tried."""
+        """A lost machine may need the spare that an optional replacement has."""
+        self.notices.drop_optional(lambda *_: True)
         for own in self._replacements:
-            if isinstance(own.verdict, OnTrial) and own is not but:
+            if own.is_optional and own is not but:
                 self._replacements.call_off(own)
 
     def _killed(self, report: Failed) -> AgentInfo | None:
@@ -156,10 +174,12 @@ class Triage:
         self, now: float, news: Heartbeat, epoch: Epoch | None
     ) -> dict[AgentKey, Suspect | Leaving]:
         """Return the verdicts on the agents that are silent or leaving."""
+        suspects, retired = self._suspects(now, news), self._replacements.retired
+        is_troubled, spurned = bool(suspects or news.leaving), self._replacements.spurned
+        self.notices.drop_optional(lambda key, x: is_troubled or key in spurned or now > x.ends)
         self.notices.note(now, news.leaving, epoch)
-        due, retired = self.notices.due(now).items(), self._replacements.retired
-        leaving = {key: Leaving(ends) for key, ends in due if key not in retired}
-        return {**leaving, **dict.fromkeys(self._suspects(now, news), Suspect())}
+        leaving = {key: x for key, x in self.notices.due(now).items() if key not in retired}
+        return {**leaving, **dict.fromkeys(suspects, Suspect())}
 
     def _suspects(self, now: float, news: Heartbeat) -> set[AgentKey]:
         """Return the agents that are quiet, have a stopped worker, or are slow to answer a call."""

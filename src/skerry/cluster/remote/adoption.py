@@ -5,10 +5,11 @@ driver comes separately, to renew its lease.
 """
 
 import math
+from collections import Counter
 
 from skerry.cluster.remote import holder, ray_group
 from skerry.cluster.remote.node_pilots import STAY_LABEL, Tenure, tenure_of
-from skerry.cluster.remote.protocol import Granted, Renew, StartPilot, StopPilot
+from skerry.cluster.remote.protocol import Granted, Renew, Request, StartPilot, StopPilot
 from skerry.net.channel import Channel
 from skerry.system.linux import is_readable
 from skerry.system.watchdog import TICK, Watchdog, keep_alive
@@ -30,8 +31,8 @@ def adopt(node: Channel, order: StartPilot) -> None:
 class Adopted:
     """The allocation of a driver that has come from another holder."""
 
-    def __init__(self, grant: Granted) -> None:
-        self._grant, self._tenure = grant, tenure_of(grant.title)
+    def __init__(self, request: Request, grant: Granted) -> None:
+        self._request, self._grant, self._tenure = request, grant, tenure_of(grant.title)
 
     def poll(self) -> Granted:
         return self._grant
@@ -44,6 +45,10 @@ class Adopted:
 
     def is_wanted(self) -> bool:
         return ray_group.others_wait()
+
+    def idle_cores(self, lacking: int) -> dict[str, tuple[int, int]]:
+        """The machines have new ids under a new head, so the grant's cores count as others'."""
+        return ray_group.idle_cores(self._request, Granted(()), Counter())
 
     def disown(self) -> None:
         self._tenure = Tenure(self._grant.title, math.inf)  # which nobody shares

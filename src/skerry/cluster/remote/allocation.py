@@ -68,6 +68,7 @@ class Allocation:
         self._is_closed = False
         self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
         self.wanted, self.ends = False, math.inf
+        self.idle: dict[str, tuple[int, int]] = {}  # see `Renewed`
         self.end_is_told = False  # its end has been given as the cause of a failure
 
     def hear(self, within: float = 0.0) -> None:
@@ -120,7 +121,8 @@ class Allocation:
             for message in link.channel.receive(FROM_A_HOLDER) if is_ready else ():
                 link.silence.feed()
                 if isinstance(message, Renewed):
-                    link.answered, self.wanted, time_left = message
+                    link.answered, self.wanted, time_left, idle = message
+                    self.idle = self.idle if idle is None else idle
                     if not time_left and math.isinf(self.ends) and self._engine.is_quick:
                         _log.warning("skerry: a mesh that has waited longer needs these cores now")
                     self.ends = time.monotonic() + time_left

@@ -46,6 +46,10 @@ class Allocation(Protocol):
     def is_wanted(self) -> bool:
         """Whether an idle mesh should give it back."""
 
+    def idle_cores(self, lacking: int) -> dict[str, tuple[int, int]]:
+        """Return the cores and memory that a new allocation could have beyond this one's, by
+        machine. The answer may be a few seconds old."""
+
     def release(self) -> None: ...
 
 
@@ -89,14 +93,16 @@ def _follow(driver: Channel, allocation: Allocation, patience: float) -> Ended:
         renewals = driver.receive(Renew)
         if renewals:
             lease = Watchdog(renewals[-1].lease)
-            allocation.confirm(max(renewals, key=lambda x: (x.leaving, x.diagnose, x.seats)))
+            allocation.confirm(max(renewals, key=lambda x: (x.leaving, x.diagnose, x.positions)))
         if isinstance(state := allocation.poll(), Ended):
             return state
         if state != told:
             driver.put(told := state, PATIENCE)
         if renewals:
             wanted = renewals[-1].ask_queue and allocation.is_wanted()
-            driver.put(Renewed(renewals[-1].number, wanted, allocation.time_left()), PATIENCE)
+            lacking = max(x.lacking for x in renewals) * isinstance(state, Granted)
+            idle = allocation.idle_cores(lacking) if lacking else None
+            driver.put(Renewed(renewals[-1].number, wanted, allocation.time_left(), idle), PATIENCE)
         watchdog.retry_in_time(driver.sock, patience - 2 * watchdog.TICK)  # The driver's is less.
         if reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
             raise reach.error()

@@ -1,6 +1,7 @@
 """The driver's side: getting an allocation, seating the ranks on its machines, and keeping it."""
 
 import contextlib
+import itertools
 import logging
 import math
 import threading
@@ -12,16 +13,20 @@ from functools import cache
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from skerry.cluster import numerics
+from skerry.cluster.failover.balance import Machine, assign
+from skerry.cluster.hosts import Move
 from skerry.cluster.launcher import FalseStart, Homes, Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
-from skerry.cluster.remote import seating
+from skerry.cluster.remote import rank_assignment
 from skerry.cluster.remote.allocation import ANSWER, Allocation, Engine, hang_up
+from skerry.cluster.remote.ballast import SLOW_START
 from skerry.cluster.remote.pilot import link_secret
 from skerry.cluster.remote.protocol import (
     PILOT,
     Ended,
     Granted,
     Offer,
+    Probe,
     Request,
     Starting,
     Waiting,
@@ -41,6 +46,7 @@ _log = logging.getLogger("skerry")
 _LEAST_SILENCE = 10.0  # seconds; a head serves everyone, so a short deadline is not held to it
 _START = 20.0  # seconds for a machine to start, however short the mesh's deadline
 _SAY_AFTER, _SAY_AGAIN = 1.5, 10.0  # seconds before a wait is logged, and logged again
+_SELDOM = 5.0  # seconds between questions about idle cores
 _AT_ONCE = 1024  # pilots that are called together; any more would wait for a whole agent to start
 _FUTILE = (
     ", and none of its work could be checkpointed, so the next would get no further. Give the job "
@@ -66,16 +72,21 @@ class RemoteLauncher(Launcher):
         self._allocation: Allocation | None = None
         self._lock = threading.RLock()  # the session's thread and the analyst's both stop it
         self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
-        self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
+        self._positions: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
-        self._by_number: dict[int, Offer] = {}  # the same, with successors in others' places
+        self._by_number: dict[int, Offer] = {}  # the same, with replacements in others' places
         self._homes: Homes | None = None  # once a load has told
-        self._last_seats: Sequence[str] = ()  # until then, where chunks are likeliest to be
+        self._last_positions: Sequence[str] = ()  # until then, where chunks are likeliest to be
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
         self._deadline = self._asked_queue = 0.0
         self._failed = self._closed = False
         self.instruction_set = request.instruction_set
+        self.balance.min_cores, self.is_elastic = request.least, bool(request.least)
+        self._makes_do = False  # It has given machines up to get others, so it waits for none.
+        self._machines, self._known = request.machines, set[str]()  # as asked for; ids so far
+        self._cores_wanted, self._lacks_since = request.slots, 0.0
+        self._asked_for_idle = 0.0
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         self._deadline = deadline
@@ -92,20 +103,98 @@ class RemoteLauncher(Launcher):
         self._failed = False
         with self._lock:
             if allocation := self._allocation:
-                allocation.renew(self._term, seats=tuple(offer.name for offer in self._working))
+                allocation.renew(self._term, positions=tuple(offer.name for offer in self._working))
         self.trouble(renews=False)  # which learns when the allocation ends
         return agents
 
     def trouble(self, renews: bool = True) -> str | None:
         self._note_awake()
+        lacking = self._lacking()
         with self._lock:
             if not (allocation := self._allocation):
                 return None
             allocation.hear()
             if renews and not self._failed:
-                allocation.renew(self._term, ask_queue=self._watches_queue)
+                asked = lacking if lacking and self._is_time_to_ask() else 0
+                allocation.renew(self._term, ask_queue=self._watches_queue, lacking=asked)
+            if not lacking:
+                allocation.idle, self._lacks_since = {}, time.monotonic()
+            self._note_machines(allocation)
             self.ends = allocation.ends
             return allocation.state.reason if isinstance(allocation.state, Ended) else None
+
+    def _lacking(self) -> int:
+        """Count the cores that the workers should have, and that the allocation does not."""
+        if not (self.is_elastic and isinstance(self.hosts, Spares)):
+            return 0
+        fit = (x for x in self.hosts.machines().values() if not x.is_doubted)
+        return max(0, self._cores_wanted - sum(x.cores for x in fit))
+
+    def _is_time_to_ask(self) -> bool:
+        """The head calls every machine to find the idle ones, so a lasting lack is seldom told."""
+        now = time.monotonic()
+        is_urgent = self.balance.waste > 0 or now < self._lacks_since + _SELDOM
+        if is_time := is_urgent or now > self._asked_for_idle + _SELDOM:
+            self._asked_for_idle = now
+        return is_time
+
+    def _note_machines(self, allocation: Allocation) -> None:
+        for offer in (x for x in self._offers if x.id not in self._known):
+            _log.info("skerry: %s has joined the mesh as a spare", _name(offer))
+            self._known.add(offer.id)
+            self.counts["new spares"] += 1
+            allocation.idle = {}  # That may count the very cores that have come.
+        idle = allocation.idle.items()
+        self.balance.on_offer = {k: Machine(*x) for k, x in idle if k not in self._blamed}
+
+    def probe(self) -> None:
+        def probe(offer: Offer) -> None:
+            with (
+                contextlib.suppress(OSError, ValueError),
+                contextlib.closing(self._link_to(offer)) as link,
+            ):
+                link.put(Probe(), ANSWER)
+                speeds[offer.id] = link.take(Offer, ANSWER).speed
+
+        speeds = dict[str, float]()
+        in_parallel(
+            probe, [x for x in self._offers if x.id not in self._blamed], _AT_ONCE, self.poll
+        )
+        self.balance.confirm(speeds)
+        slow = {
+            x.name: round(self.balance.speeds[x.id], 2)
+            for x in self._offers
+            if x.id in self.balance.speeds
+        }
+        _log.info("skerry: these machines have proved slow, with their speeds: %s", slow or "none")
+
+    def prepare(self, move: Move) -> None:
+        if move.is_held:
+            self._positions = [x for x in self._offers if move.counts.get(x.id)] or self._positions
+        else:
+            self._makes_do = True
+
+    def want(self, cores: int) -> int:
+        request, workers = self._request, self._request.workers
+        then, now = -(-workers // request.slots), -(-workers // cores)  # workers to a core
+        memory, machines = request.memory * min(then, now) // then, min(self._machines, cores)
+        self._request = request._replace(slots=cores, machines=machines, memory=memory)
+        self._makes_do, self._cores_wanted = True, cores
+        if self._failed:  # The machines that it has kept are of another number.
+            self._give_back()
+        self.balance.tolerated, self.is_elastic = workers / cores, True
+        return request.slots
+
+    def could_have_more(self) -> bool:
+        with self._lock:  # What was idle some seconds ago may have been taken since.
+            self.balance.on_offer, self._lacks_since = {}, time.monotonic()
+            if self._allocation:
+                self._allocation.idle = {}
+        for _ in watchdog.attempts(ANSWER, pause=0.1):  # The holder is asked at the next tick.
+            self.poll()
+            if self.balance.on_offer or not (self._engine.is_quick and self._lacking()):
+                return True
+        return False
 
     def diagnose(self) -> Failed | None:
         with self._lock:
@@ -153,7 +242,9 @@ class RemoteLauncher(Launcher):
         self._homes = homes
         better = self._rearranged([x for x in offers if x.id not in self._blamed])
         is_home = self._is_home()
-        now, then = (sum(not is_home(*x) for x in enumerate(row)) for row in (self._seats, better))
+        now, then = (
+            sum(not is_home(*x) for x in enumerate(row)) for row in (self._positions, better)
+        )
         return 2 * then < now
 
     def stop(self) -> None:
@@ -183,11 +274,12 @@ class RemoteLauncher(Launcher):
     def _offers(self) -> Sequence[Offer]:
         """The machines that the holder has now."""
         state = self._allocation and self._allocation.state
-        return state.offers if isinstance(state, Granted) else ()
+        offers = state.offers if isinstance(state, Granted) else ()
+        return [x for x in offers if x.id in self._known or not self._objection(x)]
 
     def _renew(self) -> None:
         self._note_awake()
-        self.look()
+        self.poll()
         if allocation := self._allocation:
             allocation.renew(self._term)
 
@@ -202,23 +294,23 @@ class RemoteLauncher(Launcher):
         if not ((allocation := self._allocation) and allocation.confirm(self._term)):
             return []
         self._call([offer for offer in self._offers if offer.id not in self._blamed], ANSWER)
-        if len(seated := self._seat()) < len(self._seats):
+        if len(assigned := self._position()) < len(self._positions):
             if self._engine.is_quick:
                 return []
-            if not self._has_memory(seated):  # A machine that was blamed may be sound again.
+            if not self._has_memory(assigned):  # A machine that was blamed may be sound again.
                 self._call([offer for offer in self._offers if offer.id in self._blamed], ANSWER)
-                seated = self._seat()
-            if not self._has_memory(seated):
+                assigned = self._position()
+            if not self._has_memory(assigned):
                 allocation.confirm(self._term, diagnose=True)  # It may just have ended.
                 return []
-            if len(seated) < len(self._seats):
-                _log.warning("skerry: no spare is left, so %d machines go on alone", len(seated))
-        return seated
+            if len(assigned) < len(self._positions):
+                _log.warning("skerry: no spare is left, so %d machines go on alone", len(assigned))
+        return assigned
 
     def _has_memory(self, offers: Sequence[Offer]) -> bool:
         request = self._request
         needed = max(self.memory_needed, request.memory * request.slots // request.workers)
-        shares = list(_shares(request.workers, offers))
+        shares = self._shares(offers) if sum(x.cores for x in offers) >= request.least else []
         return bool(shares) and all(o.memory >= needed * len(ranks) for o, ranks in shares)
 
     def _raise_if_cancelled(self) -> None:
@@ -232,9 +324,12 @@ class RemoteLauncher(Launcher):
             self._allocation.leave(self._term)
         self._raise_if_cancelled()
         self._give_back()
+        fewest = self._fewest_slots() if self._failed and self._sample else None
+        will_do = self._fewest_slots() if self._makes_do else 0
         request = self._request._replace(
             instruction_set=self.instruction_set,
-            fewest=self._fewest_slots() if self._failed and self._sample else None,
+            fewest=fewest,
+            least=self._request.least or will_do,
             avoid=tuple(sorted(self._blamed)),
             may_crowd=not self._sample,
             patience=max(_START, self._deadline),
@@ -249,21 +344,27 @@ class RemoteLauncher(Launcher):
         self._agree(grant)
         if (cores := sum(offer.cores for offer in grant.offers)) < request.slots:
             _log.warning("skerry: %s shares %d of the cores, and their memory", self._what, cores)
-        self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
-        self._last_seats = grant.seats
+        self._positions = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
+        self._last_positions, self._known = grant.positions, {x.id for x in grant.offers}
+        self._cores_wanted = max(request.slots, cores := sum(x.cores for x in self._positions))
+        loads = (len(ranks) / x.cores for x, ranks in _by_cores(request.workers, self._positions))
+        self.balance.tolerated = (
+            max(loads) if cores >= request.slots else request.workers / request.slots
+        )
         self._blamed -= {offer.id for offer in grant.offers}
         self._call(grant.offers, request.patience)
-        if len(seated := self._seat()) < len(self._seats):
-            silent = next(offer for offer in self._seats if offer.id in self._blamed)
+        if len(assigned := self._position()) < len(self._positions):
+            silent = next(offer for offer in self._positions if offer.id in self._blamed)
             self._raise_if_ended(unreachable=(silent.id,))
             raise self._false_start(f"{_name(silent)} did not answer: paused, cut off or lost")
-        return seated
+        return assigned
 
     def _fewest_slots(self) -> int:
         """All but one machine's, or more if their memory would be too little."""
         request, cores = self._request, [offer.cores for offer in self._working]
-        left = request.slots * (sum(cores) - max(cores)) // sum(cores)
-        each = sum(offer.memory for offer in self._working) // request.slots
+        slots = min(request.slots, sum(cores))
+        left = slots * (sum(cores) - max(cores)) // sum(cores)
+        each = sum(offer.memory for offer in self._working) // slots
         enough = -(-request.workers * self.memory_needed // max(1, each))
         return min(request.slots, max(1, left, enough))
 
@@ -273,7 +374,7 @@ class RemoteLauncher(Launcher):
         while isinstance(state := allocation.state, Waiting):
             if self._closed:
                 raise misuse("the mesh was closed while it waited for machines")
-            self.look()
+            self.poll()
             now = time.monotonic()
             if not state.placed and self._timeout is not None and now - began > self._timeout:
                 raise misuse(  # To try again would be to wait longer than was asked.
@@ -306,24 +407,28 @@ class RemoteLauncher(Launcher):
 
     def _agree(self, grant: Granted) -> None:
         """Every machine must have the driver's software, and run one instruction set."""
-        ours = self._request.versions
-        for offer in grant.offers:
-            for name in numerics.difference(ours, ours | offer.versions):
-                raise misuse(
-                    f"{_name(offer)} has {name} {offer.versions.get(name)}, and the driver has "
-                    f"{ours[name]}. Install the same on both"
-                )
         # Each machine lists its sets from the best down, and of equals `max` takes the first.
         support = Counter(name for offer in grant.offers for name in offer.instruction_sets)
         allowed = [name for name in support if name in grant.instruction_sets] or list(support)
         chosen = self.instruction_set or max(allowed, key=support.__getitem__, default="")
-        for offer in grant.offers:
-            if chosen not in offer.instruction_sets:
-                raise misuse(
-                    f"{_name(offer)} cannot run {chosen}, only {', '.join(offer.instruction_sets)}."
-                    f" Open the mesh with an instruction_set that every machine has"
-                )
+        for objection in filter(None, (self._objection(x, chosen) for x in grant.offers)):
+            raise misuse(objection)
         self.instruction_set = chosen
+
+    def _objection(self, offer: Offer, instruction_set: str | None = None) -> str | None:
+        """Say why a machine could give other bits than the mesh's, if it could."""
+        ours, chosen = self._request.versions, instruction_set or self.instruction_set
+        for name in numerics.difference(ours, ours | offer.versions):
+            return (
+                f"{_name(offer)} has {name} {offer.versions.get(name)}, and the driver has "
+                f"{ours[name]}. Install the same on both"
+            )
+        if chosen not in offer.instruction_sets:
+            return (
+                f"{_name(offer)} cannot run {chosen}, only {', '.join(offer.instruction_sets)}."
+                f" Open the mesh with an instruction_set that every machine has"
+            )
+        return None
 
     def _call(self, offers: Sequence[Offer], patience: float) -> None:
         """Make new links to these pilots, and blame those that do not answer."""
@@ -341,38 +446,54 @@ class RemoteLauncher(Launcher):
     def _link_to(self, offer: Offer, patience: float = ANSWER) -> Channel:
         return connect(offer.place, link_secret(self._key, offer.key), PILOT, patience)
 
-    def _seat(self) -> list[Offer]:
+    def _position(self) -> list[Offer]:
         """A spare takes a lost machine's place, unless the chunks call for another order."""
         linked = [offer for offer in self._offers if offer.id in self._links]
-        taken = {seat.id for seat in self._seats}
+        taken = {position.id for position in self._positions}
         spares = iter([offer for offer in linked if offer.id not in taken])
-        self._seats = [x if x.id in self._links else next(spares, x) for x in self._seats]
-        self._seats = self._rearranged(linked)
-        return [seat for seat in self._seats if seat.id in self._links]
+        self._positions = [x if x.id in self._links else next(spares, x) for x in self._positions]
+        self._positions = self._rearranged(linked)
+        return [position for position in self._positions if position.id in self._links]
 
     def _rearranged(self, offers: Sequence[Offer]) -> list[Offer]:
         """Slow machines become the spares, and ranks go where their chunks are."""
-        spares = max(0, len(offers) - len(self._seats))
-        slow = seating.too_slow(offers, spares, bool(self._homes or self._last_seats))
-        return seating.seated(self._seats, [x for x in offers if x not in slow], self._is_home())
+        offers = [x for x in offers if x.id not in self.balance.speeds or x in self._positions]
+        spares = max(0, len(offers) - len(self._positions))
+        slow = rank_assignment.too_slow(offers, spares, bool(self._homes or self._last_positions))
+        return rank_assignment.assigned(
+            self._positions, [x for x in offers if x not in slow], self._is_home()
+        )
 
     def _is_home(self) -> Callable[[int, Offer], bool]:
-        """Whether a machine has the chunks of most of a seat's ranks."""
-        ranks = {x.id: share for x, share in _shares(self._request.workers, self._seats)}
-        by_seat = [ranks.get(seat.id, range(0)) for seat in self._seats]
-        seat_of = {rank: k for k, share in enumerate(by_seat) for rank in share}
-        before = dict(zip(self._last_seats, ranks.values(), strict=False))
+        """Whether a machine has the chunks of most of a position's ranks."""
+        ranks = {x.id: share for x, share in self._shares(self._positions)}
+        by_position = [ranks.get(position.id, range(0)) for position in self._positions]
+        position_of = {rank: k for k, share in enumerate(by_position) for rank in share}
+        before = dict(zip(self._last_positions, ranks.values(), strict=False))
         homes = self._homes or (lambda machine: before.get(machine, ()))
 
         @cache
-        def seats_for(machine: str) -> set[int]:
-            counts = Counter(seat_of[rank] for rank in homes(machine) if rank in seat_of)
-            return {k for k, count in counts.items() if 2 * count > len(by_seat[k])}
+        def positions_for(machine: str) -> set[int]:
+            counts = Counter(position_of[rank] for rank in homes(machine) if rank in position_of)
+            return {k for k, count in counts.items() if 2 * count > len(by_position[k])}
 
-        return lambda k, offer: k in seats_for(offer.name)
+        return lambda k, offer: k in positions_for(offer.name)
 
-    def _start_agents(self, seated: list[Offer], secret: bytes) -> list[AgentInfo]:
-        shares = list(_shares(self._request.workers, seated))
+    def _shares(self, offers: Sequence[Offer]) -> list[tuple[Offer, range]]:
+        """Consecutive ranks share a machine, so the mesh's last axis is its cheapest."""
+        workers, speeds = self._request.workers, self.balance.speeds
+        if not any(x.id in speeds for x in offers):
+            return list(_by_cores(workers, offers))
+        even = Counter({x.id: len(ranks) for x, ranks in _by_cores(workers, offers)})
+        machines = {
+            x.id: Machine(x.cores, x.memory, even[x.id], speeds.get(x.id, 1)) for x in offers
+        }
+        counts = assign(machines, self.ledger.high_water, tolerated=0) or even
+        ends = itertools.accumulate((counts[x.id] for x in offers), initial=0)
+        return [(x, range(a, b)) for x, (a, b) in zip(offers, itertools.pairwise(ends)) if a < b]
+
+    def _start_agents(self, assigned: list[Offer], secret: bytes) -> list[AgentInfo]:
+        shares = self._shares(assigned)
         self._working, path = [offer for offer, _ in shares], import_path()
         self._by_number, folders = dict(enumerate(self._working)), open_folders()
         settings = [
@@ -386,6 +507,7 @@ class RemoteLauncher(Launcher):
                 hash_seed=numerics.HASH_SEED,
                 source=numerics.SOURCE,
                 open_folders=folders,
+                ballast=offer.memory * (len(shares) >= SLOW_START),
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]
@@ -398,12 +520,13 @@ class RemoteLauncher(Launcher):
         self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
         # A recovery can ask for no more than the first machines had to give.
         each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
-        self._request = self._request._replace(memory=min(self._request.memory, each))
+        if not (self._request.least or self._makes_do or self.balance.speeds):
+            self._request = self._request._replace(memory=min(self._request.memory, each))
         working = {offer.id for offer in self._working}
         self.hosts = Spares(
             [(own, x, self._links.get(x.id)) for own, x in zip(settings, self._working)],
             *(lambda: self._offers, self._by_number, self._blamed, self._link_to, self._ask_pilot),
-            *(agents[0].sample, lambda: self.memory_limit),
+            *(agents[0].sample, self.ledger, self.balance),
             idle=[link for id_, link in self._links.copy().items() if id_ not in working],
         )
         return agents
@@ -452,8 +575,7 @@ class RemoteLauncher(Launcher):
         return FalseStart(f"{self._what} could not start: {reason}")
 
 
-def _shares(workers: int, offers: Sequence[Offer]) -> Iterator[tuple[Offer, range]]:
-    """Consecutive ranks share a machine, so the mesh's last axis is its cheapest."""
+def _by_cores(workers: int, offers: Sequence[Offer]) -> Iterator[tuple[Offer, range]]:
     before, total = 0, sum(offer.cores for offer in offers)
     for offer in offers:
         if ranks := range(before * workers // total, (before + offer.cores) * workers // total):

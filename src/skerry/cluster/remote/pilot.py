@@ -18,8 +18,8 @@ from skerry.cluster.agent_process import AgentProcess
 from skerry.cluster.local import GRACE
 from skerry.cluster.messages import AgentSettings, Failed, Notice
 from skerry.cluster.remote.ballast import Ballast
-from skerry.cluster.remote.protocol import Expect, Held, Offer, Starting
-from skerry.cluster.remote.seating import measure_speed
+from skerry.cluster.remote.protocol import Expect, Held, Offer, Probe, Starting
+from skerry.cluster.remote.rank_assignment import measure_speed
 from skerry.errors import MeshError
 from skerry.net import connections
 from skerry.net.channel import Channel
@@ -27,6 +27,7 @@ from skerry.system.linux import is_readable
 from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK
 
+_LONG_PROBE = 0.25  # seconds for each part, which outlast a busy neighbour's turns
 _PATIENCE = 600.0  # seconds; the driver gives up far sooner, and closes the link
 
 
@@ -98,7 +99,10 @@ class Pilot:
             self._agents = {x: own for x, own in self._agents.items() if x not in ending}
 
     def _serve(self, link: Channel) -> None:
-        if isinstance(settings := link.take(AgentSettings | Held, _PATIENCE), Held):
+        if isinstance(settings := link.take(AgentSettings | Held | Probe, _PATIENCE), Probe):
+            speed = measure_speed(self.offer.cores, _LONG_PROBE)
+            return link.put(self.offer._replace(speed=speed), _PATIENCE)
+        if isinstance(settings, Held):
             self.holder = link
             threading.Event().wait()  # The link closes with this process, which tells the holder.
         if not settings.ranks:
@@ -121,8 +125,11 @@ class Pilot:
                 return link.put(Failed(str(error)), _PATIENCE)
         try:
             info = agent.info(_PATIENCE, lambda: link.put(Starting(), _PATIENCE))
+            pids = [x.pid for x in info.workers.values()]
             if ballast.blocks:
-                in_background(ballast.give_way, [x.pid for x in info.workers.values()])
+                in_background(ballast.give_way, pids)
+            elif settings.ballast:
+                in_background(Ballast().precede, settings.ballast, pids)
             link.put(info, _PATIENCE)
             while not is_readable(link.sock, _PATIENCE) or not link.receive(AgentSettings):
                 pass

@@ -7,14 +7,14 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
-from skerry.cluster.remote.protocol import Request
+from skerry.cluster.remote.protocol import Offer, Request
 
 # Seconds that a recovering mesh waits: for all its cores if the cluster has them, for machines
 # that may be rejoining a new head, and before it will take a machine that has failed it.
 _BUSY, _REJOINING, _FORGIVE = 6.0, 15.0, 30.0
 _MOST = 2**15
 _HAS = "skerry-has-"
-_SMALL, _CROWD_AFTER = 4, 1.0  # workers, and seconds of waiting after which two may share a core
+_SMALL, CROWD_AFTER = 4, 1.0  # workers, and seconds of waiting after which two may share a core
 
 
 class RayNode(NamedTuple):
@@ -84,8 +84,8 @@ def _shape_on(
     shortage, spread = "", len(bundles) if strategy == "STRICT_SPREAD" else machines
     if sum(room) < sum(bundles) or len(room) < spread:
         shortage = (
-            f"it needs {sum(bundles) * width} cores"
-            + f" on {spread} machines" * (spread > 1)
+            f"it needs {(request.least or sum(bundles)) * width} cores"
+            + f" on {spread} machines" * (spread > 1 and not request.least)
             + f" ({width} to a worker, for its memory_limit)" * (width > 1)
             + f", and the cluster has only {sum(node.cores for node in usable)} on {len(usable)} "
             f"usable machines; start more, or give the mesh a higher workers_per_core"
@@ -107,8 +107,36 @@ def crowded(request: Request, idle: int, waited: float) -> Request:
     """A small mesh that has asked for nothing in particular makes do with the idle cores."""
     is_plain = (request.machines, request.spares, request.memory, request.fewest) == (1, 0, 0, None)
     would_fit = idle < request.slots <= request.workers <= min(_SMALL, 2 * idle)
-    is_due = request.may_crowd and is_plain and would_fit and waited > _CROWD_AFTER
+    is_due = request.may_crowd and is_plain and would_fit and waited > CROWD_AFTER
     return request._replace(slots=idle) if is_due else request
+
+
+def free_parts(nodes: Sequence[RayNode], held: Mapping[str, int]) -> list[RayNode]:
+    """Return what is left of each machine, beside the cores that are `held` and their memory."""
+    left = ((x, max(0, x.cores - held.get(x.id, 0))) for x in nodes)
+    return [x._replace(cores=n, memory=x.memory * n // max(1, x.cores)) for x, n in left]
+
+
+def idle_parts(
+    request: Request, nodes: Sequence[RayNode], held: Mapping[str, int]
+) -> dict[str, tuple[int, int]]:
+    """Return the free cores and memory of each machine that would suit a mesh."""
+    alike = (x for x in free_parts(nodes, held) if x.answers and not _difference(request, x))
+    return {x.id: (x.cores, x.memory) for x in alike if x.cores}
+
+
+def could_be_moved_to(
+    shape: Shape,
+    offers: Sequence[Offer],
+    nodes: Sequence[RayNode],
+    idle: Mapping[str, tuple[int, int]],
+) -> set[str]:
+    """Return the `idle` machines that could take a bundle which these offers have lost."""
+    answering = {x.id for x in nodes if x.answers}
+    if sum(x.cores for x in offers if x.id in answering) >= sum(shape.bundles):
+        return set()
+    roomy = {key for key, (cores, _) in idle.items() if cores >= min(shape.bundles)}
+    return roomy - {*shape.excluded, *(x.id for x in offers)}
 
 
 def preferring(
@@ -128,6 +156,7 @@ def _check(request: Request) -> None:
     if not (  # one head serves everyone, so no request may be able to overwhelm it
         1 <= request.machines <= request.slots <= request.workers <= _MOST
         and 0 <= request.spares <= _MOST
+        and 0 <= request.least <= request.slots
         and (request.fewest is None or request.fewest >= 1)
     ):
         raise ValueError("the request makes no sense")
@@ -136,7 +165,12 @@ def _check(request: Request) -> None:
 def _settled_for(request: Request, room: list[int], waited: float) -> tuple[int, int, int]:
     """The slots, machines and spares to ask for. A recovery takes fewer the longer it waits."""
     slots, machines, spares = request.slots, request.machines, request.spares
-    if request.fewest is not None:
+    if 0 < request.least <= sum(room):
+        while spares and (len(room) < machines + spares or sum(room[spares:]) < slots):
+            spares -= 1
+        slots = min(slots, sum(room))
+        machines = min(machines, len(room), slots)
+    elif request.fewest is not None and not request.least:
         spares = 0
         if sum(room) >= request.fewest or (room and waited > _REJOINING):
             slots = min(slots if waited < _BUSY else request.fewest, sum(room))

@@ -31,6 +31,7 @@ class Request(NamedTuple):
     job: tuple[tuple[str, str | None], ...] = ()  # Slurm's options; a flag has no value
     may_submit: bool = False  # a new job, if the one that the driver is in is too small
     may_crowd: bool = True  # It has no arrays yet, so it can do with fewer cores and their memory.
+    least: int = 0  # If not 0, it takes whatever slots are free, as soon as there are so many.
 
 
 class Offer(NamedTuple):
@@ -54,6 +55,10 @@ class Expect(NamedTuple):
     nbytes: int  # that its workers would hold
 
 
+class Probe(NamedTuple):
+    """Asks a pilot for its `Offer`, with its speed measured again."""
+
+
 class Waiting(NamedTuple):
     reason: str
     placed: bool = False  # it is past the queue: its pilots are starting, or it is being ended
@@ -64,7 +69,7 @@ class Granted(NamedTuple):
     spares: int = 0  # how many of them are to be held in reserve
     instruction_sets: tuple[str, ...] = ()  # if any, those that the whole cluster can run
     has_driver: bool = False  # the driver is inside it, and will end with it
-    seats: tuple[str, ...] = ()  # the machines of the last mesh of this size, in order of rank
+    positions: tuple[str, ...] = ()  # the machines of the last mesh of this size, in order of rank
     title: str = ""  # by which another head would know it, if it can outlive its holder
 
 
@@ -93,14 +98,16 @@ class Renew(NamedTuple):
     ask_queue: bool = False
     diagnose: bool = False  # the mesh has just failed, perhaps because the engine ended it
     unreachable: tuple[str, ...] = ()  # ids of machines whose pilots the driver could not call
-    seats: tuple[str, ...] = ()  # the names of the machines that have just been given workers
+    positions: tuple[str, ...] = ()  # the names of the machines that have just been given workers
     leaving: bool = False  # it wants another Slurm job, unless this one has been cancelled
+    lacking: int = 0  # cores. If there are any, it asks which of the cluster's are idle
 
 
 class Renewed(NamedTuple):
     number: int
     wanted: bool = False  # if asked: whether an idle mesh should give its machines back
     time_left: float = math.inf  # seconds until the engine ends the allocation
+    idle: dict[str, tuple[int, int]] | None = None  # if asked: cores and memory, by machine's id
 
 
 class Starting(NamedTuple):

@@ -31,7 +31,17 @@ from skerry.cluster.messages import Failed
 from skerry.cluster.remote import holder, probes
 from skerry.cluster.remote.node_pilots import STAY_LABEL, NodePilots, Tenure, tenure_of
 from skerry.cluster.remote.pilot import Host, Pilot
-from skerry.cluster.remote.placement import RayNode, Shape, crowded, preferring, shape_for
+from skerry.cluster.remote.placement import (
+    CROWD_AFTER,
+    RayNode,
+    Shape,
+    could_be_moved_to,
+    crowded,
+    free_parts,
+    idle_parts,
+    preferring,
+    shape_for,
+)
 from skerry.cluster.remote.protocol import (
     Ended,
     Full,
@@ -61,6 +71,7 @@ _FREEING = 1.0  # seconds for workers to free their memory, before their cores g
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
 _NOTICING = 3.0  # seconds for Ray to count cores as free, and to place a group that fits them
 _OVERLOOKED = 10.0  # seconds for which a group may fit and not be placed, before it is made anew
+_MOVING = 30.0  # seconds for Ray to give a machine up, and for a pilot to start on another
 _SETTLE = 0.02
 _TRIES = 3
 _TITLE = (
@@ -74,7 +85,7 @@ _made, _is_sole_user = set[Any](), False  # this process's groups, and whether t
 _closing = set["RayGroup"]()  # those whose cores are about to be free
 # The machines of the last mesh of each size, in order of rank. What it saved is on their disks, and
 # the head's holders share this, so the next such mesh need not start twice to be beside its chunks.
-_seats: dict[tuple[int, int], tuple[str, ...]] = {}
+_positions: dict[tuple[int, int], tuple[str, ...]] = {}
 
 
 class PilotActor(Pilot):
@@ -140,14 +151,14 @@ class _ActorPilots:
         self._tries[host] += 1
 
 
-def _shared(look: Callable[[], _T]) -> Callable[[], _T]:
+def _shared(poll: Callable[[], _T]) -> Callable[[], _T]:
     lock, when, latest = threading.Lock(), 0.0, list[_T]()
 
     def recent() -> _T:
         nonlocal when
         with lock:
             if not latest or time.monotonic() - when > _FRESH:
-                latest[:], when = [look()], time.monotonic()
+                latest[:], when = [poll()], time.monotonic()
             return latest[0]
 
     return recent
@@ -256,6 +267,17 @@ def others_wait() -> bool:
     return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
 
 
+def idle_cores(
+    request: Request, grant: Granted, booked: Counter[str]
+) -> dict[str, tuple[int, int]]:
+    """Return what a mesh could gain by asking again, if it has this grant and these cores `booked`.
+    There is nothing while another mesh waits, or Ray's own tasks have some of the cores."""
+    nodes, held = _nodes(), _held()
+    is_busy = sum(x.cores for x in free_parts(nodes, held) if x.answers) > _free_cores()
+    used = held - booked + Counter({x.id: x.cores for x in grant.offers})
+    return {} if is_busy or others_wait() else idle_parts(request, nodes, used)
+
+
 @contextlib.contextmanager
 def booking(title: str, cores: int, labels: dict[str, str]) -> Iterator[None]:
     """Have Ray count cores that the mesh of this title has already, on the machine so labelled."""
@@ -320,6 +342,8 @@ class RayGroup:
         self._is_lent = False
         self._in_vain, self._overlooked = Watchdog(_NOTICING), Watchdog(_OVERLOOKED)
         self._group: Any = None
+        self._booked = Counter[str]()  # its cores, by machine's id
+        self._coming: dict[str, float] = {}  # since when each machine could have taken a lost one's
         self._shape: Shape | None = None
         self._hosts: list[Host] = []
         self._answered: dict[str, float] = {}  # when Ray last did on each machine, once one is late
@@ -332,14 +356,16 @@ class RayGroup:
     def poll(self) -> Waiting | Granted | Ended:
         if isinstance(self._state, Waiting):
             self._state = self._start() if self._hosts else self._place(self._state)
+        elif isinstance(self._state, Granted) and time.monotonic() > self._looked + _FRESH:
+            self._state, self._looked = self._follow_ray(self._state), time.monotonic()
         return self._state
 
     def confirm(self, renewal: Renew) -> None:
         """Any call to the head will do: while it is silent, the driver's renewals go unanswered."""
         self._tenure.renew(renewal.lease)
         ray.util.list_named_actors()
-        if renewal.seats:
-            _seats[self._size] = renewal.seats
+        if renewal.positions:
+            _positions[self._size] = renewal.positions
 
     def time_left(self) -> float:
         """A driver that is told of none checkpoints, and asks again when it next needs workers."""
@@ -349,6 +375,15 @@ class RayGroup:
 
     def is_wanted(self) -> bool:
         return others_wait()
+
+    def idle_cores(self, lacking: int) -> dict[str, tuple[int, int]]:
+        """Return none while Ray may be about to move a lost machine's cores to an idle one. That
+        costs no restart, as asking again would."""
+        assert isinstance(self._state, Granted) and self._shape
+        idle, now = idle_cores(self._request, self._state, self._booked), time.monotonic()
+        coming = could_be_moved_to(self._shape, self._state.offers, _nodes(), idle)
+        self._coming = {key: self._coming.get(key, now) for key in coming}
+        return {} if any(now < since + _MOVING for since in self._coming.values()) else idle
 
     def disown(self) -> None:
         if isinstance(self._pilots, NodePilots):
@@ -392,7 +427,7 @@ class RayGroup:
         if is_held_back := first and not is_lent:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
         elif not first and now - self._began < _NOTICING:  # Ray's own tasks may be in the way.
-            shape = preferring(set(_seats.get(self._size, ())), shape, _nodes(), _held())
+            shape = preferring(set(_positions.get(self._size, ())), shape, _nodes(), _held())
         if self._needs_a_new_group(shape, is_lent):
             if self._group and not _remove(self._group):
                 return state
@@ -412,6 +447,10 @@ class RayGroup:
         if shape.shortage or _closing:
             self._blocked = time.monotonic()
         held = _held()
+        if self._request.least:
+            is_due = time.monotonic() > self._blocked + CROWD_AFTER and not _has_room(shape)
+            smaller = shape_for(self._request, free_parts(nodes, held), waited) if is_due else shape
+            return shape if smaller.shortage else smaller
         idle = sum(x.cores - held[x.id] for x in nodes if x.id not in shape.excluded)
         request = crowded(self._request, idle, time.monotonic() - self._blocked)
         return shape if request is self._request else shape_for(request, nodes, waited)
@@ -445,7 +484,8 @@ class RayGroup:
         bundles = {node: index for index, node in table["bundles_to_node_id"].items()}
         nodes = {node["NodeID"]: node for node in ray.nodes()}
         self._tenure = tenure_of(table["name"], self._tenure.lease)
-        for key, cores in _cores_by_node(table).items():
+        self._booked, known = _cores_by_node(table), {host.id for host in self._hosts}
+        for key, cores in (x for x in self._booked.items() if x[0] not in known):
             node, resources = nodes[key], nodes[key]["Resources"]
             memory = resources.get("memory", 2**62)
             host = Host(key, _name_of(node), node["NodeManagerAddress"], cores, memory)
@@ -453,6 +493,18 @@ class RayGroup:
             self._pilots.start(self._request.key, host, node, inside, self._tenure)
             self._hosts.append(host)
         self._quiet, self._cold = Watchdog(self._request.patience), Watchdog(COLD_START)
+
+    def _follow_ray(self, grant: Granted) -> Granted:
+        """Ray moves a lost machine's cores to another, as soon as one has room. Start a pilot
+        there, and return the grant with that machine in place of the lost one."""
+        if _cores_by_node(table := placement_group_table(self._group)) != self._booked:
+            self._launch(table)
+        self._offers |= {host: x for host, x in self._pilots.news() if isinstance(x, Offer)}
+        offers = sorted(
+            (x for x in self._offers.values() if x.id in self._booked), key=_natural_order
+        )
+        spares = max(0, grant.spares + len(offers) - len(grant.offers))
+        return grant._replace(offers=tuple(offers), spares=spares)
 
     def _start(self) -> Waiting | Granted | Ended:
         assert self._shape
@@ -464,6 +516,13 @@ class RayGroup:
             self._offers[host] = answer
             self._quiet.feed()
         late, spares = [x for x in self._hosts if x not in self._offers], self._shape.spares
+        if late and time.monotonic() > self._looked + _FRESH:
+            self._looked = time.monotonic()
+            booked = _cores_by_node(placement_group_table(self._group))
+            if len(lost := [x for x in late if x.id not in booked]) > spares:
+                return Ended(
+                    f"{lost[0]} was lost as it started", suspects=tuple(x.id for x in lost)
+                )
         if late and not self._quiet.expired():
             return self._state
         if len(late) > spares:
@@ -477,10 +536,10 @@ class RayGroup:
             reason = f"{names} did not start in {self._quiet.limit:g} s: paused, cut off or lost"
             return Ended(reason, suspects=tuple(host.id for host in late))
         offers = tuple(sorted(self._offers.values(), key=_natural_order))
-        seats = _seats.get(self._size, ())
+        positions = _positions.get(self._size, ())
         title = self._tenure.title * self._pilots.outlive_holder
         return Granted(
-            offers, spares - len(late), self._shape.instruction_sets, False, seats, title
+            offers, spares - len(late), self._shape.instruction_sets, False, positions, title
         )
 
 

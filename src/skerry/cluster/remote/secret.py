@@ -30,10 +30,10 @@ def read_or_create(path: Path) -> bytes:
     """Machines that share a home folder and start together all end up with the same one."""
     if not path.exists():
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile("w", dir=path.parent) as draft:
-            draft.write(secrets.token_hex(32))
-            draft.flush()
-            os.fsync(draft.fileno())
+        with tempfile.NamedTemporaryFile("w", dir=path.parent) as staged_write:
+            staged_write.write(secrets.token_hex(32))
+            staged_write.flush()
+            os.fsync(staged_write.fileno())
             with contextlib.suppress(FileExistsError):
-                os.link(draft.name, path)
+                os.link(staged_write.name, path)
     return read(path)

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.memory import residency
+from skerry.driver.program import residency
 from skerry.driver.program.graph import Graph, Value
 from skerry.ops import sparse_products
 from skerry.ops.sparse_products import Split

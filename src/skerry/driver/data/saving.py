@@ -18,21 +18,20 @@ from skerry.driver import dry_run, operations
 from skerry.driver.data import labelled
 from skerry.driver.data.labelled import Description
 from skerry.driver.display import progress
-from skerry.driver.memory import residency
+from skerry.driver.program import residency
 from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import Source
-from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import NotSavedError, PlanError, StoreError
 from skerry.io.store import chunks, reading
-from skerry.io.store.disks.keys import split_version
 from skerry.io.store.format import cuts
 from skerry.io.store.format.grids import Slab, grid_for, pace_for, reading_layout, slabs, trade
+from skerry.io.store.format.keys import split_version
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.knowledge import Call
+from skerry.io.store.locations import Machines, Store
 from skerry.io.store.pins import Pin
-from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.io.store.versions import Label, Version
 from skerry.layout import Layout, Spec
@@ -85,6 +84,7 @@ class LoadByChunks(Read):
 @dataclass(eq=False, kw_only=True)
 class _Stored(Source):
     place: tuple[Version, Label, Layout]  # with the layout in which the shards are its boxes
+    starts: np.ndarray | None = None  # see `Reread`
 
 
 def save(
@@ -121,10 +121,10 @@ def save(
             stacklevel=6,
         )
 
-    stamps, committed = list[str](), list[Version]()
+    commit_ids, committed = list[str](), list[Version]()
 
     def attempt(pinned: bool) -> list[Source]:
-        version = _commit(program, name, values, stamps, call, times, copies, description)
+        version = _commit(program, name, values, commit_ids, call, times, copies, description)
         committed.append(version)
         pin = pin_if_current(program, version) if pinned else None
         places = ((version, label, x.layout) for label, x in values.items())
@@ -136,16 +136,21 @@ def save(
 
 
 def stored(
-    version: Version, label: Label, layout: Layout, pin: Pin | None, name: str | None = None
+    version: Version,
+    label: Label,
+    layout: Layout,
+    pin: Pin | None,
+    name: str | None = None,
+    starts: np.ndarray | None = None,
 ) -> Source:
-    fetch = partial(_fetch, version, label, layout, pin=pin)
-    return _Stored(fetch, name=name, pin=pin, place=(version, label, layout))
+    fetch = partial(_fetch, version, label, layout, pin=pin, starts=starts)
+    return _Stored(fetch, name=name, pin=pin, place=(version, label, layout), starts=starts)
 
 
 def hold(program: Program, version: Version, pin: Pin | None) -> None:
-    """Keep a version until this epoch ends, since a successor would read it again."""
+    """Keep a version until this epoch ends, since a replacement would read it again."""
     session = _session(program)
-    if session and (history := session.successions.history) and version.folder not in history.pins:
+    if session and (history := session.coordinator.history) and version.folder not in history.pins:
         history.pins[version.folder] = pin or pin_if_current(program, version)
 
 
@@ -165,23 +170,22 @@ class Reread(NamedTuple):
     label: Label
     saved_as: Layout
     pin: Pin | None  # which lasts for as long as anything refers to it
+    # If the saved array is several flat ones that were joined: where each of this one's parts is.
+    starts: np.ndarray | None = None
 
     def task(self, spec: Spec, program: Program) -> Task:
-        version, label, saved_as, _ = self
+        version, label, saved_as, _, starts = self
         source = store_of(program).source(version, label, _machines(program), _check(program))
         read = partial(
-            chunks.read_alone,
-            source=source,
-            saved_as=saved_as,
-            layout=spec.layout,
-            dtype=spec.dtype,
+            chunks.read_alone, source=source, saved_as=saved_as, spec=spec, starts=starts
         )
-        return Task(read, (spec,))
+        scratch = reading.scratch_for(source.saved, pace_for(spec.shard_bytes))
+        return Task(read, (spec,), scratch=scratch)
 
 
 def reread(node: Node) -> Reread | None:
     sound = (x for x in node.sources if isinstance(x, _Stored) and not x.is_doubted)
-    places = [Reread(*x.place, None if x.discard else x.pin) for x in sound]
+    places = [Reread(*x.place, None if x.discard else x.pin, x.starts) for x in sound]
     if isinstance(load := node.renew, _Renewal):
         places.append(Reread(load.pin.version, load.label, node.spec.layout, load.pin))
     return next((place for place in places if place.saved_as.plain), None)
@@ -189,7 +193,7 @@ def reread(node: Node) -> Reread | None:
 
 def has_room(program: Program, nbytes: int) -> bool:
     with contextlib.suppress(StoreError), store_of(program).catalog(_check(program)) as catalog:
-        room: float = sum(catalog.fleet.ask(catalog.answering(), "room").values())
+        room: float = sum(catalog.disk_pool.ask(catalog.answering(), "room").values())
         return room >= catalog.copies * nbytes
     return False
 
@@ -198,7 +202,7 @@ def _commit(
     program: Program,
     name: str,
     values: Mapping[Label, Value],
-    stamps: list[str] | None = None,
+    commit_ids: list[str] | None = None,
     call: Call | None = None,
     times: Times | None = None,
     copies: int | None = None,
@@ -214,7 +218,14 @@ def _commit(
     specs = _with_times({label: _reduced(value) for label, value in values.items()}, times or {})
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
         store, check = store_of(program), _check(program)
-        how = _machines(program), write, check, [] if stamps is None else stamps, call, copies
+        how = (
+            _machines(program),
+            write,
+            check,
+            [] if commit_ids is None else commit_ids,
+            call,
+            copies,
+        )
         labels = description.labels if description else None
         save = partial(store.save, name, specs, *how, labels, partial(_machines, program))
         try:
@@ -227,7 +238,7 @@ def _commit(
 
 def _drop_logs(program: Program) -> bool:
     """They may be on the store's disks. Returns whether there were any."""
-    if not isinstance(supervisor := program.session, Supervisor) or supervisor.is_replaying:
+    if not (supervisor := program.supervisor) or supervisor.is_replaying:
         return False
     if not supervisor.current.drop_logs():
         return False
@@ -336,9 +347,7 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
     pays to start the workers again."""
     label = max(version.arrays, key=lambda label: version.arrays[label].nbytes, default=None)
     saved, size = version.arrays.get(label), math.prod(program.mesh)
-    if not (
-        saved and saved.nbytes >= size * WORTH_MOVING and isinstance(program.session, Supervisor)
-    ):
+    if not (saved and saved.nbytes >= size * WORTH_MOVING and program.supervisor):
         return
     layout, store = choose(label, saved.shape, np.dtype(saved.dtype)), store_of(program)
     ranks = defaultdict[str | None, list[int]](list)
@@ -353,7 +362,7 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
         most = max([math.prod(extent(box)) / 4, *held.values()])
         for disk in (x for x in held if held[x] == most):
             ranks[disk].append(rank)
-    program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
+    program.supervisor.move_to(lambda machine: ranks[store.disk_of(machine)])
 
 
 def _imagine(spec: Spec) -> reading.Source:
@@ -415,11 +424,21 @@ class _Renewal:
 
 
 def _fetch(
-    version: Version, label: Label, layout: Layout, program: Program, pin: Pin | None = None
+    version: Version,
+    label: Label,
+    layout: Layout,
+    program: Program,
+    pin: Pin | None = None,
+    starts: np.ndarray | None = None,
 ) -> Value:
     """An array of a version that was loaded or saved earlier, for a recovery."""
-    source = store_of(program).source(version, label, _machines(program), _check(program))
-    value = _restore(program, label, source, layout)
+    if starts is None:
+        source = store_of(program).source(version, label, _machines(program), _check(program))
+        value = _restore(program, label, source, layout)
+    else:
+        spec = Spec(layout, np.dtype(version.arrays[label].dtype))
+        task = Reread(version, label, layout, pin, starts).task(spec, program)
+        (value,) = program.emit(Load(task.function, (spec,), 0, task.scratch, True, alone=True))
     value.node.is_asked = True  # It carries no pin, so nothing is given up on the strength of it.
     program.ask(CHECK, [value])
     hold(program, version, pin)
@@ -444,9 +463,9 @@ def _check(program: Program) -> Callable[[], None]:
 
 
 def _session(program: Program) -> Session | None:
-    if isinstance(session := program.session, Supervisor):
-        return session.newest if session.is_replaying else session.current
-    return session if isinstance(session, Session) else None
+    if supervisor := program.supervisor:
+        return supervisor.newest if supervisor.is_replaying else supervisor.current
+    return session if isinstance(session := program.session, Session) else None
 
 
 def _reduced(value: Value) -> Spec:
@@ -475,7 +494,7 @@ def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Val
         for x, grid in zip(values, grids)
     ]
     scratch = max(chunks.scratch_for(y.saved("", x.spec), y.layout) for x, y in zip(values, grids))
-    step = Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True)
+    step = Save(chunks.write, scratch=scratch, replies=True, may_defer_error=True, alone=True)
     step.blocks = tuple(grid.inner for grid in grids)
     return step, blocks
 

@@ -9,7 +9,7 @@ import itertools
 import numpy as np
 
 from skerry.driver.program.graph import Value
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import DeferredError
 from skerry.worker.shards import FIRST_COPIES
 
 _MOST_AT_ONCE = 200
@@ -37,7 +37,7 @@ def _fetch_with_others(value: Value) -> None:
     for node in nodes:
         del unread[node]
     copies = tuple([x.layout.replicas for x in values])
-    replies, _ = program.ask_with_faults(FIRST_COPIES, values, copies)
-    if not any(type(reply) is Fault for reply in replies.values()):
+    replies, _ = program.ask_with_errors(FIRST_COPIES, values, copies)
+    if not any(type(reply) is DeferredError for reply in replies.values()):
         for k, node in enumerate(nodes):
             node.element = replies[0][k]

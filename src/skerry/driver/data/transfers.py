@@ -31,7 +31,8 @@ from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing, points, views
-from skerry.ops.creation import pick, stretches
+from skerry.ops.creation import in_runs, pick, stretches
+from skerry.ops.placing import layout_for
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.movement import room_for
@@ -65,6 +66,17 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     return operations.redistribute(value, layout)
 
 
+def as_runs(program: Program, line: np.ndarray) -> Value | None:
+    """Have the workers make a long line of integers, if it is a few runs of equal ones. An upload
+    would end the batch, and a loop of statistics would then plan all its earlier turns again."""
+    starts = np.flatnonzero(np.append(True, line[1:] != line[:-1]))
+    if not starts.nbytes <= _INLINE < line.nbytes:
+        return None
+    dtype = operations.checked_dtype(line.dtype)
+    spec = Spec(layout_for(program.mesh, program.policy, line.shape, dtype, None), dtype)
+    return operations.generate(program, spec, in_runs, starts, line[starts].astype(dtype))
+
+
 def upload_by_tiles(
     program: Program, read: Callable[[Box], np.ndarray], dtype: np.dtype, layout: Layout
 ) -> Value:
@@ -82,7 +94,7 @@ def upload_by_tiles(
             try:
                 tile = read(box)
             except MeshError as error:  # It must not be taken for a failure of this mesh.
-                program.look_for_failure()
+                program.raise_if_failed()
                 failures.append(error)
                 raise _SourceFailed from None
             payloads: list[Payload] = [
@@ -258,8 +270,7 @@ def _past_a_full_disk(value: Value) -> np.ndarray:
         if not error.is_of_spill or getattr(program.session, "is_in_restartable", True):
             raise
     program.cancel()  # The workers are idle, and only drop what has this error.
-    if settle := program.settle:
-        settle()
+    program.finish_cancelling()
     if program.cancellations > cancellations:
         raise Cancelled
     return _from_workers(value)
@@ -445,8 +456,8 @@ class _Copying:
 
 def _mailboxes(value: Value) -> list[Mailbox | None]:
     """Two, each with a slot for each rank, unless the array is too small to gain by them. A mesh
-    that can have successors does without: they could not read one again, and a worker that has been
-    replaced could still write to it."""
+    that can have replacements does without: they could not read one again, and a worker that has
+    been replaced could still write to it."""
     spec, supervisor = value.spec, value.program.owner._supervisor
     with contextlib.suppress(OSError):
         if spec.nbytes > MiB and not (supervisor and supervisor.newest.keeps_logs):

@@ -7,9 +7,9 @@ that a pass knows of which elements a step needs comes from its indexing map, in
 1. `building` makes the terms, and eliminates common subexpressions.
 2. `rematerialisation` marks the values that are too large to store, and cheap to compute again.
 3. `outputs` chooses which of the program's live values to compute now.
-4. Four passes avoid moves. `hoisting` reduces an array before it moves, `suffixes` scans from the
-   end without flipping, `panels.sharing` moves a panel once for all its readers, and `relayout`
-   computes a formula where it is wanted, in place of moving it there. If
+4. Five passes avoid moves. `hoisting` reduces an array before it moves, `suffixes` scans from the
+   end without flipping, `panels.sharing` moves a panel once for all its readers, `lags` moves an
+   array once for all its shifts, and `relayout` computes a formula where it is wanted. If
    the batch is to go a few columns of chunks or a few rows at a time, `panels` copies it for each.
 5. `selections` narrows each step to what is needed of it, and `halos` widens a chain of shifts so
    that one halo serves them all. Both rewrite the graph by `regions`. Between them, `composition`

@@ -39,9 +39,12 @@ class Batch(NamedTuple):
     on_disk: frozenset[int] = frozenset()  # held values that were spilled by an earlier batch
 
     streams: bool = False  # what is large and comes straight from files is not stored, room or not
+    gathers_passes: bool = False  # all statistics take their first pass together, then their second
 
     # What `fitting` has given up, so that the schedule may fit.
     in_panels: bool = False  # its files are taken a few columns of chunks at a time
+    across_chunks: bool = False  # or else a part of each chunk, so that every panel decodes all
+    wide: bool = False  # and those parts are as few as could fit
     in_stretches: bool = False  # what it writes is made and written a few rows at a time
     reordered: bool = False  # the program's order, if another takes less memory
     unkept: frozenset[int] = frozenset()  # live values that stay pending, or become so again

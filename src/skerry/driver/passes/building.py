@@ -31,7 +31,7 @@ def build(batch: Batch) -> list[Term]:
         is_shared = batch.fuse and not batch.lean
         key = _key(step, operands, batch.calls[origin].arguments, cores) if is_shared else None
         live, required = call.live and number not in batch.unkept, number in batch.required
-        term = _twin(known, key, number)
+        term = _clone(known, key, number)
         if term and not isinstance(step, Spec) and term.spec != step.results[0]:
             step, operands, term = *_but_for_keepdims(step, operands, term), None
         if term is None or ((live or required) and (term.live or term.required)):
@@ -47,18 +47,18 @@ def build(batch: Batch) -> list[Term]:
     return terms
 
 
-def _twin(known: dict[object, Term], key: object, number: int) -> Term | None:
+def _clone(known: dict[object, Term], key: object, number: int) -> Term | None:
     """Another operation's panel will not do, as it would have to be kept until now."""
     if (term := known.get(key)) and _is_panel(term.step) and number - term.call > _ONE_PANEL:
         del known[key]
     return known.get(key)
 
 
-def _but_for_keepdims(step: Step, operands: list[Term], twin: Term) -> tuple[Step, list[Term]]:
+def _but_for_keepdims(step: Step, operands: list[Term], clone: Term) -> tuple[Step, list[Term]]:
     """A step that has been done with another shape of result need only be relabelled."""
     (spec,) = step.results
-    is_same = twin.spec.dtype == spec.dtype and twin.spec.layout.size > 1
-    return (relabelled(spec), [twin]) if is_same else (step, operands)
+    is_same = clone.spec.dtype == spec.dtype and clone.spec.layout.size > 1
+    return (relabelled(spec), [clone]) if is_same else (step, operands)
 
 
 def _undone(step: Step | Spec, view: Term) -> Term | None:

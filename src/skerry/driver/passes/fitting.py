@@ -6,6 +6,7 @@ does not, its live ranges say what must be given up. The steps of that are few a
 
 import math
 from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -22,26 +23,62 @@ from skerry.plan.stages import Stage
 from skerry.units import MiB
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
+_MANY_PASSES = 3.5  # more than one statistic takes
 _FEW_CALLS = 256
 _HARDLY_MORE = 1.1  # since all of a stage's results go to disk together
 _RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
 _LEANEST = 1 * MiB  # under this limit, nothing large is stored that could be computed again
+# A schedule with panels has hundreds of instructions, and each takes as long to plan as this takes
+# to read. So beyond the first few, no more time goes to planning than it could save.
+_PLANNING_PRICE, _FEW_INSTRUCTIONS = 1 * MiB, 512
 
 Planned = tuple[Batch, Schedule]
 
 
-def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+@dataclass
+class _Effort:
+    """What the search for one batch's schedule has cost, and the most that it could still save."""
+
+    instructions: int = 0  # in all the schedules that were tried beyond the plain ones
+    traffic: float = math.inf  # of the best schedule so far that fits or spills
+
+    @property
+    def is_spent(self) -> bool:
+        return _PLANNING_PRICE * (self.instructions - _FEW_INSTRUCTIONS) > self.traffic
+
+    def planned(self, batch: Batch) -> Planned:
+        self.instructions += len((planned := schedule(batch)).instructions)
+        return batch, planned
+
+
+def fit(
+    batch: Batch, room: int, rereadable: Collection[int], effort: _Effort | None = None
+) -> Planned:
     """A schedule that adds no more than `room`, or failing that the one to spill or to refuse."""
-    ways = [best := _fit(batch, room, rereadable)]
+    effort = effort or _Effort()
+    best = _fit(batch, room, rereadable, effort)
     if best[1].steps_on_disk and best[1].peak <= room:
         return best  # Any other way would only leave this turn's work to the next.
-    is_poor = not _is_in_memory(best, room) or best[1].passes > FEW_PASSES
-    if is_poor and columns.are_possible(batch):
-        ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
-    if not _is_in_memory(_best(ways, room), room) and stretches.are_possible(batch):
-        ways.append(_fit(batch._replace(in_stretches=True), room, rereadable))
-    if (best := _best(ways, room))[0].spills and _can_be_repeated(batch):
-        in_memory = fit_without_spill(batch, room, rereadable)
+
+    def is_wanted(passes: float) -> bool:
+        return not effort.is_spent and (best[1].passes > passes or not _is_in_memory(best, room))
+
+    if best[1].passes > _MANY_PASSES and batch.fuse and not effort.is_spent:
+        together = effort.planned(best[0]._replace(gathers_passes=True, spills=False))
+        best = _best([best, together], room) if together[1].peak <= room else best
+    if is_wanted(FEW_PASSES) and columns.are_possible(batch):
+        best = _best([best, _fit(batch._replace(in_panels=True), room, rereadable, effort)], room)
+    if is_wanted(math.inf) and stretches.are_possible(way := batch._replace(in_stretches=True)):
+        best = _best([best, _fit(way, room, rereadable, effort)], room)
+    way = batch._replace(in_panels=True, across_chunks=True)
+    if is_wanted(_MANY_PASSES) and columns.are_possible(way):
+        # Each panel decodes every chunk, so it must beat a spill, even one that does not yet fit.
+        most, across = effort.traffic, effort.planned(way._replace(wide=True))
+        if across[1].traffic < most and across[1].peak > room:
+            across = _fit(way, room, rereadable, effort)
+        best = _best([best, across], room) if across[1].traffic < most else best
+    if best[0].spills and _can_be_repeated(batch):
+        in_memory = fit_without_spill(batch, room, rereadable, effort)
         is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
         return in_memory if is_better else best
     return best
@@ -76,14 +113,16 @@ def _decoded(planned: Schedule) -> int:
     return total
 
 
-def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+def fit_without_spill(
+    batch: Batch, room: int, rereadable: Collection[int], effort: _Effort | None = None
+) -> Planned:
     """The limit decides what is stored and how wide panels are, so the schedule for a smaller one
     may fit where this one's does not. The last that is tried is the same whatever the room."""
     ways, smaller = [], [x for x in (room // 2, room // 4) if x > 0]
     if room // 4 > _LEANEST and not batch.may_spill:  # Only a refusal is worth one more plan.
         smaller.append(_LEANEST)
     for limit in (batch.limit, *smaller):
-        ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable))
+        ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable, effort))
         is_hopeless = batch.may_spill and any(x.nbytes > batch.limit for x in ways[-1][1].ranges)
         if ways[-1][1].peak <= room or is_hopeless:
             break
@@ -125,16 +164,22 @@ def _best(ways: list[Planned], room: int) -> Planned:
     return min(ways, key=lambda planned: (max(most, planned[1].peak), planned[1].traffic))
 
 
-def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
-    if batch.may_spill and (forced := _forced_spill(batch, room)):
-        return forced
+def _fit(batch: Batch, room: int, rereadable: Collection[int], effort: _Effort) -> Planned:
     tried = []
-    for planned in _fastest_first(batch, room, rereadable):
-        if planned[1].peak <= room:
-            return planned
-        tried.append(planned)
-    spilling = (x._replace(spills=True) for x, _ in (tried[1:][-1 - _RELIEFS :]))
-    return _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
+    if not (best := _forced_spill(batch, room) if batch.may_spill else None):
+        for best in _fastest_first(batch, room, rereadable):
+            tried.append(best)
+            if best[1].peak <= room:
+                break
+        else:
+            spilling = (x._replace(spills=True) for x, _ in (tried[1:][-1 - _RELIEFS :]))
+            best = _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
+    assert best
+    if batch.in_panels or batch.in_stretches:
+        effort.instructions += sum(len(planned.instructions) for _, planned in tried)
+    if batch.may_spill or best[1].peak <= room:
+        effort.traffic = min(effort.traffic, best[1].traffic)
+    return best
 
 
 def _forced_spill(batch: Batch, room: int) -> Planned | None:

@@ -15,6 +15,7 @@ _LONG = 100  # members
 _MOST_TRIES = 4  # stages that one group is tried with in vain
 _MOST_WAITING = 3  # temporaries that a merged stage may keep waiting, before it or after it
 _SCRATCH = 256  # bytes of scratch that merging may bring, for each element of a usual tile
+_CACHED = 16  # bytes of scratch that stay in a core's cache, for each element of a usual tile
 
 
 class Unit:
@@ -61,6 +62,7 @@ class _Fusion:
         self._makers: dict[Term, Unit] = {}
         self._queues: dict[Unit, list[Unit]] = {}  # for each long stage, those waiting to join it
         self._heads: dict[Term, Unit] = {}  # the reverse, by their roots
+        self._passes = _passes_before(terms) if batch.gathers_passes else {}
         for term in terms:
             if term in groups.stored:
                 members, self._inputs[term] = groups.stored[term]
@@ -148,6 +150,8 @@ class _Fusion:
 
     def _merged(self, *parts: Unit) -> Unit | None:
         members = sorted({x for unit in parts for x in unit.members}, key=lambda x: x.index)
+        if len({x.panel for x in members if x.panel}) > 1:
+            return None
         if len(members) > _MOST_MEMBERS or self._meet_through_another(parts):
             return None
         if self._waiting(*parts) > max(*map(self._waiting, parts), _MOST_WAITING):
@@ -156,10 +160,20 @@ class _Fusion:
         whole = self._stage(members, inputs, [x for unit in parts for x in unit.roots])
         tiles, apart = whole.tiling, [unit.tiling for unit in parts]
         spared = sum(map(_stored_of_files, parts)) - _stored_of_files(whole)
-        is_quicker = tiles.in_order and tiles.cost < sum(x.cost for x in apart)
+        gain = sum(x.cost for x in apart) - tiles.cost
+        if tiles.scratch > _CACHED * self._batch.policy.tile >= sum(x.scratch for x in apart):
+            gain -= self._read_again(parts[-1], whole)
+        is_quicker = tiles.in_order and gain > 0
         has_room = tiles.scratch <= self._room(whole, [x.scratch for x in apart], spared)
         is_lean = has_room and not (_loses_alias(parts, whole) or _piles_up(parts, whole))
         return whole if is_quicker and is_lean else None
+
+    def _read_again(self, unit: Unit, whole: Unit) -> int:
+        """The bytes that a merge spares a unit from reading, but that a later reader of its result
+        reads anyway. It could join that one instead, so they are no reason to outgrow the cache."""
+        later = {y for x in unit.roots for y in self._readers.get(x, ()) if y not in self._makers}
+        read = {x for y in later if y.is_staged for x in self._inputs[y]}
+        return sum(x.nbytes for x in read.intersection(unit.inputs, whole.results))
 
     def _waiting(self, *units: Unit) -> int:
         """How many large temporaries these take from other units. All that come from one unit
@@ -185,6 +199,9 @@ class _Fusion:
         largest = max((x.nbytes for x in given), default=0)
         large = sorted((x for x in given if NARROW * x.nbytes > largest), key=lambda x: -x.nbytes)
         near = [self._decoders[x][::-1] for x in unit.members if x.step.is_file]
+        if passes := self._passes:
+            own = max(passes[x] for x in unit.roots)
+            near = [[x for x in roots if passes[x] == own] for roots in near]
         for roots in (*near, *([*self._readers[x][::-1], x] for x in large)):
             made = (self._makers[x] for x in roots if x in self._makers)
             yield from (other for other in made if other.is_stage)
@@ -203,6 +220,14 @@ class _Fusion:
     def _followers(self, unit: Unit) -> set[Unit]:
         readers = (y for x in unit.roots for y in self._readers.get(x, ()))
         return {self._makers[x] for x in readers if x in self._makers}
+
+
+def _passes_before(terms: Sequence[Term]) -> dict[Term, int]:
+    """Return how many long reductions, one after another, each term has to wait for."""
+    counts: dict[Term, int] = {}
+    for term in terms:
+        counts[term] = max((counts[x] + x.is_long_reduction for x in term.operands), default=0)
+    return counts
 
 
 def _stored_of_files(unit: Unit) -> int:

@@ -24,6 +24,7 @@ from skerry.plan.stages import Halo, Member, Patches, Sink, SlabExchange, Stage
 from skerry.plan.steps import Compute, Reading, Step
 from skerry.plan.views import Transpose
 from skerry.units import MiB
+from skerry.worker.chunked import Read
 
 # What is spilled is written and read back, and each takes about as long as decoding it. The price
 # is doubled, since a lab has less local disk than it has patience.
@@ -34,7 +35,9 @@ _SLAB = 4 * MiB  # of an exchange's source, at a time, unless one row has more
 _stage = lru_cache(maxsize=1024)(Stage)
 _slab_exchange = lru_cache(maxsize=256)(SlabExchange)
 _halo = lru_cache(maxsize=256)(Halo)
+_trailed = lru_cache(maxsize=256)(Read.trailed_by)
 _along = lru_cache(maxsize=256)(Exchange.along)
+_for_sockets = lru_cache(maxsize=256)(Exchange.for_sockets)
 
 
 class Scheduled(NamedTuple):
@@ -148,7 +151,7 @@ class Account:
         owners = {calls[k]: k for k in self._kept}
         fullest = units[self.heights.index(max(self.heights))].members[-1].call if units else 0
         decoded, repeated = self._decoded, self._repeated()
-        files = {x.call: x.nbytes for x in computed if x.step.is_file}
+        files = {x.call: calls[x.call].nbytes for x in computed if x.step.is_file}  # each whole
         return Schedule(
             instructions=self._instructions,
             held=[(x.call, slot(x)) for x in self._held],
@@ -268,6 +271,8 @@ class Account:
         (term,), lazy = unit.members, unit.lazy
         step, operands, freed, drops, scratch = term.step, [], _freed(unit, free), list[int](), 0
         step = self._hide(term) if term in self._hidden else step
+        if type(step) is Exchange and step.rounds.slices > 1 and not lazy:
+            step = step if self._batch.is_one_machine else _for_sockets(step)
         for place, x in enumerate(term.operands):
             # The panels of one operand read it in turn, so a chunk between two is decoded once.
             key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
@@ -317,7 +322,9 @@ class Account:
 
 def _freed(unit: Unit, dying: list[Term]) -> dict[int, int]:
     """The places of the operands that are donated to a whole step, and the bytes of each."""
-    (term,), lazy = unit.members, unit.lazy
+    (term,), lazy, gone = unit.members, unit.lazy, set(dying)
+    if not gone:
+        return {}
     reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
     bases = [x.base if x in lazy else x for x in term.operands]
     uses, step = Counter(x for inputs in reads for x in inputs), term.step
@@ -331,7 +338,7 @@ def _freed(unit: Unit, dying: list[Term]) -> dict[int, int]:
     return {
         place: min(base.nbytes, most.get(base, base.nbytes)) * (first[base] == place)
         for place, (base, inputs) in enumerate(zip(bases, reads, strict=True))
-        if inputs == [base] and base in dying and uses[base] == (views[base] if may_share else 1)
+        if inputs == [base] and base in gone and uses[base] == (views[base] if may_share else 1)
     }
 
 
@@ -476,9 +483,10 @@ def _staged(
     lazy: bool = False,
 ) -> Stage:
     slots = {term: k for k, term in enumerate((*inputs, *members))}
+    steps = {x: _trailed(x.step, trail) for x, trail in tiles.trails.items()}
     return _stage(
         tuple(x.spec for x in inputs),
-        tuple(Member(x.step, tuple(slots[y] for y in x.operands)) for x in members),
+        tuple(Member(steps.get(x, x.step), tuple(slots[y] for y in x.operands)) for x in members),
         tuple(Sink(slots[x], tiles.loops[x]) for x in sinks),
         tiles.extents,
         over,

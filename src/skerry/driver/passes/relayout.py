@@ -84,7 +84,7 @@ class _Relayout:
         return self._prices[term, layout]
 
     def _price(self, term: Term, layout: Layout, depth: int) -> float:
-        if _source(term, layout).spec.layout is layout:
+        if before_moves(term, layout).spec.layout is layout:
             return 0
         if depth > _DEEPEST:
             return float("inf")
@@ -95,13 +95,13 @@ class _Relayout:
         is_small = (
             is_narrow or 4 * layout.largest <= self._largest
         ) and not term.spec.layout.partial
-        steps = route(_source(term, layout).spec, layout, self._policy) if is_small else None
+        steps = route(before_moves(term, layout).spec, layout, self._policy) if is_small else None
         return float("inf") if steps is None else sum(step.moved for step in steps)
 
     def rebuilt(self, term: Term, layout: Layout) -> Term:
         if term.spec.layout is layout or (term, layout) in self._rebuilt:
             return self._rebuilt.get((term, layout), term)
-        made, small = _source(term, layout), self._policy.small
+        made, small = before_moves(term, layout), self._policy.small
         if made.spec.layout is not layout and (needs := self.needs(term, layout)) is not None:
             operands = [self.rebuilt(x, own) for x, own in needs]
             step = term.step.resized(Spec(layout, term.spec.dtype), [x.spec for x in operands])
@@ -131,7 +131,7 @@ class _Relayout:
         return needs
 
 
-def _source(term: Term, layout: Layout) -> Term:
+def before_moves(term: Term, layout: Layout) -> Term:
     """The term before any moves, or the last on the way that has this layout."""
     while _is_move(term) and term.spec.layout is not layout:
         (term,) = term.operands

@@ -12,6 +12,7 @@ from skerry.driver.passes import (
     fusion,
     halos,
     hoisting,
+    lags,
     ordering,
     outputs,
     relayout,
@@ -25,7 +26,7 @@ from skerry.driver.passes import (
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.liveness import Account, Schedule
-from skerry.driver.passes.panels import columns, copying, sharing, stretches
+from skerry.driver.passes.panels import columns, copying, sharing, stretches, undoing
 from skerry.driver.passes.terms import Kind, Term, in_order
 from skerry.errors import Cancelled
 
@@ -105,20 +106,18 @@ def _fused(batch: Batch) -> _Fused:
         _show(name, batch, terms := in_order(kept))
         return terms
 
+    choose = columns.choose if batch.in_panels else batch.in_stretches and stretches.choose
+    undone = undoing.undo_rules_panels(calls, batch) if choose else {}
     terms = after("building", calls)
     rematerialisation.mark(terms, batch)
     wanted = outputs.choose(batch, terms)
     terms = after("outputs", wanted)
-    while batch.fuse and hoisting.reduce_first(terms, wanted, batch):
-        rematerialisation.mark(terms := after("hoisting", wanted), batch)
-    if batch.fuse and suffixes.scan_in_place(terms, policy):
-        rematerialisation.mark(terms := after("suffixes", wanted), batch)
-    if batch.fuse and not batch.lean and sharing.share(terms, policy):
-        rematerialisation.mark(terms := after("sharing", wanted), batch)
-    if batch.fuse and relayout.avoid_moves(terms, policy):
-        rematerialisation.mark(terms := after("relayout", wanted), batch)
-    choose = columns.choose if batch.in_panels else batch.in_stretches and stretches.choose
-    if choose and copying.divide(terms, choose(terms, batch), policy):
+    terms = _with_fewer_moves(terms, wanted, batch) if batch.fuse else terms
+    if choose:
+        if undoing.redo(undone, divisions := choose(terms, batch), policy.small):
+            rematerialisation.mark(terms := after("redoing", wanted), batch)
+            divisions = choose(terms, batch)
+        copying.divide(terms, divisions, policy)
         rematerialisation.mark(terms := after("panels", wanted), batch)
     if selections.push_down(terms, policy):
         rematerialisation.mark(terms := after("selections", wanted), batch)
@@ -139,6 +138,23 @@ def _fused(batch: Batch) -> _Fused:
     rematerialisation.checksum_repeats(x for unit in units for x in unit.computed)
     _show("fusion", batch, units)
     return _Fused(calls, units, cheap | rematerialisation.recomputable(terms, batch))
+
+
+def _with_fewer_moves(terms: list[Term], wanted: list[Term], batch: Batch) -> list[Term]:
+    def after(name: str) -> list[Term]:
+        _show(name, batch, edited := in_order(wanted))
+        rematerialisation.mark(edited, batch)
+        return edited
+
+    while hoisting.reduce_first(terms, wanted, batch):
+        terms = after("hoisting")
+    if suffixes.scan_in_place(terms, batch.policy):
+        terms = after("suffixes")
+    if not batch.lean and sharing.share(terms, batch.policy):
+        terms = after("sharing")
+    if not batch.lean and lags.move_once(terms, batch.policy):
+        terms = after("lags")
+    return after("relayout") if relayout.avoid_moves(terms, batch.policy) else terms
 
 
 def _show(name: str, batch: Batch, made: Sequence[Term] | Sequence[Unit] | Schedule) -> None:

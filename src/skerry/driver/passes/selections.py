@@ -73,6 +73,8 @@ def push_down(terms: Sequence[Term], policy: Policy) -> bool:
 def _narrowable(terms: Sequence[Term], policy: Policy) -> set[Term]:
     """The steps that come from files, or are large, and have something beneath them that a stage
     could not narrow by itself. Only a step on a file is let off the errors that it might raise."""
+    if not any(x.step.is_file or x.nbytes > policy.large for x in terms):
+        return set()
     if not any(x.exchange and min(x.map.shares) * _WORTHWHILE <= 1 for x in terms):
         return set()
     from_files, blocked = set[Term](), set[Term]()

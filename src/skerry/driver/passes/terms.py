@@ -36,6 +36,7 @@ class Term:
     is_next_state = False  # of a loop, and it takes the last one's place on the disk
     ends_block = False  # a chain of halos, or a panel, starts here, so it is stored if it can be
     is_deferred = False  # it is to be computed when its files are next read through
+    panel = 0  # if it is a copy for one of several panels, which take turns in memory: which one
 
     patches = 1  # at most how many strided boxes a worker needs to address it
     index = 0  # its place, in an order in which operands come first

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from skerry.driver.passes import intervals
@@ -15,8 +15,9 @@ from skerry.ops.indexing import Take
 from skerry.ops.segments import SegmentReduce
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along, Regrouped
-from skerry.plan.steps import Compute
+from skerry.plan.steps import Compute, Reading
 from skerry.units import KiB
+from skerry.worker.chunked import Read, Trail
 
 # Costs are in bytes of traffic to main memory, or in as much other work as takes the same time.
 _STEP, _COSTLY_STEP, _FILE = 0.25, 8.0, 64.0  # for each element
@@ -33,6 +34,7 @@ _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if i
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
 _MOST_CALLS = 8  # of a user's function on one block, beyond which it counts as repeated
+_CROWDING = 8  # a file's chunks crowd the memory if they take this fraction of the limit
 _MOST_KNOWN = 256  # tilings that are remembered
 _MOST_BUFFERS = 8  # that are thought to be in use at once
 
@@ -50,6 +52,7 @@ class Tiling(NamedTuple):
     decoded: int  # bytes of files, on one worker
     buffers: dict[Term, int]  # the scratch that members take: for a tile, or for a file's chunks
     repeated: dict[Term, float]  # users' functions, with how often each block of theirs is computed
+    trails: dict[Term, Trail]  # of the files whose chunks are let go along a second dimension
 
     def renamed(self, new: Callable[[Any], Any]) -> "Tiling":
         """With terms replaced by their places in a stage, or the reverse."""
@@ -58,8 +61,9 @@ class Tiling(NamedTuple):
             return {new(x): value for x, value in old.items()}
 
         aliases = {new(x): keyed(rings) for x, rings in self.aliases.items()}
-        loops, buffers, repeated = keyed(self.loops), keyed(self.buffers), keyed(self.repeated)
-        return self._replace(loops=loops, aliases=aliases, buffers=buffers, repeated=repeated)
+        names = "loops", "buffers", "repeated", "trails"
+        fields: dict[str, Any] = {name: keyed(getattr(self, name)) for name in names}
+        return self._replace(aliases=aliases, **fields)
 
     def outermost(self, sink: Term) -> int:
         """The dimension along which the tiles go slowest."""
@@ -90,7 +94,7 @@ def choose(
     if not (tiling := _known.get(key)):  # another mesh's thread may clear them at any moment
         if len(_known) >= _MOST_KNOWN:
             _known.clear()
-        tiling = _Nest(members, sinks, stored, batch).tiling().renamed(places.__getitem__)
+        tiling = _Nest(members, sinks, stored, batch).tiling(None).renamed(places.__getitem__)
         _known[key] = tiling
     return tiling.renamed(terms.__getitem__)
 
@@ -98,10 +102,11 @@ def choose(
 def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
     """For a value that a whole step reads as it is computed. No tile is larger than its blocks."""
     term = members[-1]
-    nest = _Nest(members, [term], [], batch)
+    nest, block = _Nest(members, [term], [], batch), (1,) * len(term.spec.shape)
     if reader.step.blocks:
-        nest.cap(term, reader.step.blocks[reader.operands.index(term)])
-    return nest.tiling()
+        nest.cap(term, block := reader.step.blocks[reader.operands.index(term)])
+    is_in_order = reader.step.reading is Reading.IN_ORDER
+    return nest.tiling(nest.leads(term, block) if is_in_order else {})
 
 
 def _usual_tile(members: Sequence[Term], batch: Batch) -> int:
@@ -186,7 +191,35 @@ class _Nest:
             if scratch + sum(map(self._chunks_held, self._files)) <= self._limit:
                 return
 
-    def tiling(self) -> Tiling:
+    def leads(self, sink: Term, block: Sequence[int]) -> dict[Loop, int]:
+        """For a reader that takes blocks of a sink in C order. Return its first two loops, if it
+        goes along them as the tiles do, with how far a block reaches along each."""
+        sides = [(x, n) for (x, *_), n in zip(self._cells[sink], block, strict=True) if x.size > 1]
+        leads = {x.loop.root: n for x, n in sides[:2] if x.loop}
+        moving = [loop for loop in self._loops if loop.count > 1]
+        return leads if list(leads) == moving[:2] else {}
+
+    def _trail(self, file: Term, leads: dict[Loop, int] | None) -> Trail | None:
+        """Where each index along a file's flow has chunks of its own, and those crowd the memory,
+        the next loop may leave them behind. A lazy stage has the `leads` of its reader."""
+        box, step = self._files[file], file.step
+        moving = [loop for loop in self._loops if loop.count > 1]
+        if type(step) is not Read or _CROWDING * self._chunks_held(file) <= self._limit:
+            return None
+        if (first := box[step.flow][0]).size > 1:
+            is_apart = step.grain[step.flow] == 1 and first.scale == 1 and not first.margin
+            if not (is_apart and first.loop and moving[:1] == [first.loop.root]):
+                return None
+            if leads is not None and leads.get(moving[0], 0) < first.extent:
+                return None  # its reader would come back to each tile
+            del moving[0]
+        for d, (x, *rest) in enumerate(box):
+            is_next = x.loop and [x.loop.root] == moving[:1] and x.scale == 1 and not rest
+            if is_next and (leads is None or moving[0] in leads):
+                return Trail(d, x.extent + (leads[moving[0]] - 1 if leads else 0))
+        return None
+
+    def tiling(self, leads: dict[Loop, int] | None) -> Tiling:
         numbers = {loop: k for k, loop in enumerate(self._loops)}
         by_sink = {
             sink: tuple(numbers.get(x.loop.root) if x.loop else None for x, *_ in cell)
@@ -195,8 +228,9 @@ class _Nest:
         inputs = [term for term in self._needs if term not in self._inside]
         buffers = {x: self._tile_bytes(x) for x in self._members if self._is_buffered(x)}
         cost, scratch = self._cost(inputs, sorted(buffers.values(), reverse=True))
+        trails = {x: trail for x in self._files if (trail := self._trail(x, leads))}
         for file in self._files:
-            scratch += (held := self._chunks_held(file))
+            scratch += (held := self._chunks_held(file, trails.get(file)))
             buffers[file] = max(held, buffers.get(file, 0))
         for sink, loops in by_sink.items():
             carrying, totals = self._carried(sink, loops)
@@ -207,10 +241,10 @@ class _Nest:
             for sink in self._stored
         }
         extents = tuple(loop.extent for loop in self._loops)
-        decoded = sum(self._chunks(x, None) * x.spec.dtype.itemsize for x in self._files)
+        decoded = sum(self._chunks(x, {}) * x.spec.dtype.itemsize for x in self._files)
         calls = ((x, _tiles_sharing(self._needs[x])) for x in self._members if x.step.foreign)
         repeated = {x: count for x, count in calls if count > _MOST_CALLS}
-        traits = self._is_free, in_order, aliases, decoded, buffers, repeated
+        traits = self._is_free, in_order, aliases, decoded, buffers, repeated, trails
         return Tiling(extents, by_sink, cost, scratch, *traits)
 
     def _outermost_first(self) -> list[Loop]:
@@ -298,7 +332,7 @@ class _Nest:
         for x in inputs:
             cost += math.prod(i.size for side in needs[x] for i in side) * x.spec.dtype.itemsize
         cost += sum(weight * elements(box) * tiles for box, weight in self._work.items())
-        cost += sum(_FILE * self._chunks(x, None) for x in self._files)
+        cost += sum(_FILE * self._chunks(x, {}) for x in self._files)
         kernels = sum(term.kind is Kind.KERNEL and not _is_compiled(term) for term in members)
         cost += tiles * (kernels * _KERNEL_CALL + (1 + len(buffers)) * _LOOP_CALL)
         # Beyond the cache, a buffer is written to memory and read back.
@@ -335,17 +369,25 @@ class _Nest:
             return first.size == 1 or NARROW * needed <= file.elements
         return bool(first.loop and first.loop.root is moving[0] and first.scale > 0)
 
-    def _chunks_held(self, file: Term) -> int:
-        """The bytes of the chunks that one turn of the outermost loop touches."""
-        return self._chunks(file, file.step.flow) * file.spec.dtype.itemsize
+    def _chunks_held(self, file: Term, trail: Trail | None = None) -> int:
+        """The bytes of the chunks that one turn of the outermost loop touches, or of those among
+        them that lie within a `trail`."""
+        flow = file.step.flow
+        cut = {flow: self._files[file][flow][0].extent} | dict([trail] if trail else [])
+        return self._chunks(file, cut) * file.spec.dtype.itemsize
 
-    def _chunks(self, file: Term, cut: int | None) -> int:
-        """The elements of the chunks that are needed, by one tile along the dimension `cut`."""
+    def _chunks(self, file: Term, cut: Mapping[int, int]) -> int:
+        """The elements of the chunks that are needed, for so many indices of some dimensions."""
         total, sides = 1, zip(self._files[file], file.step.grain, file.spec.layout.dims)
         for d, ((first, *rest), grain, dim) in enumerate(sides):
-            size = (first.extent if d == cut else first.size) * math.prod(x.size for x in rest)
+            size = cut.get(d, first.size) * math.prod(x.size for x in rest)
             count, start = 1 + -(-(size - 1) // grain), first.low[0]
-            if d != cut and not (dim.axes or rest) and first.scale == 1 and 0 <= start < dim.size:
+            if (
+                d not in cut
+                and not (dim.axes or rest)
+                and first.scale == 1
+                and 0 <= start < dim.size
+            ):
                 # It is known where the box lies, which for a panel is on the chunks' edges.
                 count = len(edges(file.step.window[d][int(start) : int(start) + size], grain)) - 1
             total *= min(dim.longest, count * grain)

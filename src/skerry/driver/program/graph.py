@@ -50,11 +50,11 @@ class Node:
     refused = False  # the program has been told that it does not fit
     is_array = True  # if not, it cannot be copied out of the workers
     is_local = False  # no collective is behind it, so each rank knows if its own shard is sound
-    is_cut = False  # its lineage has been forgotten
+    is_truncated = False  # its lineage has been forgotten
     came_from_files = False  # that lineage read files, and no copy has taken its place
     lacks_source = False  # a recovery has left it out, since a file has changed or gone
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
-    sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
+    sources: tuple[Any, ...] = ()  # other ways to get it; see `program.lineage`
     key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
     is_passed = False  # an earlier run got past it, so it is computed only when it is needed
     element: bytes | None = None  # of a scalar that the driver knows; see `data.scalars`
@@ -81,11 +81,13 @@ class Node:
     def rereadable(self) -> bool:
         """Whether it may be dropped to make room. A step on its way from the file may be stored by
         itself, and checkpointed at any time, after which the file can no longer be reached."""
-        return self.is_loaded and not any(x.is_cut for x in ancestors([self], lambda _: False))
+        return self.is_loaded and not any(
+            x.is_truncated for x in ancestors([self], lambda _: False)
+        )
 
     def cut(self) -> None:
         assert self.name is not None
-        self.is_cut, self.operands, self.arguments = True, (), ()
+        self.is_truncated, self.operands, self.arguments = True, (), ()
         step = self.step  # later plans go by these of its traits, so they must outlast it
         self.step = Placeholder.of(step.results, transposes=step.transposes, view=step.view)
         self.pin = self.renew = None
@@ -138,9 +140,9 @@ class Value:
         transpose or a move depends on when its base was collected, which must decide no bits."""
         if not (self.is_transposed or self.origin):
             return self
-        twin = Value(self.program, self.node)
-        twin.deferred, twin.other_way, twin.is_transposed = self.deferred, self.other_way, False
-        return twin
+        clone = Value(self.program, self.node)
+        clone.deferred, clone.other_way, clone.is_transposed = self.deferred, self.other_way, False
+        return clone
 
 
 class Graph:
@@ -252,15 +254,15 @@ class Graph:
                 for operand in node.operands:
                     self.hold(operand)
 
-    def hand_over(self, twin: Node, node: Node) -> None:
+    def hand_over(self, clone: Node, node: Node) -> None:
         """Store a pending node under the name of an equal one, which is never used again."""
-        assert twin.name is not None
-        self.store(node, twin.name)
-        self.place(node, twin.on_disk)
-        self.place(twin, False)
-        twin.name, twin.operands, self.nbytes = None, (), self.nbytes - twin.nbytes
-        del self.stored[twin]
-        self.unread_scalars.pop(twin, None)
+        assert clone.name is not None
+        self.store(node, clone.name)
+        self.place(node, clone.on_disk)
+        self.place(clone, False)
+        clone.name, clone.operands, self.nbytes = None, (), self.nbytes - clone.nbytes
+        del self.stored[clone]
+        self.unread_scalars.pop(clone, None)
 
     def _forget(self, node: Node) -> None:
         name, nbytes = node.name, node.nbytes
@@ -297,7 +299,7 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
     left += uses
     while left:
         if (node := left.pop()).name is None:
-            if node.is_cut:
+            if node.is_truncated:
                 raise MeshError(
                     "this array was lost with the workers, and cannot be computed again"
                 )
@@ -313,8 +315,9 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
     calls: list[Any] = []
     classes: dict[object, int] = {}
     from_files: set[Node] = set()
-    windows = Windows(tile)
-    for node in sorted([x for x in uses if x.name is None], key=by_serial):
+    pending = sorted([x for x in uses if x.name is None], key=by_serial)
+    windows = Windows(tile, pending)
+    for node in pending:
         step, are_stored = node.step, True
         for x in node.operands:
             are_stored = are_stored and x.name is not None
@@ -347,7 +350,7 @@ def _bits(node: Node) -> object:
     return node
 
 
-def quietest_cut(nodes: Sequence[Node]) -> tuple[int, int]:
+def quietest_split(nodes: Sequence[Node]) -> tuple[int, int]:
     """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides, and
     how many those are."""
     last, uses = dict[Node, int](), dict[Node, int]()

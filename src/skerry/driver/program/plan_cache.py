@@ -31,6 +31,7 @@ from skerry.units import KiB, MiB
 from skerry.worker.loops.disk_cache import DiskCache
 
 FEWEST_CALLS = 32  # A shorter batch is planned about as quickly as it is looked up.
+_MOST_CALLS = 3072  # So is a longer one, which only a join of thousands of arrays makes.
 _MOST_MISSES = 8  # A program whose batches keep differing would only fill the folder.
 _PATIENCE = 0.25  # seconds for a read. A home folder may be on a file server that hangs
 _MOST_FILES, _LARGEST_FILE, _LARGEST_ARRAY = 256, 1 * MiB, 64 * KiB
@@ -56,7 +57,8 @@ class PlanCache:
     def recall(self, batch: Batch) -> None:
         """Give the passes the batch's schedule, if an earlier run has kept it."""
         self._missed = None
-        if not self._is_on or len(batch.calls) < FEWEST_CALLS or batch in passes.known:
+        is_worth_it = self._is_on and FEWEST_CALLS <= len(batch.calls) <= _MOST_CALLS
+        if not is_worth_it or batch in passes.known:
             return
         with contextlib.suppress(*_UNFIT):
             key = _digest_of(batch).hex()

@@ -17,11 +17,9 @@ from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 from skerry.cluster.session import Payload
 from skerry.driver import foreign, hooks
 from skerry.driver.ledger import Ledger
-from skerry.driver.memory import residency
-from skerry.driver.memory.halo_cache import HaloCache
 from skerry.driver.passes import batch as passes
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import sending, sites
+from skerry.driver.program import residency, sending, sites
 from skerry.driver.program.graph import (
     Graph,
     Node,
@@ -29,12 +27,14 @@ from skerry.driver.program.graph import (
     ancestors,
     extract,
     next_serial,
-    quietest_cut,
+    quietest_split,
 )
+from skerry.driver.program.halo_cache import HaloCache
 from skerry.driver.program.plan_cache import PlanCache
+from skerry.driver.program.windows import SMALL_WORK
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
-from skerry.plan.instructions import Batch, Fault
+from skerry.plan.instructions import Batch, DeferredError
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
@@ -42,13 +42,16 @@ from skerry.plan.steps import Compute, Generate, Step
 from skerry.shipping.checks.files.waits import waiting
 from skerry.system import signals
 from skerry.system.watchdog import TICK
-from skerry.units import MiB, format_bytes
+from skerry.units import format_bytes
 from skerry.worker.shards import DIGESTS
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
     from skerry.driver.recovery.policy import CheckpointPolicy
     from skerry.driver.recovery.resuming.job import Job
+    from skerry.driver.recovery.supervisor import Supervisor
+    from skerry.driver.recovery.time_limit import ShortBatches
+    from skerry.io.store.locations import Store
 
 _T = TypeVar("_T")
 Replies = dict[int, Any]
@@ -57,7 +60,7 @@ Replies = dict[int, Any]
 BATCH_LENGTH = 2048
 # Small work takes less time than planning it does, so its batches are this many times shorter. All
 # but the first few of a long loop's are then alike, and find their schedule ready.
-_HASTE, _SMALL_WORK = 4, 8 * MiB
+_HASTE = 4
 _ELBOW_ROOM = 2  # arrays that must fit beside all that a short batch leaves on the workers
 # A run of so many calls, or of so many to users' functions, is cut short even if that means spill.
 _SLOW_RUN, _SLOW_FOREIGN = 256, 8
@@ -84,7 +87,7 @@ class Workers(Protocol):
     @property
     def agents(self) -> Sequence[Any]: ...
     def check(self) -> None: ...
-    def look(self) -> None: ...
+    def poll(self) -> None: ...
     def wait_for_room(self) -> None: ...
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None: ...
     def wait(self) -> Replies: ...
@@ -106,24 +109,17 @@ class Program:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
         self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
         self.session: Workers | None = None  # a dry run has none
+        # The mesh gives it these, which belong to the layers above. A replay's program has none.
+        self.supervisor: Supervisor | None = None  # which is then its session too
         self.checkpoints: CheckpointPolicy | None = None
         self.job: Job | None = None  # under `resume=`
-        self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
-        # For `recovery.cancelling`: how to start a cancellation, how to end one if there is one,
-        # and how to get the pending nodes that it has left with no operands.
-        self.cancel: Callable[[], None] = lambda: None
-        self.settle: Callable[[], None] | None = None
+        self.short_batches: ShortBatches | None = None  # under a time limit
+        self.store: Store | None = None
+        self.is_cancelling = False  # from `cancel` until `finish_cancelling`
         self.cancellations = 0  # by the user
-        self.known_disks: Callable[[], object] = dict  # where the store has heard that they are
+        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.cancelling`
         self._disks_of_loads: object = {}
-        self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
-        # For `recovery.time_limit`: the calls that may wait to be sent, and what is told how long
-        # each piece of a long program had to wait for the workers.
-        self.most_fresh = math.inf
-        self.on_cut: Callable[[float], None] = lambda seconds: None
-        # It is also shown each call, and what is about to be asked for. None means all that lives.
-        self.on_call: Callable[[Step], None] | None = None
-        self.approach: Callable[[Sequence[Node] | None], None] = lambda nodes: None
+        self.most_fresh = math.inf  # calls that may wait to be sent, which `short_batches` sets
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
@@ -142,7 +138,7 @@ class Program:
         self._began = 0  # a serial from the start of the running operation
         self._unread: list[Node] = []
         self._haste = _HASTE
-        self._uncut = 0  # how many calls were waiting when there was no room for a short batch
+        self._unsplit = 0  # how many calls were waiting when there was no room for a short batch
         self.rest: Batch | None = None  # of the last batch, which waits until its read is answered
         self.step_keys: dict[Step, int] = {}
         self.verdicts = Verdicts(self._inquire, self._call_audited)
@@ -156,25 +152,26 @@ class Program:
     def begin(self, site: int, cancellations: float = math.inf) -> None:
         """A caller that has had to wait for `lock` says how many `cancellations` came before."""
         self.site, self._aside = site, False  # Ctrl-C may have kept `aside` from ending.
-        if (settle := self.settle) and not self.closed:
-            settle()
+        self.finish_cancelling()
         if self.cancellations > cancellations:
             raise Cancelled
         if self.closed or (self.session is not None and self.session.failure is not None):
             self.check()
         if self.before_next:
-            self._run_errands()
+            self._run_deferred_tasks()
         if self.callbacks:
             self._run_callbacks()
         count = len(self.graph.fresh)
-        if count * self._haste >= BATCH_LENGTH or count >= max(self.most_fresh, 2 * self._uncut):
+        if count * self._haste >= BATCH_LENGTH or count >= max(self.most_fresh, 2 * self._unsplit):
             self._send_older_half()
         self._began = next_serial()
 
-    def _run_errands(self) -> None:
+    def _run_deferred_tasks(self) -> None:
         """One that its own batches ask for again waits for the next operation, so this ends."""
         done: list[Callable[[], None]] = []
-        while left := [errand for errand in self.before_next if errand not in done]:
+        while left := [
+            deferred_task for deferred_task in self.before_next if deferred_task not in done
+        ]:
             self.before_next.remove(left[-1])
             done.append(left[-1])
             left[-1]()
@@ -189,7 +186,7 @@ class Program:
             outer._visiting = self
             while not (was_locked or self.lock.acquire(timeout=TICK)):
                 outer.check()
-                outer.look_for_caller()
+                outer.raise_if_cancelled()
                 if outer in self._awaited():  # Two threads would wait for each other for ever.
                     raise ValueError(TWO_MESHES)
             outer._visiting, running.program, self._visitor = None, self, outer
@@ -208,11 +205,11 @@ class Program:
                     self.in_operation = False
                     self.lock.release()
 
-    def look_at_visitor(self) -> None:
+    def poll_visitor(self) -> None:
         """During a wait for our workers. Another mesh's error must not be taken for ours."""
         try:
             if self._visitor:
-                self._visitor.look()
+                self._visitor.poll()
         except MeshError as error:
             raise Unwinding(error) from None
 
@@ -222,6 +219,25 @@ class Program:
         while (other := chain[-1]._visiting) and other not in chain:
             chain.append(other)
         return chain
+
+    def cancel(self) -> None:
+        """Tell the workers to stop. It returns at once, and may be called from any thread."""
+        if self.supervisor:
+            self.supervisor.cancel()
+
+    def finish_cancelling(self) -> None:
+        """Wait for the workers to leave any work that has been cancelled."""
+        if self.is_cancelling and self.supervisor and not self.closed:
+            self.supervisor.settle()
+
+    def retrying(self, question: Callable[[], _T]) -> _T:
+        """Ask something of the workers, and if they are lost meanwhile, of the next."""
+        return self.supervisor.retrying(question) if self.supervisor else question()
+
+    def approach(self, wanted: Sequence[Node] | None) -> None:
+        """Note that these nodes are about to be asked for. None means all that live."""
+        if self.short_batches:
+            self.short_batches.approach(wanted)
 
     def interrupted(self, error: BaseException) -> None:
         """To be called with whatever is about to leave the library. It may raise another."""
@@ -270,21 +286,21 @@ class Program:
         if self.session is not None and self.session.failure is not None:
             self.session.check()
 
-    def look(self) -> None:
+    def poll(self) -> None:
         """Raise if the mesh has failed or closed, or its work has been cancelled. Whatever keeps
         the driver busy for long runs on a thread, while this is called every second."""
-        self.look_for_caller()
-        self.look_for_failure()
+        self.raise_if_cancelled()
+        self.raise_if_failed()
 
-    def look_for_failure(self) -> None:
+    def raise_if_failed(self) -> None:
         if self.session:
-            self.session.look()
+            self.session.poll()
 
-    def look_for_caller(self) -> None:
+    def raise_if_cancelled(self) -> None:
         """Raise if the user has closed the mesh, or cancelled its work."""
         if self.closed:
             self.check()
-        if self.settle:
+        if self.is_cancelling:
             raise Cancelled
 
     def run(
@@ -348,25 +364,28 @@ class Program:
     def ask(
         self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
     ) -> Replies:
-        """Run a step that replies, and return each rank's answer. Raises an operand's fault."""
+        """Run a step that replies, and return each rank's answer. Raises an operand's deferred
+        error."""
         return self.ask_and_keep(step, operands, arguments)[0]
 
     def ask_and_keep(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
-        replies, results = self.ask_with_faults(step, operands, arguments)
-        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
-        if faults:
-            first = replies[min(faults)[1]]
+        replies, results = self.ask_with_errors(step, operands, arguments)
+        deferred_errors = [
+            (r.sequence, rank) for rank, r in replies.items() if type(r) is DeferredError
+        ]
+        if deferred_errors:
+            first = replies[min(deferred_errors)[1]]
             self.failed_reads += isinstance(first.error, OSError)
             raise sites.located(first.error, first.site)
         return replies, results
 
     @waiting()
-    def ask_with_faults(
+    def ask_with_errors(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
-        """A fault is among the replies, and is not raised."""
+        """A deferred error is among the replies, and is not raised."""
         if self.session is None:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
@@ -377,11 +396,11 @@ class Program:
             try:
                 self.is_unanswered = True
                 replies, self.is_unanswered = self.wait(), False
-                if fault := self.verdicts.reach(is_errand=self._aside):
+                if deferred_error := self.verdicts.reach(is_deferred_task=self._aside):
                     # A changed dataset that the function holds has an error that says more.
-                    errors = (x.error for x in replies.values() if type(x) is Fault)
+                    errors = (x.error for x in replies.values() if type(x) is DeferredError)
                     is_told = any(isinstance(x, StoreError) for x in errors)
-                    return replies if is_told else replies | {-1: fault}, []
+                    return replies if is_told else replies | {-1: deferred_error}, []
                 return replies, list(results)
             finally:  # a traceback must not keep them, or a recovery would compute them
                 results.clear()
@@ -420,7 +439,7 @@ class Program:
         outer, main = running.program, self.owner._program
         try:
             running.program, main.is_auditing = None, True
-            return foreign.watched(lambda: contextvars.copy_context().run(unhooked), self.look)
+            return foreign.watched(lambda: contextvars.copy_context().run(unhooked), self.poll)
         finally:
             running.program, main.is_auditing = outer, False
 
@@ -441,8 +460,8 @@ class Program:
         if self.lock.acquire(blocking=False):
             try:
                 graph = self.graph
-                if (settle := self.settle) and not self.closed:
-                    settle()
+                if self.is_cancelling and not self.closed:
+                    self.finish_cancelling()
                 elif self._long_calls:
                     return
                 elif self._idle_at == self._began and (
@@ -468,7 +487,7 @@ class Program:
 
     @contextlib.contextmanager
     def aside(self) -> Iterator[None]:
-        """For the library's own errands, whose batches start none of the user's work."""
+        """For the library's own deferred tasks, whose batches start none of the user's work."""
         before, self._aside = self._aside, True
         try:
             yield
@@ -496,8 +515,8 @@ class Program:
             if on_move := _on_move():
                 on_move(self, step)
             self.ledger.bounds += step.moved_is_bound
-        if self.on_call:
-            self.on_call(step)
+        if self.short_batches:
+            self.short_batches.note(step)
         if not self.job or self._aside:
             return self.graph.add(step, operands, arguments, self.site)
         first = len(fresh := self.graph.fresh)
@@ -530,19 +549,20 @@ class Program:
         self.collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
-        self._haste = _HASTE if _largest(graph.fresh) <= _SMALL_WORK else 1
+        self._haste = _HASTE if _largest(graph.fresh) <= SMALL_WORK else 1
         count, began = len(graph.fresh), time.monotonic()
         is_long = count * self._haste >= BATCH_LENGTH // 2
         if is_long or 2 * count >= self.most_fresh:
-            cut, crossing = quietest_cut(graph.fresh)
-            if not (is_long or self.may_cut(graph.fresh, cut, crossing)):
-                self._uncut = count
+            cut, crossing = quietest_split(graph.fresh)
+            if not (is_long or self.may_split(graph.fresh, cut, crossing)):
+                self._unsplit = count
                 return
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
             self._flush([], older)
-            self.on_cut(time.monotonic() - began)
+            if self.short_batches:
+                self.short_batches.pace(time.monotonic() - began)
 
-    def may_cut(self, waiting: Sequence[Node], cut: int, crossing: int) -> bool:
+    def may_split(self, waiting: Sequence[Node], cut: int, crossing: int) -> bool:
         """Whether to send the first few of some calls alone, which leaves `crossing` bytes stored.
 
         A short run may have no quiet place, and a job that only just fits must still fit.
@@ -567,11 +587,13 @@ class Program:
             values.clear()
             for node in unasked:
                 node.is_asked = False
-        self.on_cut(time.monotonic() - began)
+        if self.short_batches:
+            self.short_batches.pace(time.monotonic() - began)
 
     @property
     def settled_before(self) -> float:
-        """Nodes with lower serials are those of operations that have ended. Errands have none."""
+        """Nodes with lower serials are those of operations that have ended. Deferred tasks have
+        none."""
         return -1 if self._aside else self._began if self.in_operation else math.inf
 
     def _flush(
@@ -584,7 +606,8 @@ class Program:
         self._refuse_strangers()
         self.collect()
         graph = self.graph
-        if (disks := self.known_disks()) != self._disks_of_loads:  # One is new, or has moved.
+        disks = self.store.known_disks() if self.store else {}
+        if disks != self._disks_of_loads:  # One is new, or has moved.
             self.renew_loads(self)
             self._disks_of_loads = disks
         # What the running operation has made so far may be only a step on its way.
@@ -601,7 +624,7 @@ class Program:
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
             if self.session:  # A dry run writes nothing.
                 self._plans.recall(first)
-            fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
+            fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
@@ -609,7 +632,7 @@ class Program:
                 self.session.wait_for_room()
             with signals.held_back():
                 sending.send(self, nodes, planned, idle, payloads)
-        graph.fresh, self._haste, self._uncut = later, self._haste if later else _HASTE, 0
+        graph.fresh, self._haste, self._unsplit = later, self._haste if later else _HASTE, 0
         unread = [nodes[k] for k in planned.deferred]
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
@@ -638,8 +661,8 @@ class Program:
         if optional is None or everything:
             later = [node for node in fresh if node.serial > began]
             optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
-        if self.fill_gaps:
-            optional = self.fill_gaps(required, [node for node in optional if node.holds])
+        if self.may_have_gaps and self.supervisor:
+            optional = self.supervisor.fill_gaps(required, [x for x in optional if x.holds])
             self.graph.collect()
         if self.job:
             self.job.send_ahead(required + optional, lambda nodes: self._flush([], nodes))
@@ -698,5 +721,5 @@ os.register_at_fork(after_in_child=_disown_all)
 
 
 def _joined(digests: list[bytes]) -> bytes | None:
-    """A rank gives none if the value has a fault, which may not come again."""
+    """A rank gives none if the value has a deferred error, which may not come again."""
     return b"".join(digests) if all(digests) else None

@@ -9,10 +9,9 @@ from typing import TYPE_CHECKING, Any
 import cloudpickle
 
 from skerry.cluster.session import Payload
-from skerry.driver.memory import residency
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
-from skerry.driver.program import sites
+from skerry.driver.program import residency, sites
 from skerry.driver.program.graph import Node
 from skerry.io.formats.reading import blocks
 from skerry.plan.exchange import Exchange, Offset
@@ -22,7 +21,7 @@ from skerry.plan.steps import Download, Step, checksummed
 from skerry.shipping.capture import Captured
 from skerry.system import signals
 from skerry.units import format_bytes
-from skerry.worker.fault_votes import VOTE, runs_users_code
+from skerry.worker.error_votes import VOTE, runs_users_code
 
 if TYPE_CHECKING:
     from skerry.driver.program.program import Program, Workers
@@ -135,9 +134,8 @@ def may_read_anything(node: Node) -> bool:
 
 def list_files(program: "Program", nodes: list[Node], planned: Schedule) -> None:
     """Find the versions of the chunks that a batch is about to read, if it is the first to."""
-    for node in (nodes[k] for x in planned.instructions for k in x.calls):
-        if node.step.is_file:
-            blocks.settle(node.arguments, program.look)
+    reads = (nodes[k] for x in planned.instructions for k in x.calls if nodes[k].step.is_file)
+    blocks.settle([x for node in reads for x in node.arguments], program.poll)
 
 
 def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:

@@ -1,4 +1,4 @@
-"""Beginning a new epoch, so that logs stay short, and a successor has less to repeat.
+"""Beginning a new epoch, so that logs stay short, and a replacement has less to repeat.
 
 That can be done whenever each rank could fetch all that it holds without the others: large arrays
 from their saves or checkpoints, and small ones from the driver.
@@ -31,7 +31,7 @@ INTERVAL = 3.0  # seconds of work between attempts, unless the job has saved mea
 SHARE = 0.01  # of the job's time, at most
 _LONGEST_REST = 120.0  # seconds, since an attempt may have been slow only for a recovery in it
 _MOST_BYTES, _RATE = 64 * MiB, 200e6  # that are copied to the driver, in all and in a second
-_MOST_REPLACED = 2  # versions of one name, that stay in the store for the sake of a successor
+_MOST_REPLACED = 2  # versions of one name, that stay in the store for the sake of a replacement
 _timer = Timer("epochs")
 _log = logging.getLogger("skerry")
 
@@ -56,15 +56,15 @@ class Baselines:
             self._follow(session)
         is_due = session.worked >= self._asked + INTERVAL or session.securings > self._securings
         is_due = session.keeps_logs and ((is_due and self._may_try()) or self._is_urgent())
-        if is_due and self._errand not in (errands := self._program.before_next):
-            errands.insert(0, self._errand)  # It then comes after any checkpoint.
+        if is_due and self._deferred_task not in (deferred_tasks := self._program.before_next):
+            deferred_tasks.insert(0, self._deferred_task)  # It then comes after any checkpoint.
 
     def _may_try(self) -> bool:
         return _timer.now() > self._not_before or self._is_urgent()
 
     def _is_urgent(self) -> bool:
         """Where faults are frequent, one that follows a checkpoint is worth whatever it costs.
-        So it is after users' functions, which no successor may repeat once they are saved, and
+        So it is after users' functions, which no replacement may repeat once they are saved, and
         if the last epoch is of no more use."""
         epoch = (session := self._session).failover.epoch
         is_wanted = self._supervisor.uptimes.are_known or (epoch and epoch.users_batches)
@@ -74,12 +74,12 @@ class Baselines:
 
     def _replaced(self) -> dict[str, str]:
         """The names of the epoch's versions that are no longer current, by their folders."""
-        if not ((history := self._session.successions.history) and (pins := history.pins)):
+        if not ((history := self._session.coordinator.history) and (pins := history.pins)):
             return {}
         folders = saving.store_of(self._program).pins.replaced()
         return {x: pin.version.name for x in folders if (pin := pins.get(x))}
 
-    def _errand(self) -> None:
+    def _deferred_task(self) -> None:
         if self._may_try():
             self._supervisor.restartable(self._attempt)
 
@@ -143,7 +143,7 @@ class Baselines:
             if not session.begin_epoch(pickle.dumps(batch, 5), payloads):
                 return
             program.graph.drops += [halo.name for halo in program.halos.held.values()]
-            program.forget_workers()  # A successor would lack those halos, and all the steps.
+            program.forget_workers()  # A replacement would lack those halos, and all the steps.
             self._made = session.worked
         for pin in pins:
             saving.hold(program, pin.version, pin)

@@ -7,11 +7,11 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from skerry.driver.memory.residency import gaps_in
 from skerry.driver.program import sites
 from skerry.driver.program.graph import Node, Value, ancestors, next_serial
+from skerry.driver.program.lineage import is_safe
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import is_safe
+from skerry.driver.program.residency import gaps_in
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError
 from skerry.plan.instructions import Inventory
@@ -63,7 +63,7 @@ def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
 
 def note_gaps(program: Program) -> None:
     program.graph.gaps = gaps_in(program.graph)
-    program.fill_gaps = partial(_fill_gaps, program)
+    program.may_have_gaps = True
 
 
 def _past_lost_sources(
@@ -110,12 +110,12 @@ def unsure_origins(program: Program, unfinished: float) -> list[str]:
     for node in (x for x in ancestors(finished, is_safe) if not (is_safe(x) or x.pin)):
         if node.step.foreign or not node.is_array:
             lines[f"  the function at {sites.describe(node.site)}"] = None
-        elif node.step.is_file or node.is_cut:
+        elif node.step.is_file or node.is_truncated:
             lines[f"  the file opened at {sites.describe(node.site)}"] = None
     return list(lines)[:5]
 
 
-def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> list[Node]:
+def fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> list[Node]:
     """Fetch what these need from checkpoints, saves and the driver's copies, as a replay would.
 
     Returns the optional nodes that can be computed. Raises if a required one cannot.
@@ -123,7 +123,7 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
     program.graph.gaps = gaps = [x for x in program.graph.gaps if x.holds and x.name is None]
     if not gaps:
         if not program.job:  # A rerun may have new ones at any time.
-            program.fill_gaps = None
+            program.may_have_gaps = False
         return optional
     gone: dict[Node, str] = {}
     optional = _past_lost_sources(program, gaps, required, optional)
@@ -136,7 +136,9 @@ def _fill_gaps(program: Program, required: list[Node], optional: list[Node]) -> 
     tried = set[Node]()
     while wanted := [x for x in needed() if x.name is None and x.sources and x not in gone]:
         for node in wanted:
-            if node in tried and not node.is_cut:  # It gave way to another, so it can be computed.
+            if (
+                node in tried and not node.is_truncated
+            ):  # It gave way to another, so it can be computed.
                 gone[node] = "had no room beside the others"
             elif reason := program.retrying(partial(_fetch, program, node)):
                 gone[node] = reason
@@ -156,7 +158,7 @@ def _lost_among(nodes: Sequence[Node]) -> dict[Node, Node]:
     """Each with the node that cannot be had."""
     lost: dict[Node, Node] = {}
     for node in nodes:
-        is_lost = node.is_cut or node.lacks_source
+        is_lost = node.is_truncated or node.lacks_source
         causes = [node] if is_lost else [lost[x] for x in node.operands if x in lost]
         if causes and node.name is None:
             lost[node] = causes[0]
@@ -169,13 +171,13 @@ def _fetch(program: Program, node: Node) -> str | None:
     for source in node.sources:
         try:
             with program.aside():
-                twin = fetched(source, program)
-                program.compute([twin])
+                clone = fetched(source, program)
+                program.compute([clone])
         except SourceGone as error:
             reason = error.reason
         else:
             with signals.held_back():
-                program.graph.hand_over(twin.node, node)
+                program.graph.hand_over(clone.node, node)
                 source.is_doubted = False
                 if node.is_passed and is_safe(node):  # Nothing behind it was ever computed.
                     node.cut()

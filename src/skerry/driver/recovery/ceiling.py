@@ -27,7 +27,7 @@ class Ceiling:
         if worked > _LONG_LIFE or not is_kill:
             self._rounds = 0
         self._rounds += rounds * is_kill
-        lower = min(ledger.peak, ledger.limit or ledger.peak) // 2
+        lower = ledger.high_water // 2
         if self._rounds < _ROUNDS or lower < max(_LOWEST, ledger.needed) or ledger.disk is None:
             return False
         self.nbytes, self._rounds = lower, _ROUNDS - 1  # One more round will lower it again.

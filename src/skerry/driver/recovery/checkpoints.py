@@ -15,8 +15,8 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.program.graph import Node, Value
+from skerry.driver.program.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.errors import MeshError
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Label
@@ -27,7 +27,9 @@ from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import shards
 
-Shelve = Callable[[Program, Mapping[Label, Value]], list[Source]]  # puts values in the store
+WriteCheckpoint = Callable[
+    [Program, Mapping[Label, Value]], list[Source]
+]  # puts values in the store
 
 _SMALL = 4 * MiB  # a value up to this size is copied to the driver, while that has room
 _ROOM = MOST_BYTES // 4
@@ -39,7 +41,7 @@ def checkpoint(
     program: Program,
     lineage: Lineage,
     nodes: Collection[Node],
-    shelve: Shelve | None,
+    write_checkpoint: WriteCheckpoint | None,
     budget: float,
     use: Callable[[Node, Source], None] | None = None,
     leeway: int = 1,
@@ -78,7 +80,7 @@ def checkpoint(
     for value in values:
         nbytes = flat_spec(value.spec).nbytes
         is_on_driver = nbytes <= min(largest, max(0, room))
-        if not (is_on_driver or shelve) or (budget := budget - nbytes) < 0:
+        if not (is_on_driver or write_checkpoint) or (budget := budget - nbytes) < 0:
             break
         if not is_on_driver:
             large.append(value)
@@ -94,7 +96,7 @@ def checkpoint(
     while unsaved:
         count = sum(flat_spec(x.spec).nbytes < least for x in unsaved[:_AT_ONCE]) or 1
         lot, unsaved = unsaved[:count], unsaved[count:]
-        copy(lot, partial(_shelved, cast(Shelve, shelve)))
+        copy(lot, partial(_written_to_store, cast(WriteCheckpoint, write_checkpoint)))
     return errors
 
 
@@ -109,9 +111,11 @@ def count_for_store(nodes: Collection[Node]) -> int:
     return int(np.count_nonzero((sizes > _SMALL) | (sizes.cumsum() > _ROOM)))
 
 
-def _shelved(shelve: Shelve, values: list[Value]) -> list[Source]:
+def _written_to_store(write_checkpoint: WriteCheckpoint, values: list[Value]) -> list[Source]:
     program, labels = values[0].program, map(str, range(len(values))) if values[1:] else [None]
-    sources = shelve(program, Flattened(program, {k: x.node for k, x in zip(labels, values)}))
+    sources = write_checkpoint(
+        program, Flattened(program, {k: x.node for k, x in zip(labels, values)})
+    )
     for value, source in zip(values, sources, strict=True):
         source.fetch = partial(restored, source.fetch, value.spec)
     return sources

@@ -23,8 +23,8 @@ from skerry.cluster.remote.finding import Finder
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store import standalone
 from skerry.io.store.cluster import choose_store
-from skerry.io.store.disks.keys import CHECKPOINTS
-from skerry.io.store.places import Store
+from skerry.io.store.format.keys import CHECKPOINTS
+from skerry.io.store.locations import Store
 from skerry.system.watchdog import comes_true
 
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt

@@ -23,8 +23,8 @@ import numpy as np
 from skerry.driver.data import transfers
 from skerry.driver.display import progress
 from skerry.driver.program.graph import Value
+from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import Source
 from skerry.errors import StoreError
 from skerry.io.store.versions import Label
 from skerry.system.linux import map_over
@@ -50,13 +50,13 @@ def in_memory(data: np.ndarray, put: Put) -> Source:
     return Source(partial(put, copy), copy.nbytes, move_to_disk=partial(on_disk, copy, put))
 
 
-def on_disk(data: np.ndarray, put: Put, look: Callable[[], None] = lambda: None) -> Source | None:
-    """None if there is no room for it. It may take minutes, so `look` is called as it goes."""
+def on_disk(data: np.ndarray, put: Put, poll: Callable[[], None] = lambda: None) -> Source | None:
+    """None if there is no room for it. It may take minutes, so `poll` is called as it goes."""
 
     def pieces() -> Iterator[tuple[int, np.ndarray]]:
         start = 0
         for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
-            look()
+            poll()
             yield start, (piece := np.asarray(block))
             start += piece.size
 
@@ -68,12 +68,12 @@ def on_disk(data: np.ndarray, put: Put, look: Callable[[], None] = lambda: None)
 
 
 def check_room(nbytes: int) -> None:
-    """Raise `OSError` if `shelve` would have no room for so many bytes."""
+    """Raise `OSError` if `write_checkpoint` would have no room for so many bytes."""
     if nbytes > (room := _room(_persisted, _SHARE_OF_PERSISTED)):
         raise OSError(errno.ENOSPC, f"the driver's disk can spare only {format_bytes(room)}")
 
 
-def shelve(program: Program, values: Mapping[Label, Value]) -> list[Source]:
+def write_checkpoint(program: Program, values: Mapping[Label, Value]) -> list[Source]:
     """Copy values of one dimension to the driver's disk. Raises `OSError` if there is no room."""
     sources = []
     for x in values.values():
@@ -153,7 +153,7 @@ class _File:
         content = self._data.reshape(-1).view(np.uint8)
         try:
             for (start, stop), checksum in self._checksums.items():
-                program.look()
+                program.poll()
                 if google_crc32c.value(content[start:stop].tobytes()) != checksum:
                     return False
             return True

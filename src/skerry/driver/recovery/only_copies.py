@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Collection
 
 from skerry.driver.program.graph import Node, Value, ancestors, by_serial
+from skerry.driver.program.lineage import Lineage, is_safe, reads_files
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import Lineage, is_safe, reads_files
 from skerry.errors import MeshError, PlanError
 from skerry.system import signals
 from skerry.worker.shards import CHECK

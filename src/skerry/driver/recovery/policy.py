@@ -11,18 +11,24 @@ from functools import partial
 import numpy as np
 
 from skerry.cluster.session import Session
-from skerry.driver.memory.residency import has_outlived_a_file
+from skerry.driver.program import lineage
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
+from skerry.driver.program.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
 from skerry.driver.program.program import Program
-from skerry.driver.recovery import copies, lineage, shelf
-from skerry.driver.recovery.checkpoints import Shelve, checkpoint, count_for_store, is_small
+from skerry.driver.program.residency import has_outlived_a_file
+from skerry.driver.recovery import checkpoint_store, copies
+from skerry.driver.recovery.checkpoints import (
+    WriteCheckpoint,
+    checkpoint,
+    count_for_store,
+    is_small,
+)
 from skerry.driver.recovery.intervals import for_a_rerun
-from skerry.driver.recovery.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
 from skerry.driver.recovery.only_copies import OnlyCopies
 from skerry.driver.recovery.resuming.job import Job
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError, NotSavedError, PlanError, StoreError
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import DeferredError
 from skerry.system.watchdog import Timer
 from skerry.units import MiB, format_bytes
 from skerry.worker.shards import CHECK
@@ -31,10 +37,13 @@ _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think abou
 _LEAST_FREED = 16 * MiB  # in the store, for a checkpoint to be worth its time
 _LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where that is cheap
 _IDLE = 1.0  # seconds
-_HARVEST_EVERY = 1.0  # seconds, at least
-_HARVEST_SHARE = 0.02  # of the job's time, at most
-_HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
-_LONG_LOOP, _LEEWAY = 4096, 4  # After so many nodes, a harvest takes values so many times larger.
+_SMALL_CHECKPOINT_EVERY = 1.0  # seconds, at least
+_SMALL_CHECKPOINT_SHARE = 0.02  # of the job's time, at most
+_SMALL_CHECKPOINT_BYTES, _SMALL_CHECKPOINT_COUNT = 16 * MiB, 64  # so that no one pause is long
+_LONG_LOOP, _LEEWAY = (
+    4096,
+    4,
+)  # After so many nodes, a small checkpoint takes values so many times larger.
 _SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
 _ARRAY_LATENCY = 0.005  # seconds that each array adds, likewise
 _REST = 10  # times as long as a checkpoint took to fail, before another is due
@@ -47,7 +56,7 @@ class CheckpointPolicy:
         self,
         program: Program,
         supervisor: Supervisor,
-        shelve: Shelve | None,
+        write_checkpoint: WriteCheckpoint | None,
         has_room: Callable[[int], bool],
     ) -> None:
         self._has_room = has_room
@@ -57,14 +66,18 @@ class CheckpointPolicy:
         self._not_before = 0.0  # by the monotonic clock, since a checkpoint has failed
         self._counted = 0, 0  # how many values were stored, and `count_in` then
         self._idle_at: tuple[Session, int] | None = None  # its batches, at the last idle look
-        self._program, self._supervisor, self._shelve = program, supervisor, shelve
+        self._program, self._supervisor, self._write_checkpoint = (
+            program,
+            supervisor,
+            write_checkpoint,
+        )
         self.lineage = Lineage(program.graph)
         self.only_copies = OnlyCopies(program, self.lineage)
         self.restartable = supervisor.restartable
         self._on_full = partial(self.restartable, self._bound)
         program.verdicts.on_keep = partial(self.note_batch, 0)
-        supervisor.on_rest = self._harvest_if_due
-        self._harvest_at = _timer.now() + _HARVEST_EVERY
+        supervisor.on_rest = self._small_checkpoint_if_due
+        self._small_checkpoint_at = _timer.now() + _SMALL_CHECKPOINT_EVERY
 
     def note_batch(self, nodes: int, nbytes: int) -> None:
         self.lineage.length += nodes
@@ -89,10 +102,10 @@ class CheckpointPolicy:
             if data.nbytes <= min(most, 2 * most - self.lineage.nbytes):
                 self.lineage.offer(value.node, copies.in_memory(data, put))
                 self.note_batch(0, 0)
-            elif self._shelve:
+            elif self._write_checkpoint:
                 self._discard_outlived()
                 self._checkpoint([value.node])
-            if not value.node.sources and (source := copies.on_disk(data, put, self._program.look)):
+            if not value.node.sources and (source := copies.on_disk(data, put, self._program.poll)):
                 self.lineage.offer(value.node, source)
             if not value.node.sources:
                 self.only_copies.pin([value.node])
@@ -135,7 +148,9 @@ class CheckpointPolicy:
 
     def _fits_store(self, node: Node, times: int) -> bool:
         is_tiny = is_small(node.spec)
-        return bool(self._shelve) and (is_tiny or self._has_room(times * node.spec.nbytes))
+        return bool(self._write_checkpoint) and (
+            is_tiny or self._has_room(times * node.spec.nbytes)
+        )
 
     def _copy_persisted(self, node: Node) -> Exception | None:
         """Returns why there is no copy, if there is none."""
@@ -148,7 +163,7 @@ class CheckpointPolicy:
         if is_safe(node):
             return None
         with program.aside():
-            errors = checkpoint(program, self.lineage, [node], copies.shelve, math.inf)
+            errors = checkpoint(program, self.lineage, [node], copies.write_checkpoint, math.inf)
         if errors and self._fits_store(node, 1):
             errors = self._checkpoint([node])
         return errors.get(node)
@@ -184,7 +199,7 @@ class CheckpointPolicy:
     def waited(self) -> None:
         """The workers have just caught up, so a few small reads cost little."""
         if self.lineage.growth > _LONG:
-            self.restartable(self._cut_small)
+            self.restartable(self._truncate_small)
 
     def note_replaced(self, versions: dict[str, int]) -> None:
         """These versions, of so many bytes, have been saved over and stay only for our pins."""
@@ -192,12 +207,12 @@ class CheckpointPolicy:
             let_go = partial(self._let_go, versions)
             self._program.before_next.append(partial(self.restartable, let_go))
 
-    def release(self) -> bool:
+    def release(self, keeps_machines: bool = False) -> bool:
         """End the workers, if every live value can then be had again."""
         self.restartable(self._load_unpinned)
         self.restartable(self._forget_unreadable)
         if ready := self.secure():
-            self._supervisor.release()
+            self._supervisor.release(keeps_machines)
         return ready
 
     def secure(self) -> bool:
@@ -211,7 +226,7 @@ class CheckpointPolicy:
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
             faulty = [x for x, error in errors.items() if self._needs_no_copy(x, error)]
-            lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
+            lost = (x for x in ancestors(faulty, is_safe) if x.is_truncated)
             return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
         if is_secure := self.restartable(prepare):
@@ -257,30 +272,35 @@ class CheckpointPolicy:
                 node.is_loaded = all(
                     x.pin.is_held and can_read(partial(_loaded_again, x)) for x in loads
                 )
-                if node.is_loaded and has_outlived_a_file(program.graph, node, program.look):
-                    node.is_loaded = self._has_fault(node)
-        self.only_copies.pin([x for x in self.lineage.stored() if x.is_cut and not is_safe(x)])
+                if node.is_loaded and has_outlived_a_file(program.graph, node, program.poll):
+                    node.is_loaded = self._has_deferred_error(node)
+        self.only_copies.pin(
+            [x for x in self.lineage.stored() if x.is_truncated and not is_safe(x)]
+        )
 
     def _needs_no_copy(self, node: Node, error: Exception) -> bool:
         """Whether a value whose checkpoint has failed loses nothing by being worked out again."""
         if isinstance(error, PlanError) and needs_nothing(node):
             return True
-        if node.is_cut or (isinstance(error, PlanError) and reads_files(node)):
+        if node.is_truncated or (isinstance(error, PlanError) and reads_files(node)):
             return False  # It has no lineage, or one whose files may have gone.
-        return self._has_fault(node) and not isinstance(error, StoreError)
+        return self._has_deferred_error(node) and not isinstance(error, StoreError)
 
-    def _has_fault(self, node: Node) -> bool:
+    def _has_deferred_error(self, node: Node) -> bool:
         with self._program.aside():
-            replies, _ = self._program.ask_with_faults(CHECK, [Value(self._program, node)], ())
-        return Fault in map(type, replies.values())
+            replies, _ = self._program.ask_with_errors(CHECK, [Value(self._program, node)], ())
+        return DeferredError in map(type, replies.values())
 
     @property
     def keeps_progress(self) -> bool:
-        """Whether faults are known to recur, so that a replay should call `keep_progress`."""
+        """Whether deferred errors are known to recur, so that a replay should call
+        `keep_progress`."""
         supervisor = self._supervisor
-        return bool(self._shelve) and supervisor.automatic and supervisor.uptimes.are_known
+        return (
+            bool(self._write_checkpoint) and supervisor.automatic and supervisor.uptimes.are_known
+        )
 
-    def keep_progress(self, runner: Program, twins: Mapping[Node, Node]) -> bool:
+    def keep_progress(self, runner: Program, clones: Mapping[Node, Node]) -> bool:
         """Checkpoint what a replay has made and still needs, if that is due. Returns whether any
         later replay can start from there."""
         session, made = self._supervisor.newest, list[Source]()
@@ -288,20 +308,22 @@ class CheckpointPolicy:
         if not self._is_due(session, runner):
             return False
         nodes = {
-            twin: node
-            for node, twin in twins.items()
-            if twin.name is not None and node.is_array and not twin.step.borrows
+            clone: node
+            for node, clone in clones.items()
+            if clone.name is not None and node.is_array and not clone.step.borrows
             if not (is_safe(node) or node.rereadable)
         }
 
-        def use(twin: Node, source: Source) -> None:
+        def use(clone: Node, source: Source) -> None:
             made.append(source)
             source.is_halfway = True
-            self.lineage.offer(nodes[twin], source)
+            self.lineage.offer(nodes[clone], source)
 
         def copy() -> bool:
             with runner.aside():
-                errors = checkpoint(runner, self.lineage, nodes, self._shelve, math.inf, use)
+                errors = checkpoint(
+                    runner, self.lineage, nodes, self._write_checkpoint, math.inf, use
+                )
             _report(errors)
             return not errors and len(made) == len(nodes)
 
@@ -364,14 +386,14 @@ class CheckpointPolicy:
         is_idle = time.monotonic() - self._supervisor.last_used > _IDLE and not session.busy
         if program.job and is_idle and not session.failure and program.lock.acquire(blocking=False):
             try:
-                if not program.settle and self._idle_at != (session, session.sent):
+                if not program.is_cancelling and self._idle_at != (session, session.sent):
                     self._periodic()
                     self._idle_at = session, session.sent
             finally:
                 program.lock.release()
 
     def _periodic(self) -> None:
-        if not (self._shelve and self._is_due(self._supervisor.current, self._program)):
+        if not (self._write_checkpoint and self._is_due(self._supervisor.current, self._program)):
             return
         with self._program.aside():
             self._program.ask(CHECK)  # so that work which was under way is not timed
@@ -396,7 +418,9 @@ class CheckpointPolicy:
         has_room = partial(self._has_room, 2 * (sum(x.spec.nbytes for x in nodes) + reads))
         if not self.restartable(has_room):
             _log.warning("skerry: the store has too little room for this job to checkpoint")
-        elif (is_made := copy()) and session is self._supervisor.newest:  # with no fault in it
+        elif (
+            is_made := copy()
+        ) and session is self._supervisor.newest:  # with no deferred error in it
             seconds = time.monotonic() - began
             self._slowness = seconds / _estimate_for(nodes)
             _log.info("skerry: the job's arrays were checkpointed in %.1f s", seconds)
@@ -405,21 +429,27 @@ class CheckpointPolicy:
         self._tried = self._supervisor.newest, self._supervisor.newest.worked
         return is_made
 
-    def _harvest_if_due(self) -> None:
-        if _timer.now() >= self._harvest_at and not self._supervisor.current.busy:
-            self.restartable(self._harvest)
+    def _small_checkpoint_if_due(self) -> None:
+        if _timer.now() >= self._small_checkpoint_at and not self._supervisor.current.busy:
+            self.restartable(self._small_checkpoint)
 
-    def _harvest(self) -> None:
+    def _small_checkpoint(self) -> None:
         """Copy small results to the driver, so that a replay can skip the work that made them."""
         began = _timer.now()
-        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
+        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[
+            :_SMALL_CHECKPOINT_COUNT
+        ]
         leeway = _LEEWAY if self.lineage.growth > _LONG_LOOP else 1
-        self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES, leeway=leeway)
+        self._checkpoint(smallest, large=False, budget=_SMALL_CHECKPOINT_BYTES, leeway=leeway)
         spent = _timer.now() - began
-        self._harvest_at = began + max(_HARVEST_EVERY, spent / _HARVEST_SHARE)
+        self._small_checkpoint_at = began + max(
+            _SMALL_CHECKPOINT_EVERY, spent / _SMALL_CHECKPOINT_SHARE
+        )
 
-    def _cut_small(self) -> None:
-        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
+    def _truncate_small(self) -> None:
+        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[
+            :_SMALL_CHECKPOINT_COUNT
+        ]
         self._checkpoint(smallest, large=False, budget=_LEAST_COPIED)
         self._measure()
 
@@ -445,7 +475,7 @@ class CheckpointPolicy:
         own = self.lineage
         self._measure()
         if own.fullness > 0.75:  # the count that led here was an estimate, and a little too high
-            self._cut_small()
+            self._truncate_small()
         if own.fullness <= 1:
             return
         # Small sources on the driver are checkpoints already, but there may be too many of them.
@@ -459,7 +489,7 @@ class CheckpointPolicy:
             in_memory = [x for x in own.stored() if _size(x)]
             with self._program.aside():
                 nodes = [*self._unsourced(), *in_memory]
-                checkpoint(self._program, own, nodes, copies.shelve, math.inf)
+                checkpoint(self._program, own, nodes, copies.write_checkpoint, math.inf)
             self._measure()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
@@ -497,11 +527,15 @@ class CheckpointPolicy:
     ) -> dict[Node, Exception]:
         if not nodes:
             return {}
-        shelve, own = self._shelve if large else None, self.lineage
-        has_lots = shelve and own.has_checkpoints
-        together = dict.fromkeys([*nodes, *(shelf.stragglers(own.stored()) if has_lots else ())])
+        write_checkpoint, own = self._write_checkpoint if large else None, self.lineage
+        has_lots = write_checkpoint and own.has_checkpoints
+        together = dict.fromkeys(
+            [*nodes, *(checkpoint_store.stragglers(own.stored()) if has_lots else ())]
+        )
         with self._program.aside():
-            errors = checkpoint(self._program, own, together, shelve, budget, leeway=leeway)
+            errors = checkpoint(
+                self._program, own, together, write_checkpoint, budget, leeway=leeway
+            )
         _report(errors)
         return {node: errors[node] for node in nodes if node in errors}
 

@@ -9,8 +9,8 @@ from operator import attrgetter
 from skerry.cluster.session import Session
 from skerry.driver.program import sites
 from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.lineage import Source
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.system import signals
@@ -48,9 +48,9 @@ class Replay:
         self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
         self._wanted.sort(key=lambda node: node.name or 0)  # as the job stored them
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
-        self._undigested: dict[Node, Node] = {}  # each with its twin, which may get the digests
+        self._undigested: dict[Node, Node] = {}  # each with its clone, which may get the digests
         self.given = [node for node in self.nodes if self._source(node)]
-        if lost := [node for node in self.nodes if node.is_cut and not self._source(node)]:
+        if lost := [node for node in self.nodes if node.is_truncated and not self._source(node)]:
             reasons = {
                 f"\n  the array made at {sites.describe(node.site)}\n    "
                 + (gone[node.sources[0]] if node.sources else _FORGOTTEN): None
@@ -82,8 +82,8 @@ class Replay:
             batches, is_first = self._jobs_batches() if in_steps else [self._wanted], True
             while True:
                 try:
-                    twins = self._repeat(program, batches)
-                    _compute(program, list(twins.values()))
+                    clones = self._repeat(program, batches)
+                    _compute(program, list(clones.values()))
                     break
                 except PlanError:  # The job's own course is known to fit, under the job's limit.
                     if not (is_first or main.ledger.raise_limit()):
@@ -93,7 +93,7 @@ class Replay:
                 program = self._blank(session, program.next_name)
                 program.graph.drops = [name for name in left if name is not None]
                 batches, is_first = self._jobs_batches(), False
-            _check_files(program, list(twins.values()))
+            _check_files(program, list(clones.values()))
         except PlanError as error:
             raise misuse(
                 f"the machines that are left have too little memory for this job; add a machine, "
@@ -107,16 +107,16 @@ class Replay:
         except MeshError as refusal:
             if not (self.may_leave_out and isinstance(refusal.__cause__, StoreError)):
                 raise
-            self.left_out = [x for x, twin in twins.items() if _has_lost_a_source(program, twin)]
+            self.left_out = [x for x, clone in clones.items() if _has_lost_a_source(program, clone)]
             self.why_left_out = str(refusal).removeprefix(_REFUSED)
 
         with signals.held_back():
-            unsound = [twins.pop(node).node.name for node in self.left_out]
-            for node in [node for node in main.graph.stored if node not in twins]:
+            unsound = [clones.pop(node).node.name for node in self.left_out]
+            for node in [node for node in main.graph.stored if node not in clones]:
                 main.graph.evict(node)
-            for node, twin in twins.items():
-                node.name = twin.node.name
-                main.graph.place(node, twin.node.on_disk)
+            for node, clone in clones.items():
+                node.name = clone.node.name
+                main.graph.place(node, clone.node.on_disk)
             self._keep_digests()
             main.graph.drops = [name for name in unsound if name is not None]
             main.next_name = program.next_name
@@ -137,11 +137,11 @@ class Replay:
         for node, digested in self._undigested.items():
             node.digests = digested.digests
 
-    def _keep_progress(self, program: Program, twins: dict[Node, Node]) -> None:
+    def _keep_progress(self, program: Program, clones: dict[Node, Node]) -> None:
         if (policy := self._main.checkpoints) and policy.keeps_progress:
             offers = policy.lineage.offers
             try:
-                self.has_got_further |= policy.keep_progress(program, twins)
+                self.has_got_further |= policy.keep_progress(program, clones)
             finally:
                 if policy.lineage.offers > offers:
                     self._keep_digests()
@@ -164,37 +164,37 @@ class Replay:
         """Each batch but the last is sent as soon as it has been repeated."""
         given, wanted = set(self.given), set(self._wanted)
         uses = Counter(x for node in self.nodes if node not in given for x in node.operands)
-        twins, done, graph = dict[Node, Node](), set[Node](), program.graph
+        clones, done, graph = dict[Node, Node](), set[Node](), program.graph
         for roots in batches:
             for node in ancestors(roots, lambda x: x in given or x in done):
                 if node in done:
                     continue
                 done.add(node)
-                twins[node] = self._twin(program, node, twins)
+                clones[node] = self._clone(program, node, clones)
                 for x in node.operands if node not in given else ():
                     uses[x] -= 1
                     if not uses[x] and x not in wanted:
-                        graph.released.append(twins.pop(x))
+                        graph.released.append(clones.pop(x))
             if roots is not batches[-1]:
                 with contextlib.suppress(PlanError):  # What comes later may fit without them.
-                    program.compute([Value(program, twins[x]) for x in roots if x in twins], True)
-                self._keep_progress(program, twins)
-        return {node: Value(program, twins[node]) for node in self._wanted}
+                    program.compute([Value(program, clones[x]) for x in roots if x in clones], True)
+                self._keep_progress(program, clones)
+        return {node: Value(program, clones[node]) for node in self._wanted}
 
-    def _twin(self, program: Program, node: Node, twins: dict[Node, Node]) -> Node:
+    def _clone(self, program: Program, node: Node, clones: dict[Node, Node]) -> Node:
         """The node's equal in the second program, which holds it."""
         program.begin(node.site)
         if source := self._source(node):
             value = fetched(source, program)
             program.graph.hold(value.node)
             return value.node
-        twin = Node(node.step, tuple(twins[x] for x in node.operands), node.arguments, node.site)
-        twin.digests, twin.is_loaded, twin.repeats = node.digests, node.rereadable, node.serial
+        clone = Node(node.step, tuple(clones[x] for x in node.operands), node.arguments, node.site)
+        clone.digests, clone.is_loaded, clone.repeats = node.digests, node.rereadable, node.serial
         if node.digests is None:
-            self._undigested[node] = twin
-        program.graph.fresh.append(twin)
-        program.graph.hold(twin)
-        return twin
+            self._undigested[node] = clone
+        program.graph.fresh.append(clone)
+        program.graph.hold(clone)
+        return clone
 
     def _source(self, node: Node) -> Source | None:
         return next((source for source in node.sources if source not in self._gone), None)

@@ -15,12 +15,12 @@ from skerry.cluster import pace
 from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
-from skerry.driver.program.graph import ancestors
+from skerry.driver.program.graph import Node, ancestors
+from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
+from skerry.driver.recovery.cancelling import fill_gaps, leave_out, roll_back, unsure_origins
 from skerry.driver.recovery.ceiling import Ceiling
 from skerry.driver.recovery.intervals import Uptimes
-from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.instructions import Batch
@@ -32,6 +32,7 @@ _T = TypeVar("_T")
 ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
 GRACE = 10.0  # seconds for workers to leave cancelled work, before they are replaced
 _LONG_JOB = 60.0  # seconds of work, after which slow machines are worth a warning
+_OVERFULL = "the job needs more memory than the machines that took over some ranks can spare"
 _NOTHING = pickle.dumps(Batch({}, [], ([], []), {}))
 _log = logging.getLogger("skerry")
 
@@ -46,7 +47,8 @@ class Supervisor:
         self._program, self._new_session, self.automatic = program, start, automatic
         self._ceiling = Ceiling(program.ledger)
         self._replayed = 0.0  # the current session's seconds of work, when it had caught up
-        self._failed_successors = 0  # as of the last restart
+        self._failed_replacements = 0  # as of the last restart
+        self._heeded: Session | None = None  # the last whose failure has been counted
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
         self.last_calls: Sequence[int] = ()
@@ -98,6 +100,8 @@ class Supervisor:
 
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
         self.last_used = time.monotonic()
+        if self._program.ledger.is_overfull:
+            self.current.fail(_OVERFULL)
         try:
             self.current.last_site, self.current.last_calls = self.last_site, self.last_calls
             self._sent.append((self.current.sent + 1, self._program.first_name))
@@ -109,7 +113,9 @@ class Supervisor:
     def wait(self) -> dict[int, Any]:
         try:
             replies = self.current.wait()
-        except KeyboardInterrupt:  # so that a save's writers stop before its draft is cleared away
+        except (
+            KeyboardInterrupt
+        ):  # so that a save's writers stop before its staged write is cleared away
             self._program.cancellations += 1
             self.cancel()
             raise
@@ -137,7 +143,7 @@ class Supervisor:
                 self.current.check()
             self._before_next(self._revive_if_down)
 
-    def look(self) -> None:
+    def poll(self) -> None:
         """A failure that the mesh will recover from can wait until the workers are needed."""
         if self._restartable or not (self.released or (self.automatic and not self._given_up)):
             self.current.check()
@@ -188,9 +194,12 @@ class Supervisor:
         )
         return self._counted
 
-    def release(self) -> None:
+    def release(self, keeps_machines: bool = False) -> None:
         """End the workers. They come back when next needed."""
-        self.current.close(RELEASED)
+        if keeps_machines:
+            self.current.dismiss()
+        else:
+            self.current.close(RELEASED)
 
     def move_to(self, homes: Homes) -> None:
         """Start the workers again where their chunks are, if they hold nothing yet."""
@@ -204,7 +213,7 @@ class Supervisor:
         """Tell the workers to stop. It returns at once, and may be called from any thread."""
         with signals.held_back(), self._cancelling:
             if not self._program.closed:
-                self._program.settle = self._settle
+                self._program.is_cancelling = True
                 self._newest.cancel()  # which may be in the middle of a replay
 
     def stop_writers(self) -> None:
@@ -214,7 +223,7 @@ class Supervisor:
             if (session := self.current).is_cancelled:
                 session.inventories(GRACE)
 
-    def _settle(self, on_trust: bool = False) -> None:
+    def settle(self, on_trust: bool = False) -> None:
         """Wait for the workers to stop, or end them. Whatever they lack is then pending again."""
         session, left = self.current, None
         with self._cancelling:
@@ -233,10 +242,14 @@ class Supervisor:
         roll_back(self._program, [own for _, own in sorted((left or {}).items())])
         with signals.held_back(), self._cancelling:
             session.resume()
-            self._program.settle = None
+            self._program.is_cancelling = False
         if session.failure is None:
             with self._program.aside():
                 self._program.flush()  # which frees what only some ranks have
+
+    def fill_gaps(self, required: list[Node], optional: list[Node]) -> list[Node]:
+        """Fetch what these nodes lack, and return the optional ones that can be computed."""
+        return fill_gaps(self._program, required, optional)
 
     def _check_replaceable(self, on_trust: bool) -> None:
         """`on_trust` takes it that files are still there, and that users' functions repeat."""
@@ -262,8 +275,8 @@ class Supervisor:
         )
 
     def recover(self) -> None:
-        if self._program.settle:
-            self._settle(on_trust=True)
+        if self._program.is_cancelling:
+            self.settle(on_trust=True)
         if not self._answers():
             self._revive(lambda: None)
 
@@ -272,16 +285,16 @@ class Supervisor:
             self.uptimes.note(worked := self._newest.worked)
             self.uptimes.note_release(-worked)  # The session goes on, and so does its count.
 
-        (session := self._new_session()).successions.on_fault = note_fault
-        session.successions.needed_calls = self._needed_calls
+        (session := self._new_session()).coordinator.on_fault = note_fault
+        session.coordinator.needed_calls = self._needed_calls
         self._program.ledger.lower_limit(self._ceiling.nbytes)
         return session
 
     def _heed(self, cause: str | None, worked: float = 0.0) -> bool:
         """Returns whether the next workers will be given less memory than these had."""
-        counts, before = self.current.successions.counts, self._failed_successors
-        self._failed_successors = counts["failed successors"]
-        rounds = 1 + (self._failed_successors > before)
+        counts, before = self.current.coordinator.counts, self._failed_replacements
+        self._failed_replacements = counts["failed successors"]
+        rounds = 1 + (self._failed_replacements > before)
         if is_lowered := self._ceiling.note_failure(cause, rounds, worked):
             counts["lowered limits"] += 1
         return is_lowered
@@ -290,7 +303,7 @@ class Supervisor:
         """The session's thread asks, while the one that has the program's lock is waiting."""
         graph = self._program.graph
         nodes = ancestors([*graph.stored, *graph.pending], lambda node: bool(node.sources))
-        return {node.serial for node in nodes if not (node.sources or node.is_cut)}
+        return {node.serial for node in nodes if not (node.sources or node.is_truncated)}
 
     def _first_start(self) -> Session:
         for _ in range(ATTEMPTS - 1 if self.automatic else 0):
@@ -337,8 +350,10 @@ class Supervisor:
         began, failed, attempts = time.monotonic(), not self.released, 0
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
-            self.uptimes.note(lost.worked)
-            self._heed(lost.cause, lost.worked - self._replayed)
+            if lost is not self._heeded:  # A recovery that was interrupted comes here again.
+                self._heeded = lost
+                self.uptimes.note(lost.worked)
+                self._heed(lost.cause, lost.worked - self._replayed)
         else:
             self.uptimes.note_release(lost.worked)
         self._carried = self._counted
@@ -348,7 +363,7 @@ class Supervisor:
             try:
                 replay = Replay(program, gone)
                 session = self._newest = self._start()
-                program.look_for_caller()  # who could not reach this session until now
+                program.raise_if_cancelled()  # who could not reach this session until now
                 replay.may_leave_out = self.automatic or not failed
                 with self._replaying():
                     replay.run(session)
@@ -400,7 +415,7 @@ class Supervisor:
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
         self._recoveries += failed + lost.recoveries
-        lost.successions.counts["restarts"] += failed
+        lost.coordinator.counts["restarts"] += failed
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:

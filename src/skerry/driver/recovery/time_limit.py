@@ -35,7 +35,7 @@ _log = logging.getLogger("skerry")
 
 
 class TimeLimit:
-    """`look` is called many times a second, from a thread that never waits for the workers."""
+    """`poll` is called many times a second, from a thread that never waits for the workers."""
 
     def __init__(
         self,
@@ -50,7 +50,7 @@ class TimeLimit:
         self._next_try = 0.0  # by the monotonic clock. It is 0 until this job's first
         self._whole_job = 0.0  # seconds. A recovery begins a session with only part of them left
 
-    def look(self) -> None:
+    def poll(self) -> None:
         launcher, session, now = self._launcher, self._supervisor.newest, time.monotonic()
         if math.isinf(launcher.ends) or not launcher.can_renew or session.failure:
             return
@@ -132,13 +132,12 @@ class ShortBatches:
         self._quick = 0  # batches in a row
         self._foreign_sites, self._largest = set[int](), 0  # of the calls so far
 
-    def look(self) -> None:
+    def poll(self) -> None:
         launcher, program = self._launcher, self._program
         if launcher.ends < math.inf and launcher.can_renew and math.isinf(program.most_fresh):
-            program.most_fresh, program.on_cut = _FIRST_CALLS, self._pace
-            program.on_call, program.approach = self._note, self._approach
+            program.most_fresh, program.short_batches = _FIRST_CALLS, self
 
-    def _note(self, step: Step) -> None:
+    def note(self, step: Step) -> None:
         """Earlier batches say nothing of a new function, or of a much larger array."""
         program, nbytes = self._program, max((x.shard_bytes for x in step.results), default=0)
         if step.foreign and program.site not in self._foreign_sites:
@@ -150,7 +149,7 @@ class ShortBatches:
             program.most_fresh, self._quick = min(program.most_fresh, _FIRST_CALLS), 0
             self._largest = nbytes
 
-    def _pace(self, waited: float) -> None:
+    def pace(self, waited: float) -> None:
         """Once the window is full, each batch waits for about as long as one takes to run."""
         program = self._program
         wanted = max(_SHORT_BATCH, _BATCH_SHARE * (self._launcher.ends - time.monotonic()))
@@ -160,7 +159,7 @@ class ShortBatches:
         elif self._quick >= _BATCHES:
             program.most_fresh, self._quick = min(BATCH_LENGTH, 2 * program.most_fresh), 0
 
-    def _approach(self, wanted: Sequence[Node] | None) -> None:
+    def approach(self, wanted: Sequence[Node] | None) -> None:
         """Work on a file, and work that was cancelled, waits until its result is needed. So by then
         it may be long, and is sent in short batches too."""
         program = self._program
@@ -182,7 +181,7 @@ class ShortBatches:
             if not (crossing and is_whole and 2 * (cut - start) >= program.most_fresh):
                 continue
             waiting = route[start : start + _MOST_TRIES]
-            if program.may_cut(waiting, cut - start, sum(x.nbytes for x in crossing)):
+            if program.may_split(waiting, cut - start, sum(x.nbytes for x in crossing)):
                 try:
                     program.store_on_the_way(crossing)
                 except PlanError:  # The rest may still fit as one batch.
@@ -200,7 +199,7 @@ def _live(program: Program) -> list[Node]:
 
 def _route(wanted: Sequence[Node]) -> list[Node]:
     def is_given(node: Node) -> bool:
-        return node.name is not None or node.is_cut or bool(node.sources)
+        return node.name is not None or node.is_truncated or bool(node.sources)
 
     return [node for node in ancestors(wanted, is_given) if not is_given(node)]
 

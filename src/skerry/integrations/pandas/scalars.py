@@ -78,7 +78,9 @@ def _is_truth(x: Any) -> bool:
 
 @wraps("pandas.core.common:is_bool_indexer", always=True)
 def _is_mask(original: Function, key: Any) -> Any:
-    """It would take a list of our truth values for the positions or the labels 0 and 1."""
+    """It would take our truth values, or a list of them, for positions or labels 0 and 1."""
+    if isinstance(key, Array):
+        return key.dtype == bool and key.ndim > 0
     return original(key) or (isinstance(key, list) and bool(key) and all(map(_is_truth, key)))
 
 
@@ -132,7 +134,8 @@ def _is_operand_to_read(args: tuple[Any, ...], _: Any) -> bool:
 @wraps("pandas.core.ops.common:item_from_zerodim", applies=_is_operand_to_read)
 def _reading_operand(original: Function, /, *args: Any) -> Any:
     """Each operand passes through here. Any of times but NumPy's is taken for one of pandas's,
-    and its durations cannot hold what they make of our numbers."""
+    its durations cannot hold what they make of our numbers, and beside `&` it takes our integers
+    for truth values."""
     return original(*map(_read, args))
 
 

@@ -187,8 +187,8 @@ def _decoded(
 def _arrays(model: _Model, header: Header, path: str, how: Mapping[str, Any]) -> dict[str, Array]:
     arrays = {}
     for name, file in model.files.items():
-        like, twin = model.dataset.variables[name]._data, file.twin(path, *header[:2])
-        array = files.from_file(twin, how.get("placements"), like.mesh)
+        like, clone = model.dataset.variables[name]._data, file.clone(path, *header[:2])
+        array = files.from_file(clone, how.get("placements"), like.mesh)
         arrays[name] = marked(
             set_labels(array, labels) if any(labels := labels_of(like)) else array
         )

@@ -167,7 +167,7 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
     try:
         args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
         call = functools.partial(captured.on_trial, *args, **own_copy(dict(kwargs)))
-        result = foreign.watched(call, mesh_of(given)._program.look_for_failure)
+        result = foreign.watched(call, mesh_of(given)._program.raise_if_failed)
     except MeshError:
         raise
     except Exception as error:

@@ -12,8 +12,8 @@ from skerry.api.array import Array, by_element
 from skerry.api.calls import operation
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.wrappers import is_dasks
+from skerry.io.formats.narrowing import RangeCheck, may_wrap
 from skerry.io.formats.reading.packing import holds
-from skerry.io.formats.writing.narrowing import RangeCheck, may_wrap
 
 
 def checked(data: Any, stored: Any, label: str, **options: Any) -> Any:

@@ -38,11 +38,12 @@ from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf.reader import NetcdfFile
 from skerry.io.formats.reading import handles, reader_process, web
 from skerry.io.formats.reading.archives import Watched
-from skerry.io.formats.reading.sliced import Sliced, numbers_of
+from skerry.io.formats.sliced import Sliced, numbers_of
 from skerry.io.formats.versions import NoVersion
 from skerry.io.formats.zarr import plain, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.layout.tiles import tiles
+from skerry.shipping.checks.files import engines
 from skerry.units import MiB
 
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
@@ -95,8 +96,10 @@ class Wrapped(Sliced):
     def read(self, key: Key) -> np.ndarray:
         if self.may_crash:
             return self._read_in_sandbox(key)
+        source = self._source and self._source.file
+        opening = source.opening if isinstance(source, _Foreign) else None
         try:
-            with self.reading() as array:
+            with self.reading() as array, engines.unchanged_since(opening, self.name):
                 return numbers_of(array, key)
         finally:
             self._verify_read(key)
@@ -131,9 +134,9 @@ class Wrapped(Sliced):
             positions = xarray_layers.positions_in_backend(self.array, positions)
             self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
-    def stamp(self, part: tuple[int, ...]) -> int:
+    def file_version(self, part: tuple[int, ...]) -> int:
         source = self._source and self._source.file
-        return source.stamp(()) if isinstance(source, NetcdfFile) else 0
+        return source.file_version(()) if isinstance(source, NetcdfFile) else 0
 
 
 class _Remote(File):
@@ -153,27 +156,29 @@ class _Remote(File):
     def read(self, key: Key) -> np.ndarray:
         raise NotImplementedError
 
-    def stamp(self, part: tuple[int, ...]) -> int:
+    def file_version(self, part: tuple[int, ...]) -> int:
         """Not every answer tells its version."""
         now = self._pinned or stores.version_of_url(self._fs, self.name, **self._options)
         return versions.of_answers([now, *self._answered])
 
 
 class _Foreign(File):
-    """The local files that another engine was given, such as one of GRIB. They are only watched."""
+    """The local files that another engine was given, such as one of GRIB. They are only watched.
+    A raster tells its other files, and the kernel tells which any other engine reads."""
 
     is_local = True
 
     def __init__(self, paths: tuple[str, ...], backend: Any) -> None:
-        self.paths, self.name = paths, paths[0]
+        self.paths, self.name = (*paths, *(parts := xarray_layers.parts_of(backend))), paths[0]
+        self.opening = None if parts else records.moment_of(backend)
         self.shape, self.dtype = backend.shape, backend.dtype
         self.grain = self.part_shape
-        self.locations = (*map(location_of_file, paths), ANYWHERE)  # It may read others too.
+        self.locations = (*map(location_of_file, self.paths), ANYWHERE)  # It may read others too.
 
     def read(self, key: Key) -> np.ndarray:
         raise NotImplementedError
 
-    def stamp(self, part: tuple[int, ...]) -> int:
+    def file_version(self, part: tuple[int, ...]) -> int:
         found = list(map(versions.of_path, self.paths))
         return found[0] and versions.version_of(None, found)
 
@@ -211,7 +216,7 @@ def source_of(data: Any, unchanging: bool) -> File | None:
         return plain.file_of(backend.get_array())
     if not xarray_layers.is_known(backend):
         paths = () if unchanging else records.files_given_to(backend)
-        return _Foreign((*paths, *xarray_layers.parts_of(backend)), backend) if paths else None
+        return _Foreign(paths, backend) if paths else None
     if path := path_behind(backend):
         place = xarray_layers.path_within(backend)
         described = place, backend.shape, backend.dtype, _chunks(backend)

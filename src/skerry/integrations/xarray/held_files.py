@@ -119,16 +119,16 @@ class Reducer:
 
     def _reduce(self, x: Any) -> Any:
         self._stack.enter_context(layers.closed_again(x))
-        twin = copy.copy(x)
-        records.attach(layers.handle_of(twin), records.record_of(x))
-        self._watched[id(twin)] = twin
+        clone = copy.copy(x)
+        records.attach(layers.handle_of(clone), records.record_of(x))
+        self._watched[id(clone)] = clone
         if reason := self._proofs.get(id(x)):
-            return _as_checked(twin, reason)
+            return _as_checked(clone, reason)
         try:
             with records.checking(is_proved=id(x) in self._proofs):
-                return self._stand_in_for(twin)
+                return self._stand_in_for(clone)
         except (OSError, KeyError) as error:  # Another file may have its name, and lack it.
-            return _as_checked(twin, _reason_for(error))
+            return _as_checked(clone, _reason_for(error))
 
     def _stand_in_for(self, x: Any) -> Any:
         try:
@@ -170,7 +170,7 @@ def _is_xarrays_backend(x: Any) -> bool:
 def _is_in_memory(backend: Any) -> bool:
     """Such a store is sent with the function. Each watcher would take another copy of it all."""
     is_zarrs = type(backend).__name__ == "ZarrArrayWrapper"
-    return is_zarrs and stores.Stamps(backend.get_array().store).kind == "MemoryStore"
+    return is_zarrs and stores.FileVersions(backend.get_array().store).kind == "MemoryStore"
 
 
 def _reason_for(error: Exception) -> str:

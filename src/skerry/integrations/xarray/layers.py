@@ -329,7 +329,7 @@ def decoders_of(layer: Any) -> list[Decoder] | None:
     kind, function = type(layer).__name__, getattr(layer, "func", None)
     if kind in _TRANSPARENT:
         return []
-    cast = packing.cast(dtype := np.dtype(layer.dtype))
+    cast = packing.Cast(dtype := np.dtype(layer.dtype))
     if kind in ("NativeEndiannessArray", "BooleanTypeArray"):
         return [cast]
     if kind != "_ElementwiseFunctionArray" or not isinstance(function, partial) or function.args:

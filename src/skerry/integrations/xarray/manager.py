@@ -31,7 +31,7 @@ from skerry.integrations.dask import client as dask_client
 from skerry.integrations.wrapping import sk
 from skerry.integrations.xarray import (
     alike,
-    dasks_drafts,
+    dasks_staged_writes,
     layers,
     lock_order,
     on_driver,
@@ -217,15 +217,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         jobs, dask = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), DaskManager()
         lock_order.fix_for_copies(targets)
 
-        def store_by(manager: Any, drafts: Any = None, **options: Any) -> Any:
+        def store_by(manager: Any, staged_writes: Any = None, **options: Any) -> Any:
             theirs = [job for job in jobs if manager.is_chunked_array(job[0])]
             arrays, files, regions = map(list, zip(*theirs))
-            return manager.store(arrays, drafts or files, regions=regions, **kwargs | options)
+            return manager.store(
+                arrays, staged_writes or files, regions=regions, **kwargs | options
+            )
 
         if not kwargs.get("compute", True):
             fill = writing.dasks_part(functools.partial(store_by, dask))
-            return store_by(self, then=functools.partial(dasks_drafts.fill_by, fill, jobs))
-        return [store_by(self), store_by(dask, **writing.dask_stopping_with_errand())]
+            return store_by(self, then=functools.partial(dasks_staged_writes.fill_by, fill, jobs))
+        return [store_by(self), store_by(dask, **writing.dask_stopping_with_deferred_task())]
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES

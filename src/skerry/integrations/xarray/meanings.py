@@ -35,8 +35,8 @@ def check_zarr(store: Any, variables: Mapping[Any, Variable]) -> None:
 
 @contextlib.contextmanager
 def kept_in_netcdf(store: Any, variables: Mapping[Any, Variable]) -> Iterator[dict[Any, Variable]]:
-    """For a block that writes encoded variables to a draft, and is given them in the stored order
-    of dimensions. An old variable keeps its fill value, and whatever is not given anew."""
+    """For a block that writes encoded variables to a staged write, and is given them in the stored
+    order of dimensions. An old variable keeps its fill value, and whatever is not given anew."""
     old, given = store.get_variables(), dict(variables)
     for name in (again := [name for name in given if name in old]):
         if (dims := old[name].dims) != given[name].dims and set(dims) == set(given[name].dims):

@@ -7,7 +7,6 @@ but only those for a mesh are checked, or changed in any way.
 import contextlib
 import itertools
 import os
-import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from functools import partial
@@ -20,26 +19,29 @@ from xarray.core.options import OPTIONS
 
 from skerry.api.array import Array
 from skerry.api.chunks import is_chosen, labels_of
+from skerry.booting import no_collections
 from skerry.driver import current, foreign, hooks
 from skerry.driver.program import sites
 from skerry.errors import MeshError
-from skerry.integrations.wrapping import Function, wraps
+from skerry.integrations.wrapping import Function, holds_a_lock, wraps
 from skerry.integrations.xarray import alike, layers, records
 from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import web
 from skerry.io.formats.reading.timeouts import unless_silent
+from skerry.io.formats.zarr import listing
 from skerry.layout.lengths import Unchosen
 from skerry.system import nfs
 from skerry.system.threads import attended
 
 _BACKENDS = "xarray.backends"
+_openings = itertools.count()  # for a mesh
 _vouched: ContextVar[bool] = ContextVar("vouched", default=False)
 # The call that first loads Skerry begins before its wrapper is on. This gathers what it uses.
 _unwrapped: ContextVar[records.Scope | None] = ContextVar("unwrapped", default=None)
 # During an opening, this raises if the mesh that the file is for has failed.
-_look: ContextVar[foreign.Look | None] = ContextVar("look", default=None)
+_look: ContextVar[foreign.Poll | None] = ContextVar("look", default=None)
 _is_remote = ContextVar("is_remote", default=False)  # whether what a mesh is opening may be
 
 
@@ -76,21 +78,21 @@ def _watched(opener: Callable[[], Any], options: Mapping[str, Any], source: Any 
     if not any(mesh is x for x in current.all_open()) or (_look.get() and foreign.listen()):
         return opener()
 
-    def look() -> None:
+    def poll() -> None:
         """An opening that was left behind must stop, even if the mesh has recovered since."""
         if is_left_behind:
             raise MeshError("this opening has been given up")
-        mesh._program.look_for_failure()
+        mesh._program.raise_if_failed()
 
-    with hooks.setting(_look, look):
+    with hooks.setting(_look, poll):
         if foreign.listen():
-            return foreign.watched(opener, look)
+            return foreign.watched(opener, poll)
         is_named = _suits_any_thread(source) and _is_plain(options)
-        may_move = is_named and not _holds_a_lock(mesh._program.lock)
-        if not (may_move and _is_for_xarrays_backend(source, options.get("engine"), look)):
+        may_move = is_named and not holds_a_lock(mesh._program.lock)
+        if not (may_move and _is_for_xarrays_backend(source, options.get("engine"), poll)):
             return opener()
         try:
-            return attended(sites.from_this_line(opener), look)
+            return attended(sites.from_this_line(opener), poll)
         except BaseException:
             is_left_behind = True
             raise
@@ -117,7 +119,7 @@ def _package_of(kind: type) -> str:
     return kind.__module__.partition(".")[0]
 
 
-def _is_for_xarrays_backend(path: Any, engine: str | None, look: foreign.Look) -> bool:
+def _is_for_xarrays_backend(path: Any, engine: str | None, poll: foreign.Poll) -> bool:
     """With no `engine`, xarray asks each backend in turn, which may read the file."""
     if engine is not None:
         _, kind = BACKEND_ENTRYPOINTS.get(str(engine), (None, object))
@@ -130,18 +132,12 @@ def _is_for_xarrays_backend(path: Any, engine: str | None, look: foreign.Look) -
             return any(x.guess_can_open(path) for x in first)
         return False
 
-    return len(first) == len(backends) or attended(is_taken, look)
-
-
-def _holds_a_lock(meshs: Any) -> bool:
-    """Whether this thread is known to hold the mesh's, or h5py's, as while it visits a file."""
-    h5pys: Any = getattr(sys.modules.get("h5py._objects"), "phil", None)
-    return any(lock._is_owned() for lock in (meshs, h5pys) if hasattr(lock, "_is_owned"))
+    return len(first) == len(backends) or attended(is_taken, poll)
 
 
 def _check_mesh() -> None:
-    if look := _look.get():
-        look()
+    if poll := _look.get():
+        poll()
 
 
 @wraps(
@@ -187,7 +183,9 @@ def _open(original: Function, filename_or_obj: Any, *args: Any, **kwargs: Any) -
     if kwargs.get("chunks") is not None and is_for_a_mesh(kwargs):
         steadily, many = partial(versions.until_steady, for_a_mesh), alike.current.get()
         opener = partial(_watched, steadily, kwargs, filename_or_obj)
-        return many.open(filename_or_obj, kwargs, opener) if many else opener()
+        # In its first opening xarray imports Dask, Pint and the like, and makes little garbage.
+        with no_collections() if next(_openings) == 0 else contextlib.nullcontext():
+            return many.open(filename_or_obj, kwargs, opener) if many else opener()
     return recorded(call, filename_or_obj, unchanging)
 
 
@@ -223,9 +221,9 @@ def _open_many(original: Function, paths: Any, *args: Any, **kwargs: Any) -> Any
     def opener() -> Any:
         if isinstance(paths, (str, os.PathLike)) and "://" in os.fspath(paths):
             return original(paths, *args, **kwargs)
-        listing, look = partial(_find_absolute_paths, paths, **kwargs), _look.get()
+        find, poll = partial(_find_absolute_paths, paths, **kwargs), _look.get()
         may_move = type(paths) is str and not foreign.listen()
-        names = _names_in(found := attended(listing, look) if look and may_move else listing())
+        names = _names_in(found := attended(find, poll) if poll and may_move else find())
         is_worthwhile = len(names) >= alike.FEWEST and not kwargs.get("parallel")
         with hooks.setting(alike.current, alike.Opening(names) if is_worthwhile else None):
             return original(found, *args, **kwargs)
@@ -325,8 +323,11 @@ def chunking(unchanging: bool) -> Iterator[None]:
     is_first = call and not (call.uses or call.is_opening)
     if call:
         call.unchanging = unchanging
-    with hooks.setting(records.current, call) if call else records.checking(unchanging):
-        yield
+    with contextlib.ExitStack() as stack:
+        if call and call.is_opening:  # so `_end_call` is sure to come
+            stack.enter_context(listing.gathering(call.listings))
+        with hooks.setting(records.current, call) if call else records.checking(unchanging):
+            yield
     if call and is_first:  # It may be a bare variable, with no dataset to end the call.
         call.check_decoding()
     _unwrapped.set(call)

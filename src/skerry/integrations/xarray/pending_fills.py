@@ -14,16 +14,16 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats.netcdf import contents, drafts, openers
+from skerry.io.formats.netcdf import contents, openers, staged_writes
 
 _pending: "weakref.WeakSet[PendingFill]" = weakref.WeakSet()
 
 
 def opener_of(target: Any) -> openers.Opener | None:
-    """What opens the file of one of xarray's targets, if that is a draft."""
+    """What opens the file of one of xarray's targets, if that is a staged write."""
     manager = getattr(getattr(target, "datastore", None), "_manager", None)
     opener = getattr(manager, "_opener", None)
-    return opener if isinstance(opener, openers.Opener) and opener.draft else None
+    return opener if isinstance(opener, openers.Opener) and opener.staged_write else None
 
 
 def close_writers(path: str) -> None:
@@ -54,13 +54,15 @@ def _close_handles(path: str, keys: Iterable[Any]) -> None:
 
 
 class PendingFill:
-    """For xarray's `targets`, while the draft of their template is being made through `opener`."""
+    """For xarray's `targets`, while the staged write of their template is being made through
+    `opener`."""
 
     def __init__(self, opener: openers.Opener, targets: Sequence[Any]) -> None:
-        assert opener.draft
-        self._opener, self._store, draft = opener, targets[0].datastore, opener.draft
-        self.path = draft.final
-        self.template = draft.template  # A write that has joined another's has none of its own.
+        assert opener.staged_write
+        self._opener, self._store, staged_write = opener, targets[0].datastore, opener.staged_write
+        self.path = staged_write.final
+        # A write that has joined another's has none of its own.
+        self.template = staged_write.template
         self._names = {
             posixpath.join("/", getattr(x.datastore, "_group", None) or "", x.variable_name)
             for x in targets
@@ -68,8 +70,8 @@ class PendingFill:
         if type(self._store).__name__ == "ScipyDataStore":
             self._blank_scipys(self._store.ds)
         self._store.close()
-        self._lineage = drafts.Lineage(draft.own_path)
-        self._digests = self._read(draft.own_path)
+        self._lineage = staged_writes.Lineage(staged_write.own_path)
+        self._digests = self._read(staged_write.own_path)
         self._older = _handles()  # These cannot have the template open.
         _pending.add(self)
 
@@ -101,13 +103,13 @@ class PendingFill:
         with self.template.filled() if self.template else contextlib.nullcontext():
             self._check_is_in_place()
             self._close_handles()
-            with drafts.draft_of_file(self.path, copy=True, is_fill=True) as copy:
-                if not (draft := drafts.drafts.get(copy)):
+            with staged_writes.staged_write_of_file(self.path, copy=True, is_fill=True) as copy:
+                if not (staged_write := staged_writes.staged_writes.get(copy)):
                     raise StoreError(f"the template at {self.path} has been made read-only")
                 self._check_is_in_place()  # as it was copied
                 filled = self._filled_by_others(self._read(copy))
-                self._opener.move_to(draft)
-                draft.closers.append(self._store.close)
+                self._opener.move_to(staged_write)
+                staged_write.closers.append(self._store.close)
                 yield
                 if filled:
                     self._store.close()

@@ -10,6 +10,7 @@ import contextlib
 import copy
 import hashlib
 import itertools
+import os
 import pickle
 import threading
 import warnings
@@ -17,7 +18,7 @@ import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,9 +32,10 @@ from skerry.io.formats.netcdf import reader as netcdf
 from skerry.io.formats.reading import reader_process, web
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import listing, stores
 from skerry.io.formats.zarr.arrays import Snapshot
 from skerry.shipping import current_folder
+from skerry.shipping.checks.files.moment import Moment
 
 _TOO_EARLY = (
     "{} was opened before any mesh was, and may have been replaced since it was opened. Open it "
@@ -69,6 +71,7 @@ class Record:
     reads: list[_Read] = field(default_factory=list)
     labels: set[Any] = field(default_factory=set)  # the places of its coordinates and scalars
     looks: dict[Any, _Read] = field(default_factory=dict)  # the script's own reads of those
+    moment: Moment | None = None  # at which another engine had opened it
 
 
 class _Use(NamedTuple):
@@ -94,6 +97,7 @@ class Scope:
     in_graph: dict[int, Any] = field(default_factory=dict)  # Dask's lazy arrays, by their backends
     is_proved: bool = False  # whether another scope has just compared those datasets
     selected: set[int] = field(default_factory=set)  # backends whose positions are known in order
+    listings: list[listing.Late] = field(default_factory=list)  # of the large Zarr arrays in it
     lock: threading.Lock = field(default_factory=threading.Lock)  # Dask reads in many threads.
 
     def describe(self, store: Any, variables: Mapping[Any, Any], attributes: Any) -> None:
@@ -119,7 +123,16 @@ class Scope:
     def describe_foreign(self, backend: Any) -> None:
         """Of another engine's array we know only the file that the engine was given."""
         path, version = next(iter(self.noted.items()), (None, None))
-        attach(backend, Record(next(_clock), self.unchanging, path, version))
+        attach(backend, Record(next(_clock), self.unchanging, path, version, moment=self.moment))
+
+    @cached_property
+    def moment(self) -> Moment | None:
+        """When another engine had opened the noted file, by the clock that dates that file."""
+        if not self.noted:
+            return None
+        moment = Moment({os.path.dirname(os.path.realpath(x)) for x in self.noted})
+        moment.mark = moment.mark_of(next(iter(self.noted)))
+        return moment
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)
@@ -222,7 +235,7 @@ class Scope:
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:
         """A change is reported in place of any other error, which it may well have caused."""
-        with hooks.setting(current, self), versions.one_opening():
+        with hooks.setting(current, self), listing.one_opening(self.listings, lambda: None):
             try:
                 yield
             except (MeshError, StoreError):
@@ -293,6 +306,12 @@ def files_given_to(backend: Any) -> tuple[str, ...]:
     noted = scope.noted if scope and scope.is_opening else {}
     own = [record.path] if record.path and record.version is not None else []
     return tuple(dict.fromkeys([*noted, *own])) if layers.is_unguarded(backend) else ()
+
+
+def moment_of(backend: Any) -> Moment | None:
+    """Return when another engine had made an array, for which `files_given_to` has some."""
+    scope = current.get()
+    return record_of(backend).moment or (scope.moment if scope else None)
 
 
 def inspection_of(path: str, variable: str, unchanging: bool) -> netcdf.Inspection | None:
@@ -423,7 +442,7 @@ def _is_as_recorded(use: _Use, backend: Any, must_have_grown: bool) -> bool:
             *found, count = reader_process.call(_open_again, *asked)
         else:
             *found, count = _open_again(*asked)
-    except Exception:  # Its successor may lack a variable, or be no NetCDF file at all.
+    except Exception:  # Its replacement may lack a variable, or be no NetCDF file at all.
         return False
     pairs = [(old, _Outline(*new)) for old, new in zip(before.values(), found[0], strict=True)]
     if found[1] != [read.digest for read in use.reads] or any(

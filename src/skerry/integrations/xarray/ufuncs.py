@@ -14,7 +14,7 @@ import numpy as np
 import xarray.core.missing
 
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, goes_by_chunks, sees_one_place
+from skerry.api.black_boxes import by_chunks, goes_by_chunks, place_by_place, sees_one_place
 from skerry.api.calls import running
 from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
@@ -34,6 +34,8 @@ _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
 # Other packages' functions that treat each line by itself, whatever block they are given.
 _OF_LINES = [("xclim.core.utils", "calc_perc")]
+# These give each line the same bits too, so a stage may call them on its tiles.
+_SEPARABLE = [("xgcm.transform", f"interp_1d_{kind}") for kind in ("linear", "conservative")]
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
@@ -107,7 +109,9 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     if options.get("vectorize"):
         call.dtypes = stated
         return apply()
-    if not _ignores_chunks(func, call.kwargs, whole, args[0]):
+    if _is_among(_without_keywords(func), _SEPARABLE):
+        apply = functools.partial(apply, runner=place_by_place)
+    elif not _ignores_chunks(func, call.kwargs, whole, args[0]):
         apply = functools.partial(apply, runner=_as_dask_would)
     is_packages = _is_a_packages(func, [*constants.values(), *call.kwargs.values()])
     return _with_true_dtypes(apply, stated, [x.dtype for x in arrays] if is_packages else [])

@@ -90,7 +90,7 @@ def without_proof(groups: Iterable[Group], holders: Sequence[Any], is_whole: boo
     held = held_by(holders)
     wanted, most = {name for name, _ in held}, 1 + max((x.size for _, x in held), default=0)
     with warnings.catch_warnings(action="ignore"), contextlib.suppress(Exception):
-        # A successor may be half written, or impossible to decode as the dataset was.
+        # A replacement may be half written, or impossible to decode as the dataset was.
         stored = [_stored(x, wanted, most) for x in groups]
         if any(_holds(ds, stored, is_whole) for ds in holders):
             return []
@@ -135,7 +135,9 @@ def _is_old(group: Group) -> bool:
         for x in labels:
             parts = map(x.metadata.encode_chunk_key, np.ndindex(x.cdata_shape))
             keys |= {posixpath.join(x.path, part) for part in parts}
-        return all(zarrs.ask_together(zarrs.Stamps(owners[0].store).is_older_than_process, keys))
+        return all(
+            zarrs.ask_together(zarrs.FileVersions(owners[0].store).is_older_than_process, keys)
+        )
     return False
 
 

@@ -9,10 +9,9 @@ import contextlib
 import json
 import os
 import sys
-import threading
-import weakref
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -30,19 +29,18 @@ from skerry.api.files import (
 from skerry.api.wrappers import is_dasks
 from skerry.driver.data import sinks
 from skerry.integrations.wrapping import Function, array_in, by_name, wraps
-from skerry.integrations.writing import as_errand, is_writing, writing_from
+from skerry.integrations.writing import as_deferred_task, is_writing, writing_from
 from skerry.integrations.xarray import meanings
 from skerry.integrations.xarray.dry_writing import arrays_of, unless_dry_run
 from skerry.integrations.xarray.encoding import checked, checked_for_encoding
 from skerry.integrations.xarray.layers import innermost, path_behind
 from skerry.integrations.xarray.pending_fills import close_writers
 from skerry.integrations.xarray.without_dask import even_without_dask
-from skerry.io.formats import versions
+from skerry.io.formats import sliced, versions
 from skerry.io.formats.base import location_of_file
-from skerry.io.formats.netcdf import drafts as file_drafts
 from skerry.io.formats.netcdf import openers
-from skerry.io.formats.reading import sliced
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.netcdf import staged_writes as file_staged_writes
+from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
 from skerry.system import signals
@@ -50,6 +48,7 @@ from skerry.units import KiB, MiB
 
 _WRITERS = "xarray.backends.writers"
 _HEADER = 16 * KiB  # for each variable. With a few attributes, one takes about 1 KiB.
+_FINISHED = SimpleNamespace(sync=lambda compute: None, close=lambda: None)  # a writer, or a store
 
 
 def _nodes_of(data: Any) -> Any:
@@ -146,12 +145,13 @@ def _write_at(
     place: Any, mode: str, original: Function, call: dict[str, Any], data: Any, arrays: list[Any]
 ) -> Any:
     """A template, made with `compute=False`, is meant to open before it has been filled."""
-    from skerry.io.formats.zarr.publish import replacing, transaction
+    from skerry.io.formats.zarr.publish import receipts, replacing, transaction
 
     target = place / (call["group"] or "")
     sinks.refuse_if_saved(location := stores.location(target))
     replacing.recover(target)
-    store = transaction.MetadataLast(place.store, () if mode == "w-" else _shared_in(data))
+    run = next((job.claim.run for x in arrays if (job := x._program.job)), None)
+    store = transaction.MetadataLast(place.store, () if mode == "w-" else _shared_in(data), run)
     store.is_template, call["storage_options"] = not call["compute"], None
     store.coordinates = _coordinates_in(data)
     if mode == "w":
@@ -162,6 +162,8 @@ def _write_at(
             _spare_sources([data], location)
         return _replace_zarr(original, call, store, place, target, arrays)
     transaction.refuse_if_half_replaced(store.tree, target.path)
+    if run and mode == "w-" and receipts.has_only_unfinished_writes(store.tree, target.path):
+        store.vacant = target.path
     if target.path and groups.group_at(target) is None:
         call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
     with store.abandoned_on_error():
@@ -218,13 +220,14 @@ def _folder_of(store: Any) -> str | None:
 
     if not isinstance(store, str):
         return stores.local_root(store.store if isinstance(store, StorePath) else store)
-    return path if file_drafts.is_local(path := store.removeprefix("file://")) else None
+    return path if file_staged_writes.is_local(path := store.removeprefix("file://")) else None
 
 
 def _replace_zarr(
     original: Function, call: Any, store: Any, root: Any, target: Any, arrays: list[Any]
 ) -> Any:
-    """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
+    """xarray would begin by deleting `target`, so it is given an empty staged write in its
+    place."""
     import zarr
 
     from skerry.io.formats.zarr.publish import replacing, transaction
@@ -240,15 +243,15 @@ def _replace_zarr(
         store.note_template()
 
     meshes = {x.mesh for x in arrays}
-    with replacing.draft_for(target, parents, meshes) as new, store.abandoned_on_error():
-        store.write_within(new.draft.path)
-        draft = type(target)(store, new.draft.path)
-        elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
+    with replacing.staged_write_for(target, parents, meshes) as new, store.abandoned_on_error():
+        store.write_within(new.staged_write.path)
+        staged_write = type(target)(store, new.staged_write.path)
+        elsewhere = {"store": staged_write, "group": None, "consolidated": False, "mode": "w-"}
         result = original(**call | elsewhere)
-        version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
+        version = zarr.Group.open(staged_write, zarr_format=None).metadata.zarr_format
         if consolidates and is_root:
-            zarr.consolidate_metadata(draft, zarr_format=version)
-        store.commit(draft.path)
+            zarr.consolidate_metadata(staged_write, zarr_format=version)
+        store.commit(staged_write.path)
         new.swap_in(lambda: None, finish)
     if not call["compute"]:
         return result
@@ -266,7 +269,8 @@ def _may_write(group: Any) -> bool:
 
 
 class _StagingWriter:
-    """xarray's own writer puts a NumPy variable in its place at once. This gives it a draft."""
+    """xarray's own writer puts a NumPy variable in its place at once. This gives it a staged
+    write."""
 
     def __init__(self, writer: Any) -> None:
         self._writer = writer
@@ -294,11 +298,11 @@ def staging_writer(group: Any, region: dict[str, slice] | None, writer: Any) -> 
 
 @wraps("xarray.backends.common:ArrayWriter.add", always=True)
 def _add(original: Function, self: Any, source: Any, target: Any, *args: Any, **kwargs: Any) -> Any:
-    """It writes a NumPy variable at once. No signal lands on an errand's thread, to stop that."""
+    """It writes a NumPy variable at once. No signal lands on a deferred task's thread, to stop
+    that."""
     publish_steps.check_is_wanted()
-    if publish_steps.is_under_way() and hasattr(
-        target, "variable_name"
-    ):  # An old one keeps its type.
+    # A variable that is already stored keeps its type.
+    if publish_steps.is_under_way() and hasattr(target, "variable_name"):
         source = checked(source, target.dtype, repr(target.variable_name))
     if is_writing.get() and array_in([source]) is None and filters.has_filters(target):
         target = filters.Guarded(target)
@@ -351,10 +355,14 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
     if len(args) == 2:  # an opener and a path
         args = openers.guarded(args[0], args[1], kwargs.get("mode")), args[1]
         is_original = kwargs.get("manager_id") is None  # Copies share the original's open file.
-        if is_original and isinstance(args[0], openers.Opener) and args[0].draft:
-            args[0].draft.closers.append(manager.close)
-        if is_original and isinstance(args[1], str) and (draft := file_drafts.drafts.get(args[1])):
-            draft.watch(manager)
+        if is_original and isinstance(args[0], openers.Opener) and args[0].staged_write:
+            args[0].staged_write.closers.append(manager.close)
+        if (
+            is_original
+            and isinstance(args[1], str)
+            and (staged_write := file_staged_writes.staged_writes.get(args[1]))
+        ):
+            staged_write.watch(manager)
         if is_original and kwargs.get("share"):  # xarray would share by the name alone.
             kwargs["manager_id"] = f"shared {versions.of_path(args[1])}"
     return original(manager, *args, **kwargs)
@@ -369,41 +377,53 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     call = by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"
     original = partial(_write_if_there_is_room, original, data, name)
-    if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
+    if (
+        not file_staged_writes.is_local(call[name])
+        or call[name] in file_staged_writes.staged_writes
+    ):
         return original(**call)
     path = call[name] = _normalize_path(call[name])
-    if call["compute"] and call.get("multifile"):
-        return (postponed := _Postponed(original, call)), postponed
+    # `_save_many` could not stage this file. Our caller would fill it only after `write` had ended.
+    if is_filled_early := call["compute"] and call.get("multifile"):
+        call["multifile"] = False
 
     def write() -> Any:
         if not call["compute"]:
             _check_templates(arrays, [data], [path], call["mode"])
             if is_copy := _adds_to_a_file(call["mode"]):
                 close_writers(path)
-            with openers.guarding([path]), file_drafts.template_at(path, is_copy) as draft:
-                made = original(**call | {name: draft})
+            with (
+                openers.guarding([path]),
+                file_staged_writes.template_at(path, is_copy) as staged_write,
+            ):
+                made = original(**call | {name: staged_write})
                 return (_Delayed(*made),) * 2 if call.get("multifile") else made
-        with _draft_of(path, call["mode"], [data]) as draft:
-            return original(**call | {name: draft})
+        with _staged_write_of(path, call["mode"], [data]) as staged_write:
+            return original(**call | {name: staged_write})
 
-    return as_errand(path, arrays, write, _locks_of([data]))
+    made = as_deferred_task(path, arrays, write, _locks_of([data]))
+    return (_FINISHED, _FINISHED) if is_filled_early else made
 
 
 def _write_if_there_is_room(original: Function, data: Any, name: str, /, **call: Any) -> Any:
     """h5py crashes if the disk fills under it, so it must have room for a header and for the
     variables that it writes itself. The workers write our large ones."""
-    draft = file_drafts.drafts.get(call[name]) if isinstance(call[name], str) else None
-    engine = call["engine"] or (draft and get_default_netcdf_write_engine(draft.final, None))
-    if draft and engine == "h5netcdf":
+    staged_write = (
+        file_staged_writes.staged_writes.get(call[name]) if isinstance(call[name], str) else None
+    )
+    engine = call["engine"] or (
+        staged_write and get_default_netcdf_write_engine(staged_write.final, None)
+    )
+    if staged_write and engine == "h5netcdf":
         variables = _variables_of([data])
         sizes = (min(x.nbytes, MiB) if is_chunked_array(x._data) else x.nbytes for x in variables)
-        draft.check_room(MiB + _HEADER * len(variables) + sum(sizes))
+        staged_write.check_room(MiB + _HEADER * len(variables) + sum(sizes))
     return original(**call)
 
 
 def _check_templates(arrays: list[Any], datasets: Any, paths: list[str], mode: str) -> None:
     """One file may be the source of another."""
-    old = filter(os.path.exists, map(file_drafts.destination_of, paths))
+    old = filter(os.path.exists, map(file_staged_writes.destination_of, paths))
     for location in (locations := list(map(location_of_file, old))):
         refuse_a_template_over_a_source(arrays, location)
     _spare_sources(datasets, *() if _adds_to_a_file(mode) else locations)
@@ -415,20 +435,23 @@ def _adds_to_a_file(mode: str) -> bool:
 
 
 @contextlib.contextmanager
-def _draft_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
-    """What cannot have a draft, such as a file that is read-only, is opened where it lies."""
+def _staged_write_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
+    """What cannot have a staged write, such as a file that is read-only, is opened where it
+    lies."""
     has_dasks = any(is_dasks(x._data) for x in _variables_of(datasets))
     path = _normalize_path(path)
     with (
-        openers.guarding([path] if file_drafts.is_local(path) else []),
-        file_drafts.draft_of_file(path, _adds_to_a_file(mode), has_dasks) as draft,
+        openers.guarding([path] if file_staged_writes.is_local(path) else []),
+        file_staged_writes.staged_write_of_file(
+            path, _adds_to_a_file(mode), has_dasks
+        ) as staged_write,
     ):
-        yield draft
+        yield staged_write
 
 
 class _Delayed:
     """It stands for the writer and the store of one template of a `save_mfdataset`, which would
-    use those after their draft had gone."""
+    use those after their staged write had gone."""
 
     def __init__(self, writer: Any, store: Any) -> None:
         self._write, self.close = writer.sync(compute=False), store.close
@@ -437,46 +460,19 @@ class _Delayed:
         return self._write
 
 
-class _Postponed:
-    """It stands for the writer and the store of one file of a `save_mfdataset` that was imported
-    before it could be wrapped. That function opens all its files and then fills each, so all are
-    written together when the first is asked for."""
-
-    _threads = threading.local()
-
-    def __init__(self, original: Function, call: dict[str, Any]) -> None:
-        self._original, self._call = original, call
-        vars(self._threads).setdefault("waiting", []).append(weakref.ref(self))
-
-    def sync(self, compute: bool = True) -> None:
-        batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
-        paths = [file._call["path_or_file"] for file in batch]
-        datasets = [file._call["dataset"] for file in batch]
-
-        def write() -> None:
-            with _drafts_of(paths, self._call["mode"], datasets) as drafts:
-                for file, draft in zip(batch, drafts, strict=True):
-                    file._original(**file._call | {"path_or_file": draft, "multifile": False})
-
-        if batch:
-            arrays = [x for data in datasets for x in arrays_of(data)]
-            as_errand(paths[0], arrays, write, _locks_of(datasets))
-
-    def close(self) -> None:
-        pass
-
-
 @contextlib.contextmanager
-def _drafts_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
-    """No file is replaced until all are whole. One that is named twice has one draft."""
-    names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
+def _staged_writes_of(paths: Any, mode: str, datasets: Any) -> Iterator[list[Any]]:
+    """No file is replaced until all are whole. One that is named twice has one staged write."""
+    names = [
+        os.path.realpath(_normalize_path(x)) if file_staged_writes.is_local(x) else x for x in paths
+    ]
     with contextlib.ExitStack() as stack:
-        drafts = {
-            name: stack.enter_context(_draft_of(path, mode, datasets))
+        staged_writes = {
+            name: stack.enter_context(_staged_write_of(path, mode, datasets))
             for name, path in dict(zip(names, paths, strict=True)).items()
         }
-        given = [drafts[name] for name in names]
-        if (shared := _shared_draft(given)) is not None and not _adds_to_a_file(mode):
+        given = [staged_writes[name] for name in names]
+        if (shared := _shared_staged_write(given)) is not None and not _adds_to_a_file(mode):
             raise _named_twice(names[shared])
         yield given
 
@@ -488,38 +484,49 @@ def _named_twice(name: str) -> ValueError:
     )
 
 
-def _shared_draft(drafts: list[Any]) -> int | None:
+def _shared_staged_write(staged_writes: list[Any]) -> int | None:
     """The position of one that several datasets are to be written to."""
-    counts = collections.Counter(drafts)
+    counts = collections.Counter(staged_writes)
     return next(
-        (k for k, x in enumerate(drafts) if counts[x] > 1 and x in file_drafts.drafts), None
+        (
+            k
+            for k, x in enumerate(staged_writes)
+            if counts[x] > 1 and x in file_staged_writes.staged_writes
+        ),
+        None,
     )
 
 
-@wraps(f"{_WRITERS}:save_mfdataset")
+def _saves_ours(args: Any, kwargs: Any) -> bool:
+    """The datasets may be in any collection, such as a dict's values."""
+    datasets = args[0] if args else kwargs.get("datasets")
+    return isinstance(datasets, Collection) and array_in(datasets) is not None
+
+
+@wraps(f"{_WRITERS}:save_mfdataset", applies=_saves_ours)
 @even_without_dask
 @unless_dry_run
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = by_name(original, datasets, paths, *args, **kwargs)
     arrays = [x for data in datasets if isinstance(data, xarray.Dataset) for x in arrays_of(data)]
     if not call["compute"]:
-        local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
+        local = [_normalize_path(path) for path in paths if file_staged_writes.is_local(path)]
         for name, count in collections.Counter(map(os.path.realpath, local)).items():
             if count > 1 and not _adds_to_a_file(call["mode"]):
                 raise _named_twice(name)
         _check_templates(arrays, datasets, local, call["mode"])
-        with openers.guarding(local), file_drafts.templates_together():
+        with openers.guarding(local), file_staged_writes.templates_together():
             return original(**call)
 
     def write() -> Any:
-        with _drafts_of(paths, call["mode"], datasets) as drafts:
-            if _shared_draft(drafts) is None:
-                return original(**call | {"paths": drafts})
+        with _staged_writes_of(paths, call["mode"], datasets) as staged_writes:
+            if _shared_staged_write(staged_writes) is None:
+                return original(**call | {"paths": staged_writes})
             # xarray would open a file once for each dataset, and define all before it fills any.
             # In NetCDF 3 a new variable moves the others, unknown to the earlier handles.
-            groups = [None] * len(drafts) if call["groups"] is None else call["groups"]
-            for data, draft, group in zip(datasets, drafts, groups, strict=True):
-                original(**call | {"datasets": [data], "paths": [draft], "groups": [group]})
+            groups = [None] * len(staged_writes) if call["groups"] is None else call["groups"]
+            for data, staged_write, group in zip(datasets, staged_writes, groups, strict=True):
+                original(**call | {"datasets": [data], "paths": [staged_write], "groups": [group]})
             return None
 
-    return as_errand(next(iter(paths), None), arrays, write, _locks_of(datasets))
+    return as_deferred_task(next(iter(paths), None), arrays, write, _locks_of(datasets))

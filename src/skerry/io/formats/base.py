@@ -7,6 +7,7 @@ import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,24 +20,31 @@ Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
 
 ANYWHERE = "?"  # the location of data that another library reads, from files unknown to us
-_MOST_PARTS = 2**26  # the driver keeps a stamp for each
+_MOST_PARTS = 2**26  # the driver keeps a file version for each
 _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
+
+
+class Run(NamedTuple):
+    """One run of a job with `resume=`, as its writes know it."""
+
+    mark: str  # the job's identity, a space, and a text that sorts after those of earlier runs
+    is_rerun: bool  # An earlier run did not finish.
 
 
 class Listing(ABC):
     """The versions of a file's parts, of which each is found when a read first needs it."""
 
     @abstractmethod
-    def stamps(self, parts: Sequence[np.ndarray]) -> np.ndarray:
-        """Return the versions that these parts had at the opening, or else `STALE`. They are given
-        by their indices along each dimension."""
+    def file_versions(self, parts: Sequence[np.ndarray]) -> np.ndarray:
+        """Return the versions that these parts had at the opening, or else `STALE` or `UNDATED`.
+        They are given by their indices along each dimension."""
 
 
 class File(ABC):
     """One array in storage. It is pickled to the workers, so it holds nothing open until read.
 
-    It is kept in *parts*, such as Zarr's chunk files. `stamp` gives the version of each (see
+    It is kept in *parts*, such as Zarr's chunk files. `file_version` gives the version of each (see
     `versions`), or raises `NoVersion`.
     """
 
@@ -85,13 +93,13 @@ class File(ABC):
         """Start fetching the stored bytes of these elements, which will soon be read."""
 
     @abstractmethod
-    def stamp(self, part: tuple[int, ...]) -> int: ...
+    def file_version(self, part: tuple[int, ...]) -> int: ...
 
     def survey(self) -> np.ndarray:
-        """Every part's stamp."""
-        return np.full((1,) * len(self.shape), self.stamp((0,) * len(self.shape)), np.uint32)
+        """Every part's file version."""
+        return np.full((1,) * len(self.shape), self.file_version((0,) * len(self.shape)), np.uint32)
 
-    def late_listing(self) -> Listing | None:
+    def late_listing(self, unchanging: bool) -> Listing | None:
         """Return what takes the place of `survey`, if that would be too much for an opening."""
         return None
 

@@ -16,12 +16,16 @@ import numpy as np
 from skerry.io.store.format import shards
 from skerry.io.store.format.shards import CHECKSUM, Bytes
 from skerry.layout.tiles import Box, extent, relative
+from skerry.units import MiB
 
 CHECKSUMS = "crc32c", "fletcher32"
 COMPRESSORS = "blosc", "gzip", "zlib", "zstd"
 _MARKS = 0xA5, 0x9A  # bytes with which numbers seldom end
 _FLETCHER = 2**16 - 1
-_QUICKER_LEVELS, _MOST_GROWTH = (2, 1), 1.02  # than zstd's default, which is 3
+# Settings of zstd that are quicker than its default level of 3, with the quickest first. The last
+# finds the short matches that are most of what shrinks singles, and which level 2 misses.
+_QUICKER = {"level": 1}, {"level": 2}, {"level": 2, "min_match": 5, "window_log": 21}
+_MOST_GROWTH, _LONGEST_TRIAL = 1.02, 4 * MiB  # The second is twice the default level's window.
 _idle = threading.local()  # To make a decoder takes a tenth as long as to decode a small chunk.
 
 
@@ -49,6 +53,8 @@ def encode(pipeline: Sequence[Codec], chunk: np.ndarray) -> Bytes:
             data = deflate.zlib_compress(data, setting)
         elif name == "gzip":
             data = deflate.gzip_compress(data, setting)
+        elif name == "zstd" and "min_match" in setting:
+            data = _finely_compressed(data, **setting)
         else:
             import numcodecs
 
@@ -56,23 +62,26 @@ def encode(pipeline: Sequence[Codec], chunk: np.ndarray) -> Bytes:
     return data
 
 
+def _finely_compressed(data: Bytes, level: int, checksum: bool = False, **more: int) -> bytes:
+    """Compress by zstd, with parameters that numcodecs cannot give it."""
+    import zstandard
+
+    options = {"source_size": len(data), "write_checksum": checksum, **more}
+    parameters = zstandard.ZstdCompressionParameters.from_level(level, **options)
+    return zstandard.ZstdCompressor(compression_params=parameters).compress(data)
+
+
 def quickest_like(pipeline: Sequence[Codec], chunk: np.ndarray) -> tuple[Codec, ...]:
     """Return a pipeline whose chunks decode alike. If this one leaves zstd's level open, it has the
     quickest that makes `chunk` hardly larger. See journal/zstd-levels.md."""
-
-    def at(level: int) -> tuple[Codec, ...]:
-        return tuple(
-            Codec(x.name, x.setting | {"level": level}) if _is_open(x) else x for x in pipeline
-        )
-
-    best = tuple(pipeline)
+    given, sample = tuple(pipeline), chunk[: max(1, _LONGEST_TRIAL * len(chunk) // chunk.nbytes)]
     # A chunk that is nearly constant, as one of land is, tells nothing of its neighbours.
-    if any(map(_is_open, pipeline)) and (usual := len(encode(best, chunk))) > chunk.nbytes / 50:
-        for level in _QUICKER_LEVELS:
-            if len(encode(at(level), chunk)) > _MOST_GROWTH * usual:
-                break
-            best = at(level)
-    return best
+    if any(map(_is_open, pipeline)) and (usual := len(encode(given, sample))) > sample.nbytes / 50:
+        for quicker in _QUICKER:
+            own = tuple(Codec(x.name, x.setting | quicker) if _is_open(x) else x for x in given)
+            if len(encode(own, sample)) <= _MOST_GROWTH * usual:
+                return own
+    return given
 
 
 def _is_open(codec: Codec) -> bool:
@@ -166,8 +175,11 @@ def _shuffled(data: Bytes, width: int) -> np.ndarray:
 
 def _unshuffled(data: Bytes, width: int, out: np.ndarray) -> np.ndarray:
     given, end = _exactly(data, out.size), out.size - out.size % width
-    for k, plane in enumerate(given[:end].reshape(width, -1)):
-        out[k:end:width] = plane
+    planes = given[:end].reshape(width, -1)
+    if is_widened := width in (2, 4, 8) and sys.byteorder == "little":  # by vectors
+        out[:end].view(f"u{width}")[...] = planes[0]
+    for k in range(is_widened, width):
+        out[k:end:width] = planes[k]
     out[end:] = given[end:]
     return out
 

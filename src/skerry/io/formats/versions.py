@@ -12,9 +12,9 @@ import sys
 import time
 import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
-from contextvars import ContextVar
 from datetime import datetime
 from pathlib import Path
+from stat import S_ISLNK
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -26,6 +26,7 @@ _T = TypeVar("_T")
 EMPTY = 1  # the version of a file that is there, but has no bytes
 UNKNOWN = 2  # that of a file about which its server will not tell. No read of it passes
 STALE = 3  # that of a file which was first looked at after it had changed. No read of it passes
+UNDATED = 4  # that of one which may have, for all that can be told. No read of it passes either
 HEADERS = "ETag", "Last-Modified", "Content-MD5", "Digest"  # of HTTP's, that may give one
 REPLACED = "{} has been replaced since it was opened; open it again"
 _COARSE_CLOCK = 5  # Linux's CLOCK_REALTIME_COARSE, from which files get their times
@@ -40,7 +41,6 @@ _DATES = "LastModified", "last_modified", "Last-Modified", "mtime"
 MOST_SKEW = 900  # seconds by which a server's clock may lag. S3 refuses a signature beyond that.
 _has_inodes: dict[int, bool] = {}  # by device
 _first_opened: dict[tuple[int, int], int] = {}  # versions, by device and inode
-_shared = ContextVar[dict[str, Any] | None]("shared", default=None)  # by the arrays of one opening
 
 
 class Changed(StoreError):
@@ -71,31 +71,40 @@ def agree(one: int, other: int) -> bool:
 
 
 def version_of(size: int | None, mark: object) -> int:
-    return EMPTY if size == 0 else max(STALE + 1, zlib.crc32(repr((size, mark)).encode()))
+    return EMPTY if size == 0 else max(UNDATED + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
 def of_path(path: str, revalidated: set[str] | None = None) -> int:
     """It is fresh even on NFS. `revalidated` is as for `nfs.stat`."""
-    return dated(path, revalidated, with_link=False)[0]
-
-
-def dated(
-    path: str, revalidated: set[str] | None = None, with_link: bool = True
-) -> tuple[int, int]:
-    """Return `of_path`, and when the file last changed, or the link that `path` may be."""
     try:
-        status = nfs.stat(path, revalidated)
-        link = os.lstat(path) if with_link else status
+        return _of_status(path, nfs.stat(path, revalidated))
     except (FileNotFoundError, NotADirectoryError):
-        return 0, 0
+        return 0
+
+
+def dated(path: str, revalidated: set[str]) -> tuple[int, int, bool]:
+    """Return `of_path`, when the file or a link at `path` last changed, and whether it is one."""
+    if status := nfs.local_status(path, revalidated):
+        return _of_status(path, status), status.st_ctime_ns, False
+    try:
+        status, link = nfs.stat(path, revalidated), os.lstat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return 0, 0, os.path.islink(path)
+    return (
+        _of_status(path, status),
+        max(status.st_ctime_ns, link.st_ctime_ns),
+        S_ISLNK(link.st_mode),
+    )
+
+
+def _of_status(path: str, status: os.stat_result) -> int:
     let_tick_pass(status.st_ctime_ns)
     if status.st_dev not in _has_inodes:
         _has_inodes[status.st_dev] = has_lasting_inodes(path)
     # Programs that unpack archives set the time of modification, but cannot set that of change. Two
     # files that were made within one tick have the same times, and may take each other's place.
     inode = status.st_ino * _has_inodes[status.st_dev]
-    version = version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
-    return version, max(status.st_ctime_ns, link.st_ctime_ns)
+    return version_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns, inode))
 
 
 def of_entry(entry: Mapping[str, Any]) -> int:
@@ -186,23 +195,6 @@ def let_second_pass(date: int) -> None:
     let_tick_pass(date * SECOND)
 
 
-@contextlib.contextmanager
-def one_opening() -> Iterator[None]:
-    """For a block that opens many arrays, which share what `once_an_opening` finds."""
-    token = _shared.set({})
-    try:
-        yield
-    finally:
-        _shared.reset(token)
-
-
-def once_an_opening(name: str, find: Callable[[], _T]) -> _T:
-    if (shared := _shared.get()) is None:
-        return find()
-    found: _T = shared[name] if name in shared else shared.setdefault(name, find())
-    return found
-
-
 def until_steady(attempt: Callable[[], _T]) -> _T:
     """Open a source, and do so again if `attempt` finds that it changed meanwhile."""
     try:
@@ -213,7 +205,7 @@ def until_steady(attempt: Callable[[], _T]) -> _T:
         time.sleep(pause)
         try:
             return attempt()
-        except (OSError, ValueError, KeyError) as error:  # Its successor may be half written.
+        except (OSError, ValueError, KeyError) as error:  # Its replacement may be half written.
             if pause == _PAUSES[-1]:
                 raise Changed(reason) from error
     raise AssertionError("the last attempt returns or raises")

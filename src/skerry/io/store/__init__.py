@@ -12,7 +12,8 @@
     versions   what one save wrote, and the copies of its manifest
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks
     chunks     the workers' part, with `writing` and `reading` for one file
-    repair     lost copies and abandoned saves; `stock` counts the copies, and `copies` makes more
+    repair     lost copies and abandoned saves; `inventory` counts the copies, and `copies` makes
+    more
 
 Nothing is imported here: a disk server has no use for the workers' part.
 """

@@ -12,16 +12,18 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import Cancelled, MeshError, StoreError
-from skerry.io.store.disks.courier import courier_for
+from skerry.io.store.balancing import Balancer
 from skerry.io.store.disks.direct import is_worth_caching
+from skerry.io.store.disks.hedged_client import hedged_client_for
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format import frames
 from skerry.io.store.format.codec import Encoder
-from skerry.io.store.format.grids import STREAMS, Pace, Slab, edges, pace_for
+from skerry.io.store.format.grids import PEERS, STREAMS, Pace, Slab, edges, pace_for
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.reading import Disks, Piece, Reader, Source, Unanswered
 from skerry.io.store.writing import FileWriter, Job
-from skerry.layout import Layout
+from skerry.layout import Layout, Spec
+from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import rooms, values
 from skerry.plan.steps import acting
@@ -38,7 +40,7 @@ _SMALL_FILE, _SMALL_STREAMS = 1 * MiB, 6
 
 
 class Target(NamedTuple):
-    """One array of a draft."""
+    """One array of a staged write."""
 
     saved: Saved
     layout: Layout  # in which each shard is whole files
@@ -50,7 +52,7 @@ class Target(NamedTuple):
 class Written(NamedTuple):
     """One rank's reply. Each dict is by the array's folder."""
 
-    files: dict[str, dict[Index, tuple[int, str]]]  # each one's size and checksum
+    files: dict[str, dict[Index, tuple[int, str, tuple[str, ...]]]]  # size, checksum and homes
     moved: dict[str, dict[Index, list[str]]]  # the disks of files that are not on their homes
     strays: dict[str, list[tuple[str, str]]]  # disks, and the files that they may be left with
     failures: list[tuple[str, OSError]]  # each with its disk
@@ -84,20 +86,24 @@ def write(
     """Write and sync this rank's block of each array, or the `slab` of it that the shard holds,
     and reply with what was `Written`.
 
-    A successor adds to the draft that its rank's earlier worker began, and that one may yet wake.
-    It can then change nothing, as it has the same bytes, and gives a file its name only when whole.
+    A successor adds to the staged write that its rank's earlier worker began, and that one may yet
+    wake. It can then spoil nothing, as it has the same bytes, and gives a file its name only when
+    whole.
     """
 
-    def put(task: tuple[Job, Index]) -> None:
-        job, index = task
-        file, folder = FileWriter(job, index), job.saved.folder
-        if not file.write():
-            written.failures.extend(file.errors.items())
-            raise StoreError
-        written.files[folder][index] = file.size, file.mark
-        written.strays[folder] += file.strays
-        if set(file.holders) != set(file.homes):
+    def put(task: tuple[Job, Balancer]) -> None:
+        job, balancer = task
+        with balancer.next_file() as (index, homes):
+            if not (file := FileWriter(job, index, homes)).write():
+                written.failures.extend(file.errors.items())
+                raise StoreError
+        written.files[folder := job.saved.folder][index] = file.size, file.mark, homes
+        written.strays[folder] += file.strays + balancer.strays(index, file.holders)
+        if set(file.holders) != set(homes):
             written.moved[folder][index] = file.holders
+
+    def sizes(folder: str, disk: str) -> Any:
+        return hedged_client.links[disk].call("sizes", folder)
 
     def read(number: int, box: Box, place: Box) -> np.ndarray:
         with computing:  # a lazy shard is not made for two threads
@@ -108,7 +114,7 @@ def write(
 
     def prepare(target: Target, disk: str) -> None:
         if (disk, target.saved.folder) not in begun:
-            courier.links[disk].call("begin", target.metadata)
+            hedged_client.links[disk].call("begin", target.metadata)
             begun.add((disk, target.saved.folder))
 
     def find_store(shared: Sequence[DiskAddress]) -> None:
@@ -119,42 +125,45 @@ def write(
                 f"Give the mesh a store that all its machines share",
             )
             try:
-                if courier.links[address.name].call("seat")["roster"][0] == disks.identity:
+                if hedged_client.links[address.name].call("seat")["roster"][0] == disks.identity:
                     return
             except OSError as failure:
                 error = failure
         written.failures.append((shared[-1].name, error))
         raise StoreError
 
-    def look() -> None:
+    def poll() -> None:
         if worker.is_cancelled() or written.failures or ended.is_set():
             raise Cancelled
 
-    if worker.fault:  # which is the reply
+    if worker.deferred_error:  # which is the reply
         return
-    if worker.repeater and worker.repeater.may_clash:  # The save then takes a fresh draft.
+    if worker.repeater and worker.repeater.may_clash:  # The save then takes a fresh staged write.
         worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
         return
     own = _as_placed(disks, worker).own.get(worker.rank)
-    courier = courier_for(disks.addresses, own, "put", disks.crowd, disks.patience)
+    pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
+    purpose = "long put" if pace.streams > PEERS else "put"
+    hedged_client = hedged_client_for(disks.addresses, own, purpose, disks.crowd, disks.patience)
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(list), [])
     computing, begun = threading.Lock(), set[tuple[str, str]]()
     cores, ended = threading.Semaphore(worker.cores), threading.Event()
-    pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     streams, piece = _afforded(pace, max(_for_a_stream(x.saved, pace) for x in targets))
-    lent, tasks, small = list(shards), list[tuple[Job, Index]](), list[tuple[Job, Index]]()
+    lent, tasks, small = list(shards), list[tuple[Job, Balancer]](), list[tuple[Job, Balancer]]()
     for number, target in enumerate(targets):
         if target.layout.is_first_copy(worker.rank):
             box, saved = target.layout.box(worker.rank), target.saved
             box = slab.of(box) if slab else box
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
             is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
-            how = courier, disks.operation, Pace(streams, most), is_cached, cores, look
+            how = hedged_client, disks.operation, Pace(streams, most), is_cached, cores, poll
             job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
             is_small = len(targets) > 1 and saved.file_bytes <= _SMALL_FILE
-            (small if is_small else tasks).extend((job, index) for index in saved.indices(box))
+            files = list(saved.indices(box))
+            balancer = Balancer(saved, files, partial(sizes, saved.folder), job.kept is not None)
+            (small if is_small else tasks).extend([(job, balancer)] * len(files))
     # A small file is mostly a wait for its sync, so those have streams of their own.
     more = memory.spare_for(4 * _SMALL_FILE, min(len(small), _SMALL_STREAMS))
     lanes = (
@@ -172,8 +181,8 @@ def write(
         ended.set()  # An error in the data does not wait for the other files.
         lent.clear()  # A request to a lost disk, or its error, would keep a whole shard alive.
         rooms.release()
-    files, moved, strays, failures = written
-    worker.reply = Written(dict(files), dict(moved), dict(strays), failures)
+    found, moved, strays, failures = written
+    worker.reply = Written(dict(found), dict(moved), dict(strays), failures)
 
 
 def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
@@ -188,12 +197,16 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
 
 
 def read_alone(
-    worker: Worker, _: list[Any], source: Source, saved_as: Layout, layout: Layout, dtype: np.dtype
+    worker: Worker, _: list[Any], source: Source, saved_as: Layout, spec: Spec, starts: Any
 ) -> list[np.ndarray]:
-    """This rank's shard in `layout`, which is its box of `saved_as` in another shape."""
-    out = memory.empty(layout.local_shape(worker.rank), dtype)
+    """Read this rank's shard of `spec`, which is its box of `saved_as` in another shape. If that is
+    flat, its parts may have other `starts` in the saved array."""
+    out = memory.empty(spec.layout.local_shape(worker.rank), spec.dtype)
     words = out.reshape(-1).view(source.saved.dtype)  # as which long doubles are checkpointed
     box, reader = saved_as.box(worker.rank), _reader(worker, source, saved_as)
+    if starts is not None:
+        start = int(starts[parts_by_rank(worker.mesh, saved_as.dims[0].axes)[worker.rank]])
+        box = (slice(start, start + words.size),)
     sums = list[int]()  # of the bits that are written to `out`, if it is on disk
 
     def note(_: np.ndarray, part: np.ndarray) -> None:
@@ -252,10 +265,13 @@ def read(
     rooms.release()
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
     # If each rank had to find a silent store for itself, on another array, their waits would add.
-    tree = Tree(worker, tuple(range(len(worker.mesh))), np.logical_or, to_all=True)
-    with worker.uncounted():
-        if tree.run([np.array([bool(failure and failure[0] is Unanswered)])], ())[0].any():
-            _as_placed(source.disks, worker).courier(rank).give_up(_backlog(worker))
+    is_silent = bool(failure and failure[0] is Unanswered)
+    if not all(min(dim.lengths) for dim in stage.dims):  # Otherwise all have asked it just now.
+        tree = Tree(worker, tuple(range(len(worker.mesh))), np.logical_or, to_all=True)
+        with worker.uncounted():
+            is_silent = bool(tree.run([np.array([is_silent])], ())[0].any())
+    if is_silent:
+        _as_placed(source.disks, worker).hedged_client(rank).give_up(_backlog(worker))
     if failure:
         raise failure[0](failure[1])
     for box, edge in lacking.values():

@@ -8,10 +8,10 @@ from functools import partial
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, Status
 from skerry.errors import MeshError, StoreError
-from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import DiskAddress, disk_secret
 from skerry.io.store.disks.stalls import unless_hung
-from skerry.io.store.places import Served, Store, open_store
+from skerry.io.store.locations import Served, Store, open_store
 from skerry.io.store.standalone import SCHEME, Standalone
 from skerry.system.threads import attended
 
@@ -29,16 +29,16 @@ class ClusterStore(Served):
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
 
-    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+    def locate(self, disk_pool: DiskPool, patience: float = 0.0) -> None:
         """A head knows only the machines that have joined it, and all of those may be blank. So a
         store can be begun only once every host in `--head`, and two machines, have been heard."""
-        status = attended(partial(self._status, patience), fleet.check)
-        fleet.relist(_disks(status, partial(attended, self._disks_key, fleet.check)))
+        status = attended(partial(self._status, patience), disk_pool.check)
+        disk_pool.relist(_disks(status, partial(attended, self._disks_key, disk_pool.check)))
         heard = {machine.name for machine in status.machines if machine.silent < _GIVEN_UP}
-        fleet.pass_over(fleet.addresses.keys() - heard)
-        fleet.unlisted = ["{}:{} (it is in --head)".format(*x) for x in status.missing_heads]
-        if len(fleet.addresses) < self.copies and not fleet.unlisted:
-            fleet.unlisted = ["a second machine (two copies need two machines' disks)"]
+        disk_pool.pass_over(disk_pool.addresses.keys() - heard)
+        disk_pool.unlisted = ["{}:{} (it is in --head)".format(*x) for x in status.missing_heads]
+        if len(disk_pool.addresses) < self.copies and not disk_pool.unlisted:
+            disk_pool.unlisted = ["a second machine (two copies need two machines' disks)"]
 
     def _status(self, patience: float) -> Status:
         try:

@@ -2,10 +2,11 @@
 
 import itertools
 import logging
+import math
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -16,6 +17,7 @@ from skerry.io.store.format.zarr3 import metadata_files
 from skerry.io.store.site import Site
 from skerry.io.store.versions import Version
 from skerry.system.threads import in_parallel
+from skerry.system.watchdog import TICK, comes_true
 
 _T = TypeVar("_T")
 _log = logging.getLogger("skerry")
@@ -40,7 +42,11 @@ def make(
 
     It returns how many copies were made, by the version's folder.
     """
-    fleet, made = catalog.fleet, Counter[str]()
+
+    def source_of(task: tuple[Held, Index]) -> str:
+        return min(disk for disk in task[0].holders[task[1]] if disk in disks)
+
+    disk_pool, made = catalog.disk_pool, Counter[str]()
     short = [
         (array, index)
         for array in arrays
@@ -50,12 +56,10 @@ def make(
     ]
     if not short:
         return made
-    copier = _Copier(catalog, site, disks, fleet.ask(list(disks), "room"))
-    sources = {disk for array, index in short for disk in array.holders[index] if disk in disks}
-    short = by_turns(short, lambda task: min(sources.intersection(task[0].holders[task[1]])))
-    takers = paced(catalog, lambda task: copier.spread(*task), short, sources)
+    copier = _Copier(catalog, site, disks, disk_pool.ask(list(disks), "room"))
+    takers = paced(catalog, lambda task: copier.spread(*task), short, source_of)
     places = list(copier.begun)
-    answers = fleet.each([(disk, "finish", folder) for disk, folder in places])
+    answers = disk_pool.each([(disk, "finish", folder) for disk, folder in places])
     synced = {place for place, x in zip(places, answers) if not isinstance(x, OSError)}
     for (array, index), new in zip(short, takers):
         for disk in (x for x in new if (x, array.saved.folder) in synced):
@@ -95,16 +99,15 @@ class _Copier:
         self, saved: Saved, index: Index, taken: Sequence[str], refused: set[str], wanted: int
     ) -> str | None:
         near = {*saved.homes[saved.block_of(index)], *self._site.group_of(taken[0])}
-        size, barred = saved.file(index).size, refused | self._catalog.fleet.silent
-        gone = (
-            x
-            for x, e in self._catalog.fleet.errors.copy().items()
-            if isinstance(e, ConnectionError)
-        )
+        size, barred = saved.file(index).size, refused | self._catalog.disk_pool.silent
+        errors = self._catalog.disk_pool.errors.copy()
+        gone = (x for x, error in errors.items() if isinstance(error, ConnectionError))
         awaited = self._catalog.awaited | self._catalog.awaited_if_gone.intersection(gone)
         near |= {x for x in awaited if not self._site.group_of(x)}  # A small store is one group.
         for disks in self._site.choices(taken, near, awaited.union(self._room), wanted):
             if fit := {x for x in disks if self._room.get(x, -1) >= size and x not in barred}:
+                if needed := self._catalog.needed_among:
+                    fit = fit - needed(fit) or fit
                 best = next(saved.preference(index, fit | awaited.intersection(disks)))
                 return best if best in fit else None
         return None
@@ -114,7 +117,7 @@ class _Copier:
             if place not in self.begun:
                 if not (metadata := self._metadata_of(*array[:2])):
                     raise OSError("it cannot be described")
-                self._catalog.fleet.call(disk, "begin", metadata)
+                self._catalog.disk_pool.call(disk, "begin", metadata)
                 self.begun.add(place)
 
     def _metadata_of(self, version: Version, saved: Saved) -> Mapping[str, str]:
@@ -131,33 +134,63 @@ class _Copier:
             return self._metadata[saved.folder]
 
     def _fetch(self, saved: Saved, index: Index, sources: Sequence[str], disk: str) -> None:
-        fleet, file = self._catalog.fleet, saved.file(index)
-        addresses = filter(None, map(fleet.addresses.get, sources))
+        disk_pool, file = self._catalog.disk_pool, saved.file(index)
+        addresses = filter(None, map(disk_pool.addresses.get, sources))
         if servers := {x.name: x.server for x in addresses if x.server}:
-            fleet.call(disk, "fetch", *file, servers)
+            disk_pool.call(disk, "fetch", *file, servers)
         else:
-            copy_file(file, [partial(fleet.call, x) for x in sources], partial(fleet.call, disk))
-
-
-def by_turns(items: Iterable[_T], disk_of: Callable[[_T], str]) -> list[_T]:
-    """So that all disks read at once. A job waits for its busiest machine, and would otherwise wait
-    for each in turn."""
-    turns = defaultdict[str, Iterator[int]](itertools.count)
-    return sorted(items, key=lambda item: next(turns[disk_of(item)]))
+            copy_file(
+                file, [partial(disk_pool.call, x) for x in sources], partial(disk_pool.call, disk)
+            )
 
 
 def paced(
-    catalog: Catalog, function: Callable[[Any], Any], items: Sequence[Any], disks: Collection[str]
+    catalog: Catalog,
+    function: Callable[[_T], Any],
+    items: Sequence[_T],
+    disk_of: Callable[[_T], str],
 ) -> list[Any]:
-    """Work through files that are read from `disks`. In the background, and while jobs run, take
-    few at once and rest."""
-    fleet, results = catalog.fleet, list[Any]()
-    while len(results) < len(items):
-        is_busy = catalog.gives_way and any(fleet.ask(catalog.answering(), "is_busy").values())
-        threads = min(_MOST_THREADS, max(1, len(disks) // 2) if is_busy else 4 * len(disks) + 1)
-        count = 8 * threads if catalog.gives_way else len(items)
-        began, some = time.monotonic(), items[len(results) : len(results) + count]
-        results += in_parallel(function, some, threads, fleet.check)
-        if is_busy:
-            time.sleep(min(time.monotonic() - began, _LONGEST_REST))
-    return results
+    """Return what `function` gives for each item, which stands for a file on the disk `disk_of` it.
+
+    All the disks read at once, since a job waits for its busiest machine, and would otherwise wait
+    for each in turn. Those that a job needs come last, take few files at a time, and rest.
+    """
+
+    def attempt(k: int) -> None:
+        if time.monotonic() < began + longest:
+            try:
+                results[k] = function(items[k])
+            except OSError as error:
+                results[k] = error
+
+    disk_pool, results, disks = catalog.disk_pool, dict[int, Any](), list(map(disk_of, items))
+    turns = defaultdict[str, Iterator[int]](itertools.count)
+    left = sorted(range(len(items)), key=lambda k: next(turns[disks[k]]))
+    longest = TICK if catalog.needed_among else _LONGEST_REST if catalog.gives_way else math.inf
+    while left := [k for k in left if k not in results]:
+        needed = _needed(catalog, sources := {disks[k] for k in left})
+        if free := [k for k in left if disks[k] not in needed]:
+            threads = (2 if catalog.needed_among else 4) * (len(sources) - len(needed)) + 1
+        else:
+            threads = len(sources) if catalog.needed_among else max(1, len(sources) // 2)
+        began = time.monotonic()
+        in_parallel(attempt, free or left, min(threads, _MOST_THREADS), disk_pool.check)
+        if not free and len(results) < len(items):
+            _rest(catalog, time.monotonic() - began, sources)
+    return [results[k] for k in range(len(items))]
+
+
+def _needed(catalog: Catalog, disks: set[str]) -> set[str]:
+    """Return those of these disks whose machines a job needs just now."""
+    if catalog.needed_among:
+        return catalog.needed_among(disks)
+    answers = catalog.disk_pool.ask(catalog.answering(), "is_busy") if catalog.gives_way else {}
+    return disks if any(answers.values()) else set()
+
+
+def _rest(catalog: Catalog, worked: float, disks: set[str]) -> None:
+    """Wait, so that each disk works for a quarter of the time, or until the mesh can spare one."""
+    if needed := catalog.needed_among:
+        comes_true(lambda: needed(disks) != disks, min(3 * worked, _LONGEST_REST), TICK / 10)
+    else:  # Only half of the disks have been at work.
+        time.sleep(min(worked, _LONGEST_REST))

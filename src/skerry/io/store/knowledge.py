@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from skerry.io.store.protocol.order import Seen
-from skerry.io.store.protocol.terms import Document, counter_of, stamp
+from skerry.io.store.protocol.terms import Document, commit_id, counter_of
 
 
 class Knowledge:
@@ -30,7 +30,7 @@ class Knowledge:
         self.note(key, [{"reserved": "", "record": {"version": version}}])
 
     def note_listing(self, tags: Mapping[str, str], versions: Iterable[tuple[str, str]]) -> None:
-        """Note the tag of each key's record, and the key and stamp of each version's folder.
+        """Note the tag of each key's record, and the key and commit ID of each version's folder.
 
         A record that still has its tag can be read later; see `Call.learn`. The folders stand for
         the saves whose records change meanwhile, as they commit or are given up.
@@ -50,22 +50,22 @@ class Knowledge:
         """Note that a save is being called now."""
         with self._lock:
             seen = self._seen_of(key)
-            first = self._stamp_above(seen.highest)
+            first = self._commit_id_above(seen.highest)
             self._latest[key] = call = Call(self, key, seen, first, self._tags.get(key, ""))
             return call
 
     def raised(self, call: "Call", bar: str) -> str:
-        """Return a stamp above `bar`, or "" if it must stay below a later call of this mesh."""
+        """Return a commit ID above `bar`, or "" if it must stay below a later call of this mesh."""
         with self._lock:
-            return self._stamp_above(bar) if self._latest[call.key] is call else ""
+            return self._commit_id_above(bar) if self._latest[call.key] is call else ""
 
     def _seen_of(self, key: str) -> Seen:
         return self._seen.get(key, Seen(own=self._own))
 
-    def _stamp_above(self, bar: str) -> str:
-        """The clock decides no order. It only keeps stamps rising though a record is lost."""
+    def _commit_id_above(self, bar: str) -> str:
+        """The clock decides no order. It only keeps commit IDs rising though a record is lost."""
         self._counter = max(self._counter + 1, counter_of(bar) + 1, self._clock())
-        return stamp(self._counter, self.nonce)
+        return commit_id(self._counter, self.nonce)
 
 
 @dataclass(eq=False)
@@ -76,16 +76,16 @@ class Call:
     knowledge: Knowledge
     key: str
     seen: Seen
-    stamp: str
+    commit_id: str
     tag: str = ""  # of its name's record as the mesh opened, if that has yet to be read
 
     def learn(self, entries: Collection[Document]) -> None:
         """Take in the record's entry, if it still has the `tag`, and so is as it was before this
-        call. The stamp must then be above it, or it stays unseen."""
+        call. The commit ID must then be above it, or it stays unseen."""
         self.knowledge.note_listed(self.key, entries)
         seen, self.tag = self.seen.including(entries), ""
-        if first := self.stamp if self.stamp > seen.highest else self.raised(seen.highest):
-            self.seen, self.stamp = seen, first
+        if first := self.commit_id if self.commit_id > seen.highest else self.raised(seen.highest):
+            self.seen, self.commit_id = seen, first
 
     def raised(self, bar: str) -> str:
         return self.knowledge.raised(self, bar)

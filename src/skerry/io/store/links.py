@@ -9,8 +9,8 @@ import logging
 import os
 
 from skerry.io.store.disks.documents import StoredDocuments
-from skerry.io.store.disks.keys import VERSION, checked, key_of, version_folder
 from skerry.io.store.disks.volume import Folder, atomically
+from skerry.io.store.format.keys import VERSION, checked, key_of, version_folder
 from skerry.io.store.format.labels import MOST_ATTRIBUTES
 from skerry.io.store.format.schema import name_in_header
 from skerry.io.store.kinds import INSIDE
@@ -34,8 +34,8 @@ def publish(root: str, name: str, expected: str | None) -> None:
         record = (StoredDocuments(disk).get(key) or {}).get("record") or NOTHING
         folder = version_folder(key, record["version"])
         target = None if record["arrays"] is None else checked(VERSION, folder)
-        with disk.draft_in_turn() as draft:
-            Folder(root).link(name, target, f"{INSIDE}/versions", f"{INSIDE}/{draft}")
+        with disk.staged_write_in_turn() as staged_write:
+            Folder(root).link(name, target, f"{INSIDE}/versions", f"{INSIDE}/{staged_write}")
 
     if shown(root, name) != expected or not expected:
         disk, key = Folder(f"{root}/{INSIDE}"), key_of(name)

@@ -8,7 +8,7 @@ from functools import partial
 
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.access import IN_DOUBT, INCOMPLETE, PROVISIONAL
-from skerry.io.store.disks.keys import (
+from skerry.io.store.format.keys import (
     CHECKPOINTS,
     kept_key,
     kept_name,
@@ -25,8 +25,8 @@ from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import (
     Busy,
     Document,
+    Membership,
     NoQuorum,
-    Roster,
 )
 from skerry.io.store.retention import Retention
 from skerry.io.store.versions import (
@@ -59,7 +59,7 @@ class Lookup(Retention):
     def entries_by_key(self) -> dict[str, list[Document]]:
         """Every name's entries. A bucket in which no store has been begun has none."""
         with contextlib.suppress(NoQuorum):
-            if not self.view().roster.epoch:
+            if not self.view().membership.epoch:
                 return {}
         return self._read("list the store", records.entries_by_key)
 
@@ -75,7 +75,7 @@ class Lookup(Retention):
             if self._is_provisional():
                 raise StoreError(f"cannot {doing}: {self._no_store()}") from None
             raise
-        if self.recalled and version.disks - self.fleet.addresses.keys():
+        if self.recalled and version.disks - self.disk_pool.addresses.keys():
             self.widen()  # A machine may have been added, of which no voter knows yet.
         return version
 
@@ -83,7 +83,7 @@ class Lookup(Retention):
         """The version with its arrays. Raises `NoManifest`."""
         if not self._opened or self._opened._replace(arrays={}, labels=None) != version:
             view = self._view or (self._survey() if self.is_dry_run else self.view())
-            self._opened = read_manifest(self.fleet, view, version)
+            self._opened = read_manifest(self.disk_pool, view, version)
         return self._opened
 
     def _open_current(self, version: Version, current: Callable[[], Version]) -> Version:
@@ -98,7 +98,7 @@ class Lookup(Retention):
 
     def set_aside_from(self, version: Version) -> list[Version]:
         """The saves that had this version's name in stores which an earlier release has joined."""
-        if version.is_set_aside or not (self._view and self._view.roster.ancestors):
+        if version.is_set_aside or not (self._view and self._view.membership.ancestors):
             return []
         with contextlib.suppress(StoreError):  # No load should fail for want of this.
             key, kept = split_version(version.folder)[0], self.recorded()
@@ -119,7 +119,7 @@ class Lookup(Retention):
         """As `open_listed` would give them, but most take no request of their own."""
         closed = [version for version in batch if not version.arrays]
         view = self.reach()
-        easy = read_manifests(self.fleet, view, closed) if closed else {}
+        easy = read_manifests(self.disk_pool, view, closed) if closed else {}
         opened = (x if x.arrays else easy.get(x.folder) or self.open_listed(x) for x in batch)
         return list(filter(None, opened))
 
@@ -127,7 +127,7 @@ class Lookup(Retention):
         """One that is `recorded`, or its successor. None if it has gone, or is `unreadable`."""
 
         def current() -> Version:
-            record = self.fleet.run(records.look_up(self.view().roster, key)).record
+            record = self.disk_pool.run(records.look_up(self.view().membership, key)).record
             if record["arrays"] is None:
                 raise NotSavedError
             return Version.of(version.name, key, record)
@@ -175,10 +175,12 @@ class Lookup(Retention):
     def name_in_chunks(self, key: str) -> str | None:
         """What a save was called, by the Zarr metadata beside its chunks. Anybody may have written
         that, so only a name which has this key is believed."""
-        for disk, folders in self.fleet.ask(self.answering(), "versions").items():
+        for disk, folders in self.disk_pool.ask(self.answering(), "versions").items():
             for folder in (x for x in folders if split_version(x)[0] == key):
                 with contextlib.suppress(OSError, ValueError):
-                    name = name_in_header(self.fleet.call(disk, "get", f"{folder}/zarr.json", ""))
+                    name = name_in_header(
+                        self.disk_pool.call(disk, "get", f"{folder}/zarr.json", "")
+                    )
                     parsed = self.person.parse(name)
                     if key == parsed.key or (name == parsed.text and key.endswith(key_of(name))):
                         return name
@@ -186,25 +188,34 @@ class Lookup(Retention):
 
     def record_risk(self, version: Version) -> str:
         """Why a current version's record is not safe from the loss of a machine, if it is not."""
-        (key, stamp), fleet = split_version(version.folder), self.fleet
+        (key, commit_id), disk_pool = split_version(version.folder), self.disk_pool
         key = kept_key(version.folder) if version.is_set_aside else key
 
         def attempt() -> str:
-            roster, seats = self.view()
-            held = fleet.run(records.versions_by_member(roster, key))
-            if bad := [x for x in roster.members if x in seats.keys() - held.keys() - fleet.silent]:
+            membership, voter_states = self.view()
+            held = disk_pool.run(records.versions_by_member(membership, key))
+            if bad := [
+                x
+                for x in membership.members
+                if x in voter_states.keys() - held.keys() - disk_pool.silent
+            ]:
                 return f"its record on {', '.join(bad)} is damaged or missing"
-            lists = fleet.run(records.versions_by_member(roster, readers_key(key)))
-            if bad := sorted(held.keys() - lists.keys() - fleet.silent):
+            lists = disk_pool.run(records.versions_by_member(membership, readers_key(key)))
+            if bad := sorted(held.keys() - lists.keys() - disk_pool.silent):
                 return f"its list of readers on {', '.join(bad)} is damaged"
             if self.copies == 1:
                 return ""
             copies = self.copies_of(version)
-            if (count := fleet.count_machines(x for x in held if held[x] >= stamp)) < copies:
+            if (
+                count := disk_pool.count_machines(x for x in held if held[x] >= commit_id)
+            ) < copies:
                 return f"its record is on {'two machines' if count > 1 else 'one machine'}"
-            if len(held) - max(Counter(map(fleet.machine_of, held)).values()) < roster.to_read:
+            if (
+                len(held) - max(Counter(map(disk_pool.machine_of, held)).values())
+                < membership.to_read
+            ):
                 return "with one machine fewer, too few would be left to find its record"
-            return manifest_risk(fleet, self.view(), version, copies)
+            return manifest_risk(disk_pool, self.view(), version, copies)
 
         return self.persist("reach the store", attempt)
 
@@ -224,13 +235,13 @@ class Lookup(Retention):
     def retired(self) -> list[tuple[Version, float]]:
         """The versions that only pins keep, each with the seconds since one was last renewed."""
         doing = "list the store"
-        members = self.persist(doing, self.view).roster.members
-        replies = self.fleet.ask(members, "retired")
+        members = self.persist(doing, self.view).membership.members
+        replies = self.disk_pool.ask(members, "retired")
         known = {folder: record for reply in replies.values() for folder, record in reply.items()}
         ages = self.persist(doing, self.pinned) if known or self.census.entries else {}
         known = {folder: record for folder, record in known.items() if folder in ages}
         # As with any record, whoever reads it brings it to the disks that lack it.
-        self.fleet.each(
+        self.disk_pool.each(
             [(d, "retire", *x) for x in known.items() for d in replies if x[0] not in replies[d]]
         )
         known |= {x: record for x in ages.keys() - known if (record := self._record_of_old(x))}
@@ -243,12 +254,16 @@ class Lookup(Retention):
     def _record_of_old(self, folder: str) -> Document | None:
         """Made again from a replaced version's manifest. No disk has kept its record if all were
         full at the commit that replaced it, or lost their power just then."""
-        (key, stamp), entries = split_version(folder), self.census.entries
+        (key, commit_id), entries = split_version(folder), self.census.entries
         heir = entries.get(key, {}).get("record") or records.NOTHING
-        if heir["version"] <= stamp or heir.get("name", key) == key or kept_key(folder) in entries:
+        if (
+            heir["version"] <= commit_id
+            or heir.get("name", key) == key
+            or kept_key(folder) in entries
+        ):
             return None
-        digest = find_digest(self.fleet, self.answering(), folder)
-        return heir | {"version": stamp} | digest.as_fields() if digest else None
+        digest = find_digest(self.disk_pool, self.answering(), folder)
+        return heir | {"version": commit_id} | digest.as_fields() if digest else None
 
     def _listed(self, entries: Iterable[tuple[str, Document | None]]) -> list[Version]:
         """One record that makes no sense must not hide the others."""
@@ -265,13 +280,13 @@ class Lookup(Retention):
     def _refuse_old_copy(self, doing: str, key: str) -> None:
         if self.is_dry_run or not (notes := self.store.notes):
             return
-        versions = attended(lambda: set(notes.from_other_drives(key)), self.fleet.check)
-        for noted, stamp in versions:
+        versions = attended(lambda: set(notes.from_other_drives(key)), self.disk_pool.check)
+        for noted, commit_id in versions:
             try:
                 latest = self._read(doing, partial(records.look_up, key=noted))
             except StoreError:  # One damaged record must not stop other names.
                 continue
-            if latest.record["version"] < stamp:
+            if latest.record["version"] < commit_id:
                 raise StoreError(
                     f"cannot {doing}: {self.store.where} lacks a save that you have used there on "
                     f"another drive, so it is an old copy. Mount the right drive. If you have gone "
@@ -279,30 +294,30 @@ class Lookup(Retention):
                 )
 
     def _has_met_damage(self) -> bool:
-        return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
+        return any(str(error).endswith("is damaged") for error in self.disk_pool.errors.values())
 
     def _record(self, doing: str, name: Name) -> Document:
         if self.person.is_nameless:
             self._refuse_nameless(doing)
         try:
-            latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
+            latest = self._read(doing, lambda membership: records.look_up(membership, name.key))
         except StoreError:
-            if self.is_dry_run and (record := self._record_without_roster(name)):
+            if self.is_dry_run and (record := self._record_without_membership(name)):
                 return record
-            if not self.fleet.silent:
+            if not self.disk_pool.silent:
                 self._refuse_if_ruined(doing, name)
             raise
-        if not latest.stamp:  # A disk that was refilled from a damaged one has no entry.
+        if not latest.commit_id:  # A disk that was refilled from a damaged one has no entry.
             self._refuse_if_ruined(doing, name)
             if self.reach().incomplete:
                 raise StoreError(f"cannot {doing}: {INCOMPLETE}")
         return latest.record
 
-    def _record_without_roster(self, name: Name) -> Document | None:
-        """A store's only disk needs no roster to say what a real load would find."""
-        disks = list(self.fleet.addresses) if self.copies == 1 else []
-        for held in self.fleet.ask(disks, "contents").values():
-            if not Roster.of(held["seat"]["roster"]).epoch:
+    def _record_without_membership(self, name: Name) -> Document | None:
+        """A store's only disk needs no membership to say what a real load would find."""
+        disks = list(self.disk_pool.addresses) if self.copies == 1 else []
+        for held in self.disk_pool.ask(disks, "contents").values():
+            if not Membership.of(held["seat"]["roster"]).epoch:
                 record: Document | None = held["entries"].get(name.key, {}).get("record")
                 return record
         return None
@@ -326,10 +341,10 @@ class Lookup(Retention):
             if self.persist(doing, self.view).absent:
                 advice = " on the disks that answer"
             raise StoreError(
-                f"cannot {doing}: its record is damaged{advice}{self.fleet.troubles()}"
+                f"cannot {doing}: its record is damaged{advice}{self.disk_pool.troubles()}"
             )
         if name.key in self.persist(doing, lambda: self.in_doubt(census)):
-            raise StoreError(f"cannot {doing}: its record {IN_DOUBT}{self.fleet.troubles()}")
+            raise StoreError(f"cannot {doing}: its record {IN_DOUBT}{self.disk_pool.troubles()}")
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         name = self.person.parse(text)
@@ -371,19 +386,21 @@ class Lookup(Retention):
         """None if they have no record of their own."""
         if not (sharing := self._sharing(doing, name)):
             return None
-        save = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        save = self._read(doing, lambda membership: records.look_up(membership, name.key))
         if save.record["arrays"] is None:
             return list(sharing.record.get("readers", []))
-        return readers_in_force(save._asdict(), sharing._asdict())
+        return readers_in_force(
+            *({"stamp": x.commit_id, "record": x.record} for x in (save, sharing))
+        )
 
     def _sharing(self, doing: str, name: Name) -> Found | None:
         if not name.space:
             return None
         key = Name(readers_name(name.key), name.space).key
-        latest = self._read(doing, lambda roster: records.look_up(roster, key))
-        return latest if latest.stamp else None
+        latest = self._read(doing, lambda membership: records.look_up(membership, key))
+        return latest if latest.commit_id else None
 
 
 def _key_of(folder: str, record: Document) -> str:
-    key, stamp = split_version(folder)
-    return kept_key(folder) if record.get("name") == kept_name(stamp) else key
+    key, commit_id = split_version(folder)
+    return kept_key(folder) if record.get("name") == kept_name(commit_id) else key

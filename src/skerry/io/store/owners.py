@@ -10,7 +10,7 @@ These rules prevent accidents. `disks/guard.py` enforces them, where the disks k
 import os
 from typing import NamedTuple
 
-from skerry.io.store.disks.keys import key_of
+from skerry.io.store.format.keys import key_of
 from skerry.io.store.protocol.terms import Document
 from skerry.system.linux import account_name
 

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.keys import pin_name
+from skerry.io.store.format.keys import pin_name
 from skerry.io.store.lookup import RESTARTS
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Label, Version
@@ -29,7 +29,7 @@ from skerry.system.threads import attended, in_background
 
 if TYPE_CHECKING:
     from skerry.io.store.chunks import Source
-    from skerry.io.store.places import Store
+    from skerry.io.store.locations import Store
 
 _log = logging.getLogger("skerry")
 
@@ -80,7 +80,7 @@ class Holder:
             pin = Pin(self._store, version, self)
             self._hold(pin)
             pin.is_held = catalog.pin({pin.name: version.ticket})
-            errors = catalog.fleet.errors.values()
+            errors = catalog.disk_pool.errors.values()
             if not pin.is_held and any(isinstance(x, TimeoutError) for x in errors):
                 self.released.put(_RENEW_NOW)  # It may only be refusing writes for a while.
             try:
@@ -98,7 +98,7 @@ class Holder:
         """Release a pin, and wait for the disks that answer. The thread sees to any others."""
         self.released.put(name)
         with contextlib.suppress(OSError, NoQuorum), self._store.catalog(check) as catalog:
-            catalog.fleet.ask(list(catalog.view().seats), "unpin", [name], True)
+            catalog.disk_pool.ask(list(catalog.view().voter_states), "unpin", [name], True)
 
     def versions(self) -> list[Version]:
         """Those that are pinned here."""

@@ -9,8 +9,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from skerry.errors import DiskAwayError, StoreError
 from skerry.io.store.disks.copying import copy_file
-from skerry.io.store.disks.courier import Courier, courier_for
 from skerry.io.store.disks.disk import may_pass
+from skerry.io.store.disks.hedged_client import HedgedClient, hedged_client_for
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format import codec, shards
 from skerry.io.store.format.frames import Decoded
@@ -35,10 +35,10 @@ class Disks(NamedTuple):
     identity: str = ""  # the store's, if every worker is to find it in the folder or bucket first
     groups: tuple[tuple[str, ...], ...] = ()  # in which repair makes a file's copies
 
-    def courier(self, rank: int | None) -> Courier:
+    def hedged_client(self, rank: int | None) -> HedgedClient:
         """The one that reads."""
         own = None if rank is None else self.own.get(rank)
-        return courier_for(self.addresses, own, "get", self.crowd)
+        return hedged_client_for(self.addresses, own, "get", self.crowd)
 
 
 class Source(NamedTuple):
@@ -180,22 +180,22 @@ class Reader:
         return self._ask(index, known, get_run if known.entries else get_whole)
 
     def _ask(self, index: Index, known: _Known, request: Callable[[Any], _T]) -> _T:
-        courier = self._source.disks.courier(self._rank)
+        hedged_client = self._source.disks.hedged_client(self._rank)
         try:
-            return self._race(courier, index, known, request)
+            return self._race(hedged_client, index, known, request)
         except StoreError as error:
-            if isinstance(error, Unanswered) or not courier.own:
+            if isinstance(error, Unanswered) or not hedged_client.own:
                 raise
             # After a recovery this rank may be elsewhere, and the folder here another disk's.
-            return self._race(self._source.disks.courier(None), index, known, request)
+            return self._race(self._source.disks.hedged_client(None), index, known, request)
 
     def _race(
-        self, courier: Courier, index: Index, known: _Known, request: Callable[[Any], _T]
+        self, hedged_client: HedgedClient, index: Index, known: _Known, request: Callable[[Any], _T]
     ) -> _T:
-        found, errors, _ = courier.race(
-            self._order(courier, index, known),
-            lambda disk: request(courier.links[disk]),
-            *(1, self.operation, self._source.disks.absent),
+        found, errors, _ = hedged_client.race(
+            self._order(hedged_client, index, known),
+            lambda disk: request(hedged_client.links[disk]),
+            *(1, self.operation, self._source.disks.absent | known.lacking),
             hedges=self.hedges,
             spare=max(1, len(self.saved.homes[0]) - 1),
         )
@@ -205,33 +205,37 @@ class Reader:
             if disk not in self.saved.homes[self.saved.block_of(index)]:
                 known.found = disk
             for other in damaged:
-                self._mend(courier, index, known, disk, other)
+                self._mend(hedged_client, index, known, disk, other)
             value: _T = result
             return value
-        raise _failure(self.saved.key(index), errors, courier)
+        raise _failure(self.saved.key(index), errors, hedged_client)
 
-    def _order(self, courier: Courier, index: Index, known: _Known) -> Iterator[str]:
+    def _order(self, hedged_client: HedgedClient, index: Index, known: _Known) -> Iterator[str]:
         """This machine's disk comes first. Otherwise the writer's disk has all of a block's files
         and each of its peers only some, so it is asked first only as often as each of them."""
-        rest = self.saved.preference(index, courier.links, self._source.disks.groups)
+        rest = self.saved.preference(index, hedged_client.links, self._source.disks.groups)
         homes = self.saved.homes[self.saved.block_of(index)]
         best = list(itertools.islice(rest, max(2, len(homes))))
         if len(best) > 1 and next(self._turns) % (PEERS + 1):
             best.reverse()
-        best = list(dict.fromkeys([*best, *[known.found] * (known.found in courier.links)]))
+        best = list(dict.fromkeys([*best, *[known.found] * (known.found in hedged_client.links)]))
         best.sort(
-            key=lambda x: (x in known.lacking, x not in (*homes, known.found), x != courier.own)
+            key=lambda x: (
+                x in known.lacking,
+                x not in (*homes, known.found),
+                x != hedged_client.own,
+            )
         )
         yield from best
         yield from (disk for disk in rest if disk not in best)
 
     def _mend(
-        self, courier: Courier, index: Index, known: _Known, sound: str, damaged: str
+        self, hedged_client: HedgedClient, index: Index, known: _Known, sound: str, damaged: str
     ) -> None:
         """A damaged copy that is met on the way is written again."""
         if damaged not in known.mended:
             known.mended.add(damaged)
-            sources = [courier.links[disk].call for disk in (sound, damaged)]
+            sources = [hedged_client.links[disk].call for disk in (sound, damaged)]
             with contextlib.suppress(OSError):
                 file = self.saved.file(index)
                 copy_file(file, sources, sources[1], self._source.ticket, self.pace.piece)
@@ -261,19 +265,24 @@ def _entry(entries: Sequence[Entry | None], number: int) -> Entry:
     return entry
 
 
-def _failure(key: str, errors: Mapping[str, Exception], courier: Courier) -> StoreError:
+def _failure(key: str, errors: Mapping[str, Exception], hedged_client: HedgedClient) -> StoreError:
     lines = "".join(
         f"\n  {disk}: {'the copy is damaged' if isinstance(error, ValueError) else error}"
         for disk, error in sorted(errors.items(), key=lambda x: type(x[1]) is FileNotFoundError)[:8]
     )
     if all(isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()):
         return Unanswered(f"the store has stopped answering{lines}")
+    if any(str(x).endswith("is not allowed to do that") for x in errors.values()):
+        return DiskAwayError(  # The same array can be read once the name is shared again.
+            f"chunk {key} cannot be read, since its owner has stopped sharing that name with you. "
+            f"Ask them to share it again{lines}"
+        )
     if any(map(may_pass, errors.values())):
         return DiskAwayError(
             f"no sound copy of chunk {key} can be read for now, as a disk that may have one is "
             f"failing{lines}"
         )
-    if all(map(_is_blank, courier.links.values())):
+    if all(map(_is_blank, hedged_client.links.values())):
         return DiskAwayError(f"the store is not there; it may have been unmounted{lines}")
     return StoreError(
         f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "

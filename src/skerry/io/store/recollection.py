@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.reconfiguration import View
 from skerry.io.store.site import Groups
 
 _LASTS = 300.0  # seconds

@@ -9,29 +9,30 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from errno import EIO
 from functools import partial
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
 from skerry.errors import StoreError
-from skerry.io.store import copies, stock
+from skerry.io.store import copies, inventory
 from skerry.io.store.absences import MENDED, Absences
 from skerry.io.store.access import nonce
 from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import may_pass
-from skerry.io.store.disks.keys import (
-    DRAFT,
+from skerry.io.store.format import shards
+from skerry.io.store.format.keys import (
+    STAGED_WRITE,
     namespace_of,
     readers_key,
     split_version,
     version_folder,
 )
-from skerry.io.store.format import shards
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.format.schema import is_header_of
 from skerry.io.store.format.zarr3 import metadata_files
 from skerry.io.store.protocol import records
-from skerry.io.store.protocol.membership import View
+from skerry.io.store.protocol.reconfiguration import View
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.versions import Version, mend_manifest, unevenly_held
 from skerry.system.threads import in_background
@@ -75,7 +76,7 @@ def inspect(
     *,
     deep: bool,
     fix: bool = False,
-    known: stock.Stock | None = None,
+    known: inventory.Inventory | None = None,
 ) -> Health:
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
     site, wanted, unheard = catalog.site(), catalog.copies_of(version), set[str]()
@@ -117,7 +118,9 @@ def _remove_copies(catalog: Catalog, saved: Saved, bad: Sequence[Copy]) -> set[C
         (disk, "finish", saved.folder, [saved.file(index).key.rpartition("/")[2]])
         for disk, index in bad
     ]
-    return {x for x, done in zip(bad, catalog.fleet.each(calls)) if not isinstance(done, OSError)}
+    return {
+        x for x, done in zip(bad, catalog.disk_pool.each(calls)) if not isinstance(done, OSError)
+    }
 
 
 def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Health]:
@@ -125,7 +128,7 @@ def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Heal
     requests for them all. Those that need a closer look are left out."""
     healths = {
         version.folder: inspect(catalog, version, deep=False, known=known)
-        for batch, known in stock.take(catalog, versions)
+        for batch, known in inventory.take(catalog, versions)
         for version in batch
     }
     if any(health.unheard for health in healths.values()) and catalog.await_silent():
@@ -143,12 +146,12 @@ def at_a_glance(catalog: Catalog, versions: Sequence[Version]) -> dict[str, Heal
 
 def _well_recorded(catalog: Catalog, versions: Sequence[Version]) -> list[str]:
     """The folders of those whose record, manifest and metadata are surely in order."""
-    fleet, view = catalog.fleet, catalog.persist("list the store", catalog.view)
+    disk_pool, view = catalog.disk_pool, catalog.persist("list the store", catalog.view)
     odd = catalog.census.uneven | catalog.census.ruined
-    doubtful = {version.folder for version in unevenly_held(fleet, view, versions)}
+    doubtful = {version.folder for version in unevenly_held(disk_pool, view, versions)}
     headers = [item for version in versions for item in _headers(catalog, version).items()]
-    asked = dict.fromkeys(view.seats if headers else (), tuple((key,) for key, _ in headers))
-    for texts in fleet.ask_many("get", asked).values():
+    asked = dict.fromkeys(view.voter_states if headers else (), tuple((key,) for key, _ in headers))
+    for texts in disk_pool.ask_many("get", asked).values():
         bad = (
             key for (key, x), text in zip(headers, texts) if not (text and is_header_of(x, text))
         )
@@ -176,11 +179,11 @@ def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
     """Each unsound `zarr.json` that other programs would read, with its text or its error."""
     if not (described := _headers(catalog, version)):
         return {}
-    catalog.fleet.ask(catalog.answering(), "uncache", list(described))
+    catalog.disk_pool.ask(catalog.answering(), "uncache", list(described))
     calls = [(disk, "get", key) for disk in catalog.answering() for key in described]
     return {
         key: text
-        for (_, _, key), text in zip(calls, catalog.fleet.each(calls))
+        for (_, _, key), text in zip(calls, catalog.disk_pool.each(calls))
         if isinstance(text, OSError) or not is_header_of(described[key], text)
     }
 
@@ -188,11 +191,11 @@ def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
 def _mend_metadata(catalog: Catalog, version: Version) -> None:
     if not (bad := [key for key, x in bad_metadata(catalog, version).items() if not may_pass(x)]):
         return
-    fleet, disks = catalog.fleet, catalog.answering()
+    disk_pool, disks = catalog.disk_pool, catalog.answering()
     metadata = metadata_files(version.name, version.folder, version.arrays.values(), version.labels)
-    fleet.ask(disks, "begin", {key: metadata[key] for key in bad})
+    disk_pool.ask(disks, "begin", {key: metadata[key] for key in bad})
     for key in bad:
-        fleet.ask(disks, "finish", key.rpartition("/")[0])
+        disk_pool.ask(disks, "finish", key.rpartition("/")[0])
     with contextlib.suppress(NoQuorum):  # They may have been missing as the version was going.
         catalog.clear_replaced(split_version(version.folder)[0])
 
@@ -200,37 +203,38 @@ def _mend_metadata(catalog: Catalog, version: Version) -> None:
 def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
     """Spread records that some disk lacks, and remove the versions that can never be current.
 
-    It returns whether there are drafts left, whose saves seem to be running.
+    It returns whether there are staged writes left, whose saves seem to be running.
     """
-    fleet, (roster, seats) = catalog.fleet, catalog.view()
-    if not roster.epoch:
+    disk_pool, (membership, voter_states) = catalog.disk_pool, catalog.view()
+    if not membership.epoch:
         return False
-    held, pinned, has_drafts = fleet.ask(list(seats), "versions"), catalog.pinned(), False
-    census = fleet.run(records.look_up_all(roster))
+    held, pinned = disk_pool.ask(list(voter_states), "versions"), catalog.pinned()
+    has_staged_writes = False
+    census = disk_pool.run(records.look_up_all(membership))
     entries, uneven = census.entries, census.uneven
     ages: dict[str, dict[str, float]] = defaultdict(dict)
     for folders in held.values():
         for folder, age in folders.items():
-            key, stamp = split_version(folder)
-            ages[key][stamp] = min(age, ages[key].get(stamp, math.inf))
+            key, commit_id = split_version(folder)
+            ages[key][commit_id] = min(age, ages[key].get(commit_id, math.inf))
     for key in sorted(({*uneven, *ages} & set(entries)) - catalog.in_doubt(census)):
         at, record = entries[key]["stamp"], entries[key]["record"] or records.NOTHING
         others = ages[key].keys() - {record["version"]}
-        others = {stamp for stamp in others if version_folder(key, stamp) not in pinned}
+        others = {commit_id for commit_id in others if version_folder(key, commit_id) not in pinned}
         with contextlib.suppress(NoQuorum):
             if others and max(others) > at and min(ages[key].values()) > abandoned_after:
                 if key in uneven:  # A disk cannot promise until its damaged record is replaced.
-                    fleet.run(records.settle(roster, key, at, record))
-                latest = fleet.run(records.abandon(roster, key, max(others), nonce()))
+                    disk_pool.run(records.settle(membership, key, at, record))
+                latest = disk_pool.run(records.abandon(membership, key, max(others), nonce()))
             elif key in uneven or (others and min(others) < at):
-                latest = fleet.run(records.settle(roster, key, at, record))
+                latest = disk_pool.run(records.settle(membership, key, at, record))
             else:
-                has_drafts |= bool(others)
+                has_staged_writes |= bool(others)
                 continue
             catalog.collect(key, latest, held)
     # A saver that died just after its commit has left a lease on a version that stays.
     current = {version_folder(k, x["record"]["version"]) for k, x in entries.items() if x["record"]}
-    fleet.each(
+    disk_pool.each(
         [
             (disk, "drop", folder, True)
             for disk, folders in held.items()
@@ -238,10 +242,10 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
             if folder in current and abandoned_after < age < math.inf
         ]
     )
-    return has_drafts
+    return has_staged_writes
 
 
-def clear_drafts(catalog: Catalog) -> bool:
+def clear_staged_writes(catalog: Catalog) -> bool:
     """Tidy up for a save that is short of room."""
     return bool(catalog.delegate("tidy")) if catalog.person.is_guest else tidy(catalog, PRESSING)
 
@@ -259,19 +263,19 @@ def repair(
     Missing copies are made first, and only then, if `deep`, is every copy read. It returns the
     health of each version, by its folder.
     """
-    if not catalog.persist("repair the store", catalog.view).roster.epoch:
+    if not catalog.persist("repair the store", catalog.view).membership.epoch:
         return {}
     if deep:
         catalog.uncache()
     with contextlib.suppress(NoQuorum):
         catalog.note_unfit()
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
-        catalog.persist("change the roster", lambda: catalog.ready(without, dead))
+        catalog.persist("change the membership", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
     if catalog.salvages and (incomplete := catalog.reach().incomplete):
         _log.warning("skerry: this copy of the store lacked records, and will do without them")
-        catalog.fleet.ask(incomplete, "recount")
-        catalog.stop_hurrying()
+        catalog.disk_pool.ask(incomplete, "recount")
+        catalog.wait_for_stragglers()
     healths, current = dict[str, Health](), catalog.recorded()
     catalog.spread_readers({key: x["record"] for key, x in catalog.census.entries.items()})
     doubted = catalog.persist("repair the store", partial(catalog.in_doubt, catalog.census))
@@ -282,13 +286,13 @@ def repair(
         catalog.store.publish(version.name, version.folder)
     queue = _in_fair_order([*current, *(old for old, _ in catalog.retired())])
     view = catalog.persist("repair the store", catalog.view)
-    for listed in unevenly_held(catalog.fleet, view, queue):  # The chunks may take hours.
-        mend_manifest(catalog.fleet, catalog.persist("repair the store", catalog.view), listed)
+    for listed in unevenly_held(catalog.disk_pool, view, queue):  # The chunks may take hours.
+        mend_manifest(catalog.disk_pool, catalog.persist("repair the store", catalog.view), listed)
     with contextlib.suppress(NoQuorum, records.Overtaken):
         catalog.record_groups()
-    for batch, known in stock.take(catalog, queue):
+    for batch, known in inventory.take(catalog, queue):
         healths |= make_missing_copies(catalog, batch, known)
-    for batch, known in stock.take(catalog, queue if deep else ()):
+    for batch, known in inventory.take(catalog, queue if deep else ()):
         for version in batch:
             with _sparing_the_rest(version):
                 health = inspect(catalog, version, deep=True, fix=True, known=known)
@@ -301,7 +305,7 @@ def repair(
 
 
 def make_missing_copies(
-    catalog: Catalog, versions: Sequence[Version], known: stock.Stock
+    catalog: Catalog, versions: Sequence[Version], known: inventory.Inventory
 ) -> dict[str, Health]:
     """Those of many versions are made together, so that all the disks are at work."""
     healths, arrays = {}, list[copies.Held]()
@@ -309,12 +313,14 @@ def make_missing_copies(
         with _sparing_the_rest(version):
             healths[version.folder] = health = inspect(catalog, version, deep=False, known=known)
             for saved in version.arrays.values():
-                _clear_old_drafts(catalog, saved, stock.listing_of(catalog, saved, known))
+                _clear_old_staged_writes(
+                    catalog, saved, inventory.listing_of(catalog, saved, known)
+                )
                 if not health.is_safe:
                     arrays.append(copies.Held(version, saved, _holders(catalog, saved, known)[0]))
     made = copies.make(catalog, catalog.site(), arrays, set(catalog.answering()))
     bad = {folder for folder, health in healths.items() if health.damaged}
-    for batch, after in stock.take(
+    for batch, after in inventory.take(
         catalog, [x for x in versions if made[x.folder] or x.folder in bad]
     ):
         for version in batch:
@@ -378,11 +384,11 @@ def advice_on_racks(view: View) -> str:
     """What to do if there are too few racks to keep the voters apart."""
     for rack, count in view.vital_racks.items():
         return (
-            f"rack {rack} has {count} of the store's {len(view.roster.members)} voting disks, so "
-            f"saves, and perhaps loads, stop while it is off. To outlive any rack, a store needs "
-            f"two machines in each of three racks"
+            f"rack {rack} has {count} of the store's {len(view.membership.members)} voting disks, "
+            f"so saves, and perhaps loads, stop while it is off. To outlive any rack, a store "
+            f"needs two machines in each of three racks"
         )
-    if view.racks and (unknown := sorted(view.seats.keys() - view.racks.keys())):
+    if view.racks and (unknown := sorted(view.voter_states.keys() - view.racks.keys())):
         return (
             f"these disks name no rack, so a rack that they are in may have every copy of a save: "
             f"{', '.join(unknown)}. Start each again with --rack"
@@ -399,7 +405,9 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
     for version, _ in catalog.retired():
         health = inspect(catalog, version, deep=False) if version.folder in doubtful else None
         if health and health.lost and not health.unheard:
-            catalog.fleet.ask(catalog.view().roster.members, "unpin", doubtful[version.folder])
+            catalog.disk_pool.ask(
+                catalog.view().membership.members, "unpin", doubtful[version.folder]
+            )
             catalog.clear_replaced(split_version(version.folder)[0])
         else:
             readable.add(version.folder)
@@ -407,17 +415,21 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
 
 
 def _holders(
-    catalog: Catalog, saved: Saved, known: stock.Stock, deep: bool = False, fix: bool = False
+    catalog: Catalog,
+    saved: Saved,
+    known: inventory.Inventory,
+    deep: bool = False,
+    fix: bool = False,
 ) -> tuple[dict[Index, list[str]], list[Copy], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
     With them come the bad copies, and the disks that did not say what they have.
     """
-    fleet = catalog.fleet
+    disk_pool = catalog.disk_pool
     holders: dict[Index, list[str]] = defaultdict(list)
-    heard, listings = listing = stock.listing_of(catalog, saved, known)
-    members = catalog.reach().roster.members
-    unheard = {*fleet.addresses, *members} - heard
+    heard, listings = listing = inventory.listing_of(catalog, saved, known)
+    members = catalog.reach().membership.members
+    unheard = {*disk_pool.addresses, *members} - heard
     fits = {
         (disk, index): size == saved.file(index).size
         for disk, sizes in listings.items()
@@ -426,7 +438,7 @@ def _holders(
     }
     found, bad = [x for x in fits if fits[x]], [x for x in fits if not fits[x]]
     if fix:
-        _clear_old_drafts(catalog, saved, listing)
+        _clear_old_staged_writes(catalog, saved, listing)
     if deep:
         found, unsound, silent = _sound_copies(catalog, saved, found, fix)
         bad, unheard = bad + unsound, unheard | silent
@@ -437,24 +449,26 @@ def _holders(
             holders[index] += restarting.intersection(saved.homes[saved.block_of(index)])
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
         unlisted = {disk for homes in saved.homes for disk in homes} - heard
-        unheard.update(x for x, seat in catalog.reach().seats.items() if "lacks_a_drive" in seat)
+        unheard.update(x for x, y in catalog.reach().voter_states.items() if "lacks_a_drive" in y)
         unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
     return holders, bad, unheard
 
 
-def _clear_old_drafts(catalog: Catalog, saved: Saved, listing: stock.Listing) -> None:
-    if untidy := [x for x, names in listing.sizes.items() if any(y.endswith(DRAFT) for y in names)]:
-        catalog.fleet.ask(untidy, "finish", saved.folder)
+def _clear_old_staged_writes(catalog: Catalog, saved: Saved, listing: inventory.Listing) -> None:
+    if untidy := [
+        x for x, names in listing.sizes.items() if any(y.endswith(STAGED_WRITE) for y in names)
+    ]:
+        catalog.disk_pool.ask(untidy, "finish", saved.folder)
 
 
 def _sound_copies(
     catalog: Catalog, saved: Saved, found: Sequence[Copy], fix: bool
 ) -> tuple[list[Copy], list[Copy], set[str]]:
     """With them come the bad ones, as on a bad sector, and the disks that could not say."""
-    found = copies.by_turns(found, lambda copy: copy[0])
     calls = [(disk, "is_sound", *saved.file(index)) for disk, index in found]
-    readers = {disk for disk, _ in found}
-    answers = copies.paced(catalog, lambda call: catalog.fleet.call(*call), calls, readers)
+    answers = copies.paced(
+        catalog, lambda call: catalog.disk_pool.call(*call), calls, itemgetter(0)
+    )
     verdicts = dict(zip(found, answers))
     sound = [copy for copy in found if verdicts[copy] is True]
     safe, damaged = {index for _, index in sound}, defaultdict[Index, list[str]](list)
@@ -470,14 +484,14 @@ def _sound_copies(
 
 def _make_one(catalog: Catalog, saved: Saved, index: Index, disks: list[str], fix: bool) -> bool:
     """Whether damaged copies have a whole file between them. `fix` puts that on the first."""
-    file, calls = saved.file(index), [partial(catalog.fleet.call, disk) for disk in disks]
+    file, calls = saved.file(index), [partial(catalog.disk_pool.call, disk) for disk in disks]
     with contextlib.suppress(OSError, ValueError):
         if fix:
             copy_file(file, calls, calls[0], most=1)
         else:
             gets = [partial(call, "get", file.key, "") for call in calls]
             for _ in shards.sound_pieces(file, gets, most=1):
-                catalog.fleet.check()
+                catalog.disk_pool.check()
         return True
     return False
 
@@ -530,7 +544,7 @@ class Scrubber:
                     with self._open_catalog() as catalog:
                         catalog.gives_way = True
                         self._look(catalog)
-                        pause += len(catalog.fleet.addresses) / _DISKS_A_SECOND
+                        pause += len(catalog.disk_pool.addresses) / _DISKS_A_SECOND
             except (OSError, NoQuorum) as error:
                 _log.info("the store cannot be repaired for now: %s", error)
             except Exception:
@@ -548,10 +562,10 @@ class Scrubber:
         scrubbed = began - _SCRUB_INTERVAL  # If it fails, it is due again after the next pass.
         try:
             with self._open_catalog() as catalog:
-                catalog.gives_way, catalog.fleet.check = True, check
+                catalog.gives_way, catalog.disk_pool.check = True, check
                 _warn_of_damage(catalog, repair(catalog, deep=True).values())
                 if catalog.copies > 1:
-                    catalog.fleet.ask(catalog.view().roster.members, "note_scrub")
+                    catalog.disk_pool.ask(catalog.view().membership.members, "note_scrub")
             scrubbed, self._has_scrubbed = began, True
         except (OSError, NoQuorum) as error:
             _log.info("the store's chunks cannot be read for now: %s", error)
@@ -565,19 +579,19 @@ class Scrubber:
         """
         if self._has_scrubbed and now - self._scrubbed < _SCRUB_INTERVAL:
             return now - self._scrubbed  # Whoever may only read cannot have told the disks.
-        if catalog.copies > 1 and (members := catalog.view().roster.members):
-            if ages := catalog.fleet.ask(members, "since_scrub").values():
+        if catalog.copies > 1 and (members := catalog.view().membership.members):
+            if ages := catalog.disk_pool.ask(members, "since_scrub").values():
                 return min(map(abs, ages))
-            catalog.fleet.ask(members, "note_scrub")
+            catalog.disk_pool.ask(members, "note_scrub")
         return now - self._scrubbed
 
     def _count_absences(self, catalog: Catalog, view: View) -> tuple[frozenset[str], list[str]]:
         """The disks that are restarting, and the lost ones whose files are yet to be copied."""
-        away = self._absences.count({*view.absent, *catalog.fleet.addresses}, view.seats)
+        away = self._absences.count({*view.absent, *catalog.disk_pool.addresses}, view.voter_states)
         self._absences.keep(away, self._grace)
         restarting = frozenset(disk for disk in away if away[disk] < self._grace)
         unmended = [disk for disk in away if self._grace <= away[disk] < MENDED]
-        catalog.excused = restarting.union(view.seats if self._grace else ())
+        catalog.excused = restarting.union(view.voter_states if self._grace else ())
         catalog.awaited = frozenset() if unmended else restarting
         if catalog.awaited and view.racks:  # One whose rack is not on record may be no choice.
             catalog.awaited &= {disk for group in catalog.groups() for disk in group}
@@ -586,10 +600,12 @@ class Scrubber:
     def _look(self, catalog: Catalog) -> None:
         now, view = _timer.now(), catalog.view()
         restarting, unmended = self._count_absences(catalog, view)
-        held = catalog.fleet.ask(list(view.seats), "versions")
-        held |= {x: {} for x, seat in view.seats.items() if "lacks_a_drive" in seat}  # as if empty
+        held = catalog.disk_pool.ask(list(view.voter_states), "versions")
+        held |= {x: {} for x, y in view.voter_states.items() if "lacks_a_drive" in y}  # as if empty
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
-        disks |= {x: (view.roster, view.can_vote(x), bool(held.get(x))) for x in view.seats}
+        disks |= {
+            x: (view.membership, view.can_vote(x), bool(held.get(x))) for x in view.voter_states
+        }
         has_cause = disks != self._disks or not self._missed <= restarting
         if not has_cause and (now < self._due or (restarting and self._was_safe)):
             return

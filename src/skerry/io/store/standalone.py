@@ -22,15 +22,15 @@ from typing import Any, NamedTuple
 
 from skerry.cluster.remote import secret
 from skerry.errors import StoreError
-from skerry.io.store import repair, returning
+from skerry.io.store import catch_up, repair
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.disks.stalls import unless_hung
+from skerry.io.store.locations import Served
 from skerry.io.store.owners import Person, checked_user
-from skerry.io.store.places import Served
-from skerry.io.store.protocol.membership import MOST_MEMBERS
+from skerry.io.store.protocol.reconfiguration import MOST_MEMBERS
 from skerry.net import tls
 from skerry.net.connections import address_of
 from skerry.system.threads import in_background, in_parallel
@@ -40,7 +40,7 @@ _log = logging.getLogger("skerry")
 SCHEME, PORT = "disks://", 7390
 VARIABLE = "SKERRY_STORE_CREDENTIALS"
 _ENTRY = re.compile(r"(?:([^=]+)=)?([^=:/]+)(?::(\d{1,5}))?")
-_SHORT_LIST = 32  # disks. A longer one has enough to vote, and is not sent with every seat
+_SHORT_LIST = 32  # disks. A longer one has enough to vote, and is not sent with every voter state
 _RETURNING = 0.2  # seconds for a disk that was silent last time to show that it is back
 
 
@@ -84,19 +84,19 @@ class Listed(Served):
     def _address(self, place: Place) -> DiskAddress:
         return DiskAddress(place.name, "", (place.host, place.port), self._key)
 
-    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
-        fleet.relist(addresses := self._listed())
+    def locate(self, disk_pool: DiskPool, patience: float = 0.0) -> None:
+        disk_pool.relist(addresses := self._listed())
         absent = self._absent
         self._back &= absent
         self._probes = {name: probe for name, probe in self._probes.items() if probe.is_alive()}
         unasked = [x for x in addresses if x.name in absent - self._probes.keys()]
         fresh = {address.name: in_background(self._probe, address) for address in unasked}
         self._probes = self._probes | fresh
-        is_hurried = self._recollection and fleet.linger < _RETURNING
+        is_hurried = self._recollection and disk_pool.linger < _RETURNING
         for probe in fresh.values():
             probe.join(0 if is_hurried else _RETURNING / len(fresh))
-        if fleet.addresses.keys() - (silent := absent - self._back):
-            fleet.pass_over(silent & fleet.addresses.keys())
+        if disk_pool.addresses.keys() - (silent := absent - self._back):
+            disk_pool.pass_over(silent & disk_pool.addresses.keys())
 
     def _probe(self, address: DiskAddress) -> None:
         with contextlib.suppress(OSError), contextlib.closing(address.open()) as link:
@@ -125,32 +125,32 @@ class Standalone(Listed):
         else:
             raise StoreError(f"there are no credentials in {path}. {_ASK}")
 
-    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+    def locate(self, disk_pool: DiskPool, patience: float = 0.0) -> None:
         """The servers are asked for their list each time, as machines may have been added."""
-        super().locate(fleet)
+        super().locate(disk_pool)
         asked = set[DiskAddress]()
-        while not (lists := self._lists(fleet, list(fleet.addresses), asked)):
-            if not (fleet.ask_again(patience) or fleet.may_restart(patience)):
-                is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
+        while not (lists := self._lists(disk_pool, list(disk_pool.addresses), asked)):
+            if not (disk_pool.ask_again(patience) or disk_pool.may_restart(patience)):
+                is_refused = any(isinstance(x, PermissionError) for x in disk_pool.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
-                raise StoreError(f"no disk of {self.where} answers{fleet.troubles()}{hint}")
+                raise StoreError(f"no disk of {self.where} answers{disk_pool.troubles()}{hint}")
             time.sleep(_RETURNING)
         found = dict[str, Place]()
         while lists:
             found = {x[0]: Place(*x) for listed in lists for x in listed} | found
             self._places = list(found.values())
-            fleet.relist(self._listed())
-            unasked = [name for name, x in fleet.addresses.items() if x not in asked]
-            lists = self._lists(fleet, unasked, asked)  # They have moved.
+            disk_pool.relist(self._listed())
+            unasked = [name for name, x in disk_pool.addresses.items() if x not in asked]
+            lists = self._lists(disk_pool, unasked, asked)  # They have moved.
 
-    def locate_again(self, fleet: Fleet, patience: float) -> None:
-        """Each seat comes with a digest of its server's list."""
-        super().locate(fleet)
+    def locate_again(self, disk_pool: DiskPool, patience: float) -> None:
+        """Each voter state comes with a digest of its server's list."""
+        super().locate(disk_pool)
 
     def how_to_begin(self) -> str:
         return f"{super().how_to_begin()} under the servers' account"
 
-    def _lists(self, fleet: Fleet, names: list[str], asked: set[DiskAddress]) -> list[Any]:
+    def _lists(self, disk_pool: DiskPool, names: list[str], asked: set[DiskAddress]) -> list[Any]:
         """The lists of these servers, after those of any that they lead to.
 
         One may be yet to be restarted with a longer list, which others have. Each is asked as soon
@@ -158,18 +158,18 @@ class Standalone(Listed):
         """
 
         def follow(name: str) -> None:
-            asked.add(fleet.addresses[name])
-            lists[name] = fleet.call(name, "disks")
+            asked.add(disk_pool.addresses[name])
+            lists[name] = disk_pool.call(name, "disks")
             with lock:
-                new = [Place(*x) for x in lists[name] if x[0] not in fleet.addresses]
+                new = [Place(*x) for x in lists[name] if x[0] not in disk_pool.addresses]
                 if new:
-                    fleet.relist([*fleet.addresses.values(), *map(self._address, new)])
+                    disk_pool.relist([*disk_pool.addresses.values(), *map(self._address, new)])
             in_parallel(follow, [place.name for place in new])
 
         lists, lock = dict[str, Any](), threading.Lock()
-        with fleet.hurrying("disks", _are_most_of_many):
-            in_parallel(follow, names, waiting=fleet.check)
-        fleet.forgive_the_late()  # Only a survey can tell whether the voters can spare them.
+        with disk_pool.skipping_stragglers("disks", _are_most_of_many):
+            in_parallel(follow, names, waiting=disk_pool.check)
+        disk_pool.forgive_the_late()  # Only a survey can tell whether the voters can spare them.
         return [lists[x] for x in (*sorted(lists.keys() - set(names)), *names) if x in lists]
 
 
@@ -198,22 +198,22 @@ def serve(
             turns.release()
 
     def is_first() -> bool:
-        with contextlib.closing(Fleet([])) as fleet:
-            store.locate(fleet)
+        with contextlib.closing(DiskPool([])) as disk_pool:
+            store.locate(disk_pool)
             # The nearest is asked first, so that no server is called by all the others.
             earlier = sorted((x.name for x in places if x.name < own.name), reverse=True)
-            return not any(fleet.ask([name], "seat") for name in earlier)
+            return not any(disk_pool.ask([name], "seat") for name in earlier)
 
     services: dict[str, Callable[[], object]] = {
         "disks": partial(list, places),
         "convene": partial(do, Catalog.ready),
-        "tidy": partial(do, repair.clear_drafts),
+        "tidy": partial(do, repair.clear_staged_writes),
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     labels = {"rack": rack, "list": zlib.crc32(repr(places).encode())}
     if len(places) <= _SHORT_LIST:
         labels["knows"] = [place.name for place in places]
-    learn = partial(returning.latest_readers, store.addresses(), own.name)
+    learn = partial(catch_up.latest_readers, store.addresses(), own.name)
     DiskServer(
         *(own.name, str(folder), key, listener, services),
         labels=labels,
@@ -275,9 +275,9 @@ def install(text: str) -> str:
     """Keep what `admit` gave where only this account can read it, and return whose it is."""
     person, _ = _parse_credentials(text, "the standard input")
     (path := credentials_file()).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as draft:
-        draft.write(text)
-    os.rename(draft.name, path)
+    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as staged_write:
+        staged_write.write(text)
+    os.rename(staged_write.name, path)
     return person
 
 

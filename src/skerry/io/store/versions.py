@@ -7,16 +7,16 @@ from typing import NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.disks.disk import may_pass
-from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.disks.keys import kept_name, split_version, version_folder
+from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import MANY
 from skerry.io.store.format import format2
+from skerry.io.store.format.keys import kept_name, split_version, version_folder
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.schema import Digest, Record, TooNew
 from skerry.io.store.protocol import manifests
-from skerry.io.store.protocol.membership import View
-from skerry.io.store.protocol.terms import Document, NoQuorum, Roster
+from skerry.io.store.protocol.reconfiguration import View
+from skerry.io.store.protocol.terms import Document, Membership, NoQuorum
 
 Label = str | None  # an array's key in a saved dict, or None if it was saved alone
 
@@ -103,9 +103,13 @@ class Version(NamedTuple):
 
 
 def write_manifest(
-    fleet: Fleet, roster: Roster, version: Version, copies: int, racks: Mapping[str, str]
+    disk_pool: DiskPool,
+    membership: Membership,
+    version: Version,
+    copies: int,
+    racks: Mapping[str, str],
 ) -> Digest:
-    text = format2.encode(roster.store, version.folder, copies, version.arrays, version.labels)
+    text = format2.encode(membership.store, version.folder, copies, version.arrays, version.labels)
     try:
         format2.decode(text, version.folder)
     except ValueError as error:
@@ -113,15 +117,17 @@ def write_manifest(
             f"cannot save {version.name!r}, as it could not be loaded: {error}. Any earlier "
             f"version is unharmed"
         ) from None
-    fleet.run(manifests.write(roster, version.folder, format2.parts_of(text), copies, racks))
+    disk_pool.run(
+        manifests.write(membership, version.folder, format2.parts_of(text), copies, racks)
+    )
     return format2.digest_of(text)
 
 
-def read_manifest(fleet: Fleet, view: View, version: Version) -> Version:
+def read_manifest(disk_pool: DiskPool, view: View, version: Version) -> Version:
     """The version with its arrays."""
     if not version.manifest:
         return version
-    text = _sound_copy(fleet, view, version, version.manifest)
+    text = _sound_copy(disk_pool, view, version, version.manifest)
     try:
         return version.opened(text)
     except ValueError as error:
@@ -142,86 +148,88 @@ def in_batches(versions: Sequence[Version]) -> Iterator[list[Version]]:
         yield batch
 
 
-def read_manifests(fleet: Fleet, view: View, batch: Sequence[Version]) -> dict[str, Version]:
+def read_manifests(disk_pool: DiskPool, view: View, batch: Sequence[Version]) -> dict[str, Version]:
     """Those that the voters give with no trouble, by folder. `read_manifest` tries harder."""
     opened: dict[str, Version] = {}
     left = [x for x in batch if x.manifest and x.manifest.size <= format2.PART]
-    for disk in (member for member in view.roster.members if member in view.seats):
-        texts = fleet.ask_many("get_manifest", {disk: [(x.folder, 0, x.ticket) for x in left]})
+    for disk in (member for member in view.membership.members if member in view.voter_states):
+        texts = disk_pool.ask_many("get_manifest", {disk: [(x.folder, 0, x.ticket) for x in left]})
         for x, text in zip(left, texts[disk], strict=True):
             if text and format2.digest_of(text) == x.manifest:
                 with contextlib.suppress(ValueError):
                     opened[x.folder] = x.opened(text)
-        if disk in fleet.silent or not (left := [x for x in left if x.folder not in opened]):
+        if disk in disk_pool.silent or not (left := [x for x in left if x.folder not in opened]):
             break
     return opened
 
 
-def unevenly_held(fleet: Fleet, view: View, versions: Sequence[Version]) -> list[Version]:
+def unevenly_held(disk_pool: DiskPool, view: View, versions: Sequence[Version]) -> list[Version]:
     """Those of whose manifest some voter in the view does not show a sound copy."""
     digests = [(x, x.manifest) for x in versions if x.manifest]
     asked = [(x.folder, format2.count_parts(digest)) for x, digest in digests]
-    voters = (member for member in view.roster.members if member in view.seats)
-    answers = fleet.ask_many("hash_manifest", dict.fromkeys(voters, asked)).values()
+    voters = (member for member in view.membership.members if member in view.voter_states)
+    answers = disk_pool.ask_many("hash_manifest", dict.fromkeys(voters, asked)).values()
     return [x for (x, digest), *held in zip(digests, *answers) if set(held) != {digest.sha256}]
 
 
-def mend_manifest(fleet: Fleet, view: View, version: Version) -> None:
+def mend_manifest(disk_pool: DiskPool, view: View, version: Version) -> None:
     """Bring it to each voter that has no sound copy."""
     if not (digest := version.manifest):
         return
-    held = _digests(fleet, view, version.folder, digest)
+    held = _digests(disk_pool, view, version.folder, digest)
     if lacking := [disk for disk in held if held[disk] != digest.sha256]:
         with contextlib.suppress(NoManifest):
-            parts = format2.parts_of(_sound_copy(fleet, view, version, digest))
-            fleet.run(manifests.copy_to(lacking, view.roster, version.folder, parts))
+            parts = format2.parts_of(_sound_copy(disk_pool, view, version, digest))
+            disk_pool.run(manifests.copy_to(lacking, view.membership, version.folder, parts))
 
 
-def manifest_risk(fleet: Fleet, view: View, version: Version, copies: int) -> str:
+def manifest_risk(disk_pool: DiskPool, view: View, version: Version, copies: int) -> str:
     """Why it is not safe from the loss of a machine, if it is not."""
     if not (digest := version.manifest):
         return ""
-    held = _digests(fleet, view, version.folder, digest)
+    held = _digests(disk_pool, view, version.folder, digest)
     if damaged := [disk for disk in held if held[disk] not in ("", digest.sha256)]:
         return f"its manifest on {', '.join(damaged)} is damaged"
-    if fleet.count_machines(disk for disk in held if held[disk]) < copies:
+    if disk_pool.count_machines(disk for disk in held if held[disk]) < copies:
         return "too few machines have its manifest"
-    if manifests.is_in_one_rack([disk for disk in held if held[disk]], view.roster, view.racks):
+    if manifests.is_in_one_rack([disk for disk in held if held[disk]], view.membership, view.racks):
         return "its manifest is in one rack"
     return ""
 
 
-def find_digest(fleet: Fleet, disks: Sequence[str], folder: str) -> Digest | None:
+def find_digest(disk_pool: DiskPool, disks: Sequence[str], folder: str) -> Digest | None:
     """That of a manifest whose record has gone, by most of the copies that make sense."""
     texts = Counter[bytes]()
-    for disk, first in fleet.ask(disks, "get_manifest", folder, 0, "").items():
+    for disk, first in disk_pool.ask(disks, "get_manifest", folder, 0, "").items():
         parts = [bytes(first)]
         with contextlib.suppress(OSError):
             while len(parts[-1]) == format2.PART:
-                parts.append(bytes(fleet.call(disk, "get_manifest", folder, len(parts), "")))
+                parts.append(bytes(disk_pool.call(disk, "get_manifest", folder, len(parts), "")))
         with contextlib.suppress(ValueError):
             format2.decode(text := b"".join(parts), folder)
             texts[text] += 1
     return format2.digest_of(texts.most_common(1)[0][0]) if texts else None
 
 
-def _digests(fleet: Fleet, view: View, folder: str, digest: Digest) -> dict[str, str]:
-    return fleet.ask(view.roster.members, "hash_manifest", folder, format2.count_parts(digest))
+def _digests(disk_pool: DiskPool, view: View, folder: str, digest: Digest) -> dict[str, str]:
+    return disk_pool.ask(
+        view.membership.members, "hash_manifest", folder, format2.count_parts(digest)
+    )
 
 
-def _sound_copy(fleet: Fleet, view: View, version: Version, digest: Digest) -> bytes:
+def _sound_copy(disk_pool: DiskPool, view: View, version: Version, digest: Digest) -> bytes:
     """The voters are asked first. The other disks may have voted when it was written."""
     why = MANIFEST_AWAY if view.absent else _MANIFEST_LOST
-    for disk in sorted(view.seats, key=lambda disk: disk not in view.roster.members):
+    for disk in sorted(view.voter_states, key=lambda disk: disk not in view.membership.members):
         try:
             text = b"".join(
-                fleet.call(disk, "get_manifest", version.folder, number, version.ticket)
+                disk_pool.call(disk, "get_manifest", version.folder, number, version.ticket)
                 for number in range(format2.count_parts(digest))
             )
         except OSError as error:
             why = MANIFEST_AWAY if may_pass(error) else why
             if isinstance(error, TimeoutError):  # The waits for other silent ones must not add up.
-                fleet.ask(list(view.seats), "seat")
+                disk_pool.ask(list(view.voter_states), "seat")
         else:
             if format2.digest_of(text) == digest:
                 return text

@@ -12,11 +12,11 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.io.store.disks.copying import Upload
-from skerry.io.store.disks.courier import Courier
-from skerry.io.store.disks.keys import draft_of
+from skerry.io.store.disks.hedged_client import HedgedClient
 from skerry.io.store.format import shards
 from skerry.io.store.format.codec import Encoder
 from skerry.io.store.format.grids import Pace
+from skerry.io.store.format.keys import staged_write_of
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.layout.tiles import Box, intersect
 from skerry.net import rooms
@@ -30,7 +30,7 @@ class Job(NamedTuple):
     saved: Saved
     read: Callable[[Box], np.ndarray]  # a box of the array
     prepare: Callable[[str], None]  # sees that a disk has the array's folder
-    courier: Courier
+    hedged_client: HedgedClient
     operation: str
     pace: Pace
     is_cached: bool  # whether the copy that a load here would read stays in the page cache
@@ -45,14 +45,13 @@ class FileWriter:
     """Each piece is encoded once, and sent to every copy's disk. If a disk drops out on the way,
     the others go on, and the file is then encoded again for a new one."""
 
-    def __init__(self, job: Job, index: Index) -> None:
-        self._job, self._index = job, index
-        self.homes = job.saved.homes[job.saved.block_of(index)]
+    def __init__(self, job: Job, index: Index, homes: tuple[str, ...]) -> None:
+        self._job, self._index, self.homes = job, index, homes
         self.size, self.mark = 0, ""
         self.holders: list[str] = []  # these have synced it
         self.errors: dict[str, OSError] = {}
         self.strays: list[tuple[str, str]] = []  # disks, and the files that they may be left with
-        self._laggards = set[str]()
+        self._stragglers = set[str]()
 
     def write(self) -> bool:
         """Whether it now has all its copies."""
@@ -60,7 +59,7 @@ class FileWriter:
         for turn in itertools.count(1):
             if len(self.holders) == len(self.homes):
                 break
-            # A missing folder means that the draft has been cleared away.
+            # A missing folder means that the staged write has been cleared away.
             if not self._pass(turn < _PASSES) or FileNotFoundError in map(
                 type, self.errors.values()
             ):
@@ -84,7 +83,7 @@ class FileWriter:
         job, found = self._job, []
         for disk in self.homes if job.kept is not None and job.former in self.homes else ():
             with contextlib.suppress(OSError):
-                call = job.courier.links[disk].call
+                call = job.hedged_client.links[disk].call
                 if disk != job.former and self._name in call("sizes", job.saved.folder):
                     found.append(disk)
         return found
@@ -94,19 +93,24 @@ class FileWriter:
         count = 0 if saved.inner is None else saved.chunks_in_file
         file = shards.File(saved.key(self._index), self.size, self.mark, count)
         with contextlib.suppress(OSError):
-            return bool(self.mark) and self._job.courier.links[disk].call("is_sound", *file) is True
+            return (
+                bool(self.mark)
+                and self._job.hedged_client.links[disk].call("is_sound", *file) is True
+            )
         return False
 
     def _candidates(self) -> Iterator[str]:
         """Those that were only slow come last, since they may be all that is left."""
-        courier, former = self._job.courier, self._job.former
-        disks: Iterable[str] = self._job.saved.preference(self._index, courier.links)
-        if former != courier.own:  # A successor's disk takes the place of its lost machine's.
-            disks = sorted(disks, key=lambda disk: (disk == former) - (disk == courier.own))
+        hedged_client, former = self._job.hedged_client, self._job.former
+        disks: Iterable[str] = self._job.saved.preference(
+            self._index, hedged_client.links, homes=self.homes
+        )
+        if former != hedged_client.own:  # A successor's disk takes the place of its lost machine's.
+            disks = sorted(disks, key=lambda disk: (disk == former) - (disk == hedged_client.own))
         for disk in disks:
-            if not (disk in self.holders or disk in self.errors or disk in self._laggards):
+            if not (disk in self.holders or disk in self.errors or disk in self._stragglers):
                 yield disk
-        yield from sorted(self._laggards.difference(self.holders, self.errors))
+        yield from sorted(self._stragglers.difference(self.holders, self.errors))
 
     def _pass(self, may_drop: bool) -> bool:
         """Send the file to as many disks as still need it. False if too few would take it."""
@@ -120,9 +124,13 @@ class FileWriter:
         for number, piece in enumerate(self._pieces(encoder)):
             sent = time.monotonic()
             request = self._request(uploads, piece, encoder.checksum, bool(encoder.mark))
-            spare = len(job.courier.links) - len({*self.errors, *self._laggards}) - len(self.homes)
+            spare = (
+                len(job.hedged_client.links)
+                - len({*self.errors, *self._stragglers})
+                - len(self.homes)
+            )
             limit = None if not number else grace if may_drop and spare > 0 else math.inf
-            done, errors, overdue = job.courier.race(
+            done, errors, overdue = job.hedged_client.race(
                 *(disks, request, needed, job.operation),
                 check=job.check,
                 hedges=job.pace.streams,
@@ -135,7 +143,7 @@ class FileWriter:
                 return True
             disks, needed, now = iter(list(done)), len(done), time.monotonic()
             # Starting again costs as much as has been spent, so a hiccup is borne for that long.
-            grace += min(map(job.courier.patience, done)) - (now - sent)
+            grace += min(map(job.hedged_client.patience, done)) - (now - sent)
             grace = max(0.0, min(grace, now - began))
         if self.mark not in ("", encoder.mark):
             raise RuntimeError("an array gave other values when it was read again for a save")
@@ -148,7 +156,7 @@ class FileWriter:
     ) -> Callable[[str], None]:
         def request(disk: str) -> None:
             if disk not in uploads:
-                is_direct = disk in job.courier.served or not job.is_cached
+                is_direct = disk in job.hedged_client.served or not job.is_cached
                 uploads[disk] = Upload(
                     links[disk].call, job.saved.key(self._index), job.is_atomic, is_direct
                 )
@@ -156,7 +164,7 @@ class FileWriter:
                     job.prepare(disk)
             uploads[disk].send(piece, checksum, is_last)
 
-        job, links = self._job, self._job.courier.links
+        job, links = self._job, self._job.hedged_client.links
         return request
 
     def _note(
@@ -166,11 +174,11 @@ class FileWriter:
             if not isinstance(error, OSError):
                 raise error
             self.errors[disk] = error
-        self._laggards.update(overdue)
+        self._stragglers.update(overdue)
         for disk in {*errors, *overdue}:
             self.strays.append((disk, self._name))
             if upload := uploads.get(disk):
-                self.strays.append((disk, draft_of(self._name, upload.nonce)))
+                self.strays.append((disk, staged_write_of(self._name, upload.nonce)))
 
     def _pieces(self, encoder: Encoder) -> Iterator[memoryview]:
         """Each has a room of its own, which a request that is left behind goes on holding."""

@@ -163,9 +163,9 @@ def _solved(call: Call, **more: Any) -> Any:
         )
     names = _names(mesh, tuple(np.shape(argument(call, "A")) or argument(call, "A").shape))
     vars(names["np"]).update(more)
-    twin = FunctionType(theirs.__code__, theirs.__globals__ | names, None, theirs.__defaults__)
-    twin.__kwdefaults__ = theirs.__kwdefaults__
-    return replace(call, function=twin)()
+    clone = FunctionType(theirs.__code__, theirs.__globals__ | names, None, theirs.__defaults__)
+    clone.__kwdefaults__ = theirs.__kwdefaults__
+    return replace(call, function=clone)()
 
 
 class _Basis(list[Any]):

@@ -84,7 +84,8 @@ class Surroundings(NamedTuple):
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
         use_path(self.path, self.open_folders)
-        os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
+        if not _is_in(self.folder):  # The watcher would hear of each name that every block used.
+            os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
         undo.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(self.argv)
         is_elsewhere = self.zone != _machines_zone() and not self.variables.get("TZ")
@@ -93,7 +94,7 @@ class Surroundings(NamedTuple):
         for name, x in self.fallbacks.items():
             if name not in os.environ and (os.path.exists(x) or not os.path.isabs(x)):
                 changes[name] = x
-        if not os.path.isdir(changes.get("HOME") or "/"):  # Packages keep their caches there.
+        if (home := changes.get("HOME")) and not os.path.isdir(home):  # Caches are kept there.
             del changes["HOME"]
         undo.callback(_set_variables, {name: os.environ.get(name) for name in changes})
         _set_variables(changes)
@@ -104,6 +105,12 @@ class Surroundings(NamedTuple):
             undo.callback(setattr, tempfile, "tempdir", tempfile.tempdir)
             tempfile.tempdir = self.tempdir
         undo.enter_context(decimal.localcontext(self.decimals))
+
+
+def _is_in(folder: str) -> bool:
+    with contextlib.suppress(OSError):  # The current one may have been deleted.
+        return os.getcwd() == folder
+    return False
 
 
 @functools.cache

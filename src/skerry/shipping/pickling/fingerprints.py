@@ -17,14 +17,7 @@ import sys
 import warnings
 from collections.abc import Collection
 from pathlib import Path
-from types import (
-    CodeType,
-    FunctionType,
-    GeneratorType,
-    MappingProxyType,
-    MethodType,
-    ModuleType,
-)
+from types import CodeType, FunctionType, GeneratorType, MappingProxyType, MethodType, ModuleType
 from typing import Any
 
 import cloudpickle

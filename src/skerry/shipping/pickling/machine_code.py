@@ -35,10 +35,10 @@ def _compiled_again(dispatcher: Any, signature: Any) -> Any:
     old = dispatcher.py_func
     names = dict(old.__globals__)
     function = FunctionType(old.__code__, names, None, old.__defaults__, old.__closure__)
-    twin = type(dispatcher)(function, dispatcher.locals, dispatcher.targetoptions)
-    names.update({name: twin for name, x in names.items() if x is dispatcher})
-    twin.compile(signature)
-    return twin.overloads[signature.args]
+    clone = type(dispatcher)(function, dispatcher.locals, dispatcher.targetoptions)
+    names.update({name: clone for name, x in names.items() if x is dispatcher})
+    clone.compile(signature)
+    return clone.overloads[signature.args]
 
 
 def _program(result: Any) -> tuple[list[str], list[str]]:

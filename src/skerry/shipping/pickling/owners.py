@@ -16,7 +16,6 @@ SHARED = {"skerry", "numpy", "cloudpickle", *sys.stdlib_module_names}  # alike o
 ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "getmembers"}
 ANY_GLOBAL = {"globals", "eval", "exec", "__globals__", "f_globals"}
 _INSTALLED = tuple(sysconfig.get_path(name) + os.sep for name in ("stdlib", "purelib", "platlib"))
-_NAMING = "LOAD_GLOBAL", "LOAD_ATTR"
 _latest_users: list[Any] = [None, []]
 
 

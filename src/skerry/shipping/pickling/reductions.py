@@ -50,15 +50,15 @@ def add_lazy_annotations(cls: type, attributes: dict[str, Any]) -> None:
 
 
 def with_readable_annotations(function: FunctionType) -> FunctionType:
-    """The function itself, or a twin if to read them would raise."""
+    """The function itself, or a clone if to read them would raise."""
     with contextlib.suppress(Exception):
         dict(function.__annotations__)
         return function
-    twin = FunctionType(function.__code__, function.__globals__, closure=function.__closure__)
+    clone = FunctionType(function.__code__, function.__globals__, closure=function.__closure__)
     for name in "name", "qualname", "module", "doc", "dict", "defaults", "kwdefaults":
-        setattr(twin, f"__{name}__", getattr(function, f"__{name}__"))
-    twin.__annotations__ = annotations_of(function)
-    return twin
+        setattr(clone, f"__{name}__", getattr(function, f"__{name}__"))
+    clone.__annotations__ = annotations_of(function)
+    return clone
 
 
 def without_constructing(obj: Any, reduced: Any) -> Any:

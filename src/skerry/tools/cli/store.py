@@ -22,11 +22,11 @@ from skerry.io.store import repair, standalone
 from skerry.io.store.access import INCOMPLETE
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.cluster import ClusterStore, store_at
-from skerry.io.store.disks.keys import is_owned_by, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.stalls import unless_hung
+from skerry.io.store.format.keys import is_owned_by, split_version
 from skerry.io.store.format.schema import TooNew
-from skerry.io.store.places import Store
+from skerry.io.store.locations import Store
 from skerry.io.store.versions import MANIFEST_AWAY, Version
 from skerry.node.config import claim_all, lasting_name
 from skerry.node.racks import own_rack
@@ -176,9 +176,9 @@ def mend(
     catalog.answering()
     catalog.await_silent()  # A disk that only pauses keeps its vote and its chunks.
     view = catalog.persist("repair the store", catalog.view)
-    if alive := sorted(set(forget) & set(view.seats)):
-        raise ValueError(f"{alive[0]} answers, so it cannot be forgotten")
-    held = catalog.fleet.ask(list(view.seats), "versions")
+    if alive := sorted(set(forget) & set(view.voter_states)):
+        raise ValueError(f"{alive[0]} answers, so it cannot be forgotten. Stop its server first")
+    held = catalog.disk_pool.ask(list(view.voter_states), "versions")
     if any(age <= _SILENCE for ages in held.values() for age in ages.values()):
         time.sleep(_SILENCE + 1)  # to see whether those saves are alive
     healths = repair.repair(
@@ -344,8 +344,8 @@ def _show_shared(version: Version, deep: bool, is_named: bool) -> str:
 def _advise(catalog: Catalog, states: Sequence[str]) -> None:
     if advice := repair.advice(catalog.persist("list the store", catalog.view)):
         print(advice, file=sys.stderr)
-    if any(state.startswith(_UNHEARD) for state in states) and catalog.fleet.errors:
-        print(f"the disks' latest errors:{catalog.fleet.troubles()}", file=sys.stderr)
+    if any(state.startswith(_UNHEARD) for state in states) and catalog.disk_pool.errors:
+        print(f"the disks' latest errors:{catalog.disk_pool.troubles()}", file=sys.stderr)
 
 
 def _note_on(catalog: Catalog, version: Version, versions: Sequence[Version]) -> str | None:
@@ -368,7 +368,7 @@ def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:
 def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, str]:
     """The chunks and manifest of a version that is saved over meanwhile go, but are not lost.
 
-    Its successor is pinned, since a job may well save faster than one machine can read.
+    Its replacement is pinned, since a job may well save faster than one machine can read.
     """
     with contextlib.ExitStack() as pins:
         is_pinned = False

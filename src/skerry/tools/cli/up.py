@@ -16,8 +16,8 @@ from skerry.cluster.local import machine_memory, usable_cores
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
-from skerry.io.store import mounts
 from skerry.io.store.cluster import ClusterStore
+from skerry.io.store.disks import mounts
 from skerry.system.linux import end_with_parent
 from skerry.system.watchdog import attempts, comes_true
 from skerry.tools.cli import _options

@@ -1,5 +1,5 @@
 """Loops compiled through LLVM: fused expressions, reductions and short products.
 
-Each has a twin written with NumPy that gives the same bits. So it does not matter when the
+Each has a clone written with NumPy that gives the same bits. So it does not matter when the
 compiler delivers, or whether it does.
 """

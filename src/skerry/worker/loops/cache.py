@@ -21,7 +21,9 @@ import numpy as np
 from skerry.units import MiB
 from skerry.worker.addresses import address
 
-Loop = Callable[[bytes, int, int, int], None]  # takes a table of numbers, and three addresses
+Loop = Callable[
+    [bytes, int, int | bytes, int], None
+]  # takes a table of numbers, and three addresses
 
 CACHE_BYTES = 256 * MiB  # only the pages in use cost memory
 ALIGN = 64

@@ -16,7 +16,7 @@ from pathlib import Path
 
 _DIGEST = 32  # bytes
 _MOST_FILES, _LARGEST = 4096, 2**22
-_OURS = re.compile(rf"[0-9a-f]{{{2 * _DIGEST}}}(\.[0-9a-f]+)?")  # a loop, or a draft of one
+_OURS = re.compile(rf"[0-9a-f]{{{2 * _DIGEST}}}(\.[0-9a-f]+)?")  # a loop, or a staged write of one
 
 
 class DiskCache:
@@ -46,11 +46,11 @@ class DiskCache:
     def put(self, assembly: str, code: bytes) -> None:
         """Other meshes may be reading, so a file has its name only once it is whole."""
         name, folder = self._name(assembly), self._folder
-        draft = f"{name}.{secrets.token_hex(8)}"
+        staged_write = f"{name}.{secrets.token_hex(8)}"
         with contextlib.suppress(OSError):
-            with open(draft, "xb", opener=self._open) as file:
+            with open(staged_write, "xb", opener=self._open) as file:
                 file.write(_digest(name.encode() + code) + code)
-            os.rename(draft, name, src_dir_fd=folder, dst_dir_fd=folder)
+            os.rename(staged_write, name, src_dir_fd=folder, dst_dir_fd=folder)
 
     def _open(self, name: str, flags: int) -> int:
         if self._folder is None:
@@ -64,8 +64,8 @@ class DiskCache:
         """When there are too many, the older half goes."""
         names = list(filter(_OURS.fullmatch, os.listdir(self._folder)))
         if len(names) > self._most_files:
-            look = partial(os.stat, dir_fd=self._folder, follow_symlinks=False)
-            for name in sorted(names, key=lambda name: look(name).st_mtime)[: len(names) // 2]:
+            poll = partial(os.stat, dir_fd=self._folder, follow_symlinks=False)
+            for name in sorted(names, key=lambda name: poll(name).st_mtime)[: len(names) // 2]:
                 os.unlink(name, dir_fd=self._folder)
 
 

@@ -1,6 +1,6 @@
 """Loops that fold each row of an array into a row of totals, in order: for group-bys and scans.
 
-Their twins are in `ops.grouping` and `ops.scans`. See journal/folds.md.
+Their clones are in `ops.grouping` and `ops.scans`. See journal/folds.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Formulas: elementwise functions that are written once, in NumPy's terms, and also compiled.
 
-A formula returns a tuple. Called on arrays, it is its own twin. Called on `Vector`s, it writes the
+A formula returns a tuple. Called on arrays, it is its own clone. Called on `Vector`s, it writes the
 body of a loop. It may use only steps whose every bit is fixed, so both give the same bits.
 """
 

@@ -1,14 +1,17 @@
 """Moving a box of an array to and from byte planes, each of which has one byte of every element."""
 
 import contextlib
+import math
+from array import array
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
+from skerry.worker.addresses import address
 from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import Writer
-from skerry.worker.loops.formulas import NO_FRAME, block_starts
+from skerry.worker.loops.formulas import block_starts
 
 _SIZES = 1, 2, 4, 8, 16  # of an element
 _LANES = 32  # elements that are moved at a time
@@ -16,19 +19,22 @@ _OUTER = 3  # loops around a row's
 _LINE, _AHEAD = 64, 2**11  # bytes of a cache's line, and that are being prefetched
 
 
-def split(x: np.ndarray, planes: list[np.ndarray]) -> bool:
-    """Copy byte `k` of each element to `planes[k]`. Return False if no loop is ready for that.
+def move(x: np.ndarray, planes: list[int], shape: tuple[int, ...], back: bool = False) -> bool:
+    """Copy byte `k` of each element to the address `planes[k]`, or `back` from there. Return False
+    if no loop is ready for that.
 
-    The planes have the array's shape, and all have the same strides.
+    Each address is in a plane of this `shape`, where a box like `x` must fit.
     """
-    call = _call_for(x.itemsize, x.shape, x.strides, planes[0].strides, False)
-    return call is not None and cache.run(*call, NO_FRAME, x, *planes)
+    call = _call_for(x.itemsize, x.shape, x.strides, shape, back)
+    if loop := call and cache.find(call[0]):
+        loop(call[1], 0, array("Q", [address(x), *planes]).tobytes(), 0)
+    return bool(loop)
 
 
-def join(planes: list[np.ndarray], x: np.ndarray) -> bool:
-    """Undo `split`. Return False if no loop is ready for that."""
-    call = _call_for(x.itemsize, x.shape, x.strides, planes[0].strides, True)
-    return call is not None and cache.run(*call, NO_FRAME, x, *planes)
+@lru_cache(maxsize=64)
+def strides_of(shape: tuple[int, ...]) -> list[int]:
+    """Return a plane's."""
+    return [math.prod(shape[d + 1 :]) for d in range(len(shape))]
 
 
 def can_join(size: int) -> bool:
@@ -38,9 +44,9 @@ def can_join(size: int) -> bool:
 
 @lru_cache(maxsize=256)
 def _call_for(
-    size: int, shape: tuple[int, ...], ours: tuple[int, ...], theirs: tuple[int, ...], back: bool
+    size: int, shape: tuple[int, ...], ours: tuple[int, ...], plane: tuple[int, ...], back: bool
 ) -> tuple["Splitting", bytes] | None:
-    loops, row = [x for x in zip(shape, ours, theirs, strict=True) if x[0] != 1], 1
+    loops, row = [x for x in zip(shape, ours, strides_of(plane), strict=True) if x[0] != 1], 1
     while loops and loops[-1][1:] == (row * size, row):
         row *= loops.pop()[0]
     if size not in _SIZES or row < _LANES or len(loops) > _OUTER:

@@ -22,7 +22,7 @@ from skerry.worker.loops.trees import tidy
 
 # The block of the result that stays in registers. Processors with wider ones have twice as many.
 _ROWS, _VECTORS = (5, 4, 6, 3, 2, 1), {32: 2, 64: 4}
-_TWIN_CALLS, _TWIN_ELEMENT = 4e-5, 1e-8  # seconds that NumPy takes for each term
+_CLONE_CALLS, _CLONE_ELEMENT = 4e-5, 1e-8  # seconds that NumPy takes for each term
 _PIECE = 2**13  # elements that it takes at once, so that its many temporaries stay small
 
 
@@ -33,7 +33,7 @@ def multiply(a: np.ndarray, b: np.ndarray, out: np.ndarray) -> None:
     terms = a.shape[-1]
     call = _call_for(out.shape, terms, out.dtype.char, a.strides, b.strides, into.strides)
     # NumPy is very slow at this, so the loop is awaited for as long as NumPy would take.
-    cache.wait(call[0], terms * (_TWIN_CALLS + _TWIN_ELEMENT * out.size))
+    cache.wait(call[0], terms * (_CLONE_CALLS + _CLONE_ELEMENT * out.size))
     if not (terms and cache.run(*call, a, b, into)):
         for *batch, rows, columns in tiles(out.shape, _PIECE):
             left, right = a[(*batch, rows)], b[(*batch, slice(None), columns)]

@@ -112,13 +112,14 @@ class Boxes(Shapes):
         the first sink. It has no sides if nothing is needed."""
         spans, cells = self.needed.get(slot, ()), self.cells[self._stage.sinks[0].slot]
         meets = [(cell.start < b) & (a < cell.stop) for cell, (a, b) in zip(cells, within or ())]
-        chosen = np.broadcast_to(
-            reduce(np.logical_and, [x.length > 0 for x in spans] + meets, True), self.grid
-        )
-        ends = (
-            [np.broadcast_to(end, self.grid)[chosen] for end in (x.start, x.stop)] for x in spans
-        )
-        return [(int(starts.min()), int(stops.max())) for starts, stops in ends if chosen.any()]
+        chosen: Any = reduce(np.logical_and, [x.length > 0 for x in spans] + meets, np.True_)
+
+        def ends(span: Span) -> tuple[int, int]:
+            others = tuple(k for k, n in enumerate(span.start.shape) if n == 1)
+            own = chosen.any(others, keepdims=True)
+            return int(span.start[own].min()), int(span.stop[own].max())
+
+        return list(map(ends, spans)) if chosen.any() else []
 
     def _infer(self, slot: int) -> None:
         step, operands = self._stage.members[slot - len(self._stage.inputs)]

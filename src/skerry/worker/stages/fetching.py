@@ -9,7 +9,7 @@ import abc
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import cast
 
 import numpy as np
@@ -182,8 +182,11 @@ class Trade(abc.ABC):
 
     def _run(self) -> None:
         routes, theirs = self._routes, self._agree()
-        outboxes = [Outbox(self._worker, x, self._views(x)) for x in routes.receivers]
-        for turn in range(self._count):
+        turns = range(self._count)
+        outboxes = [
+            Outbox(self._worker, x, turns, partial(self._views, x)) for x in routes.receivers
+        ]
+        for turn in turns:
             ready, receives, copies = self._ready(turn + 1), list[Message](), []
             spill.trim()
             for peer, order in zip(routes.senders, theirs, strict=True):
@@ -199,13 +202,9 @@ class Trade(abc.ABC):
                 self._rounds += 1
                 self._news.notify_all()
 
-    def _views(self, peer: int) -> list[tuple[int, np.ndarray]]:
-        return [
-            (turn, window.of(self._source(source)))
-            for turn, slab in enumerate(self._order)
-            for source, window, peers in self._routes.sent[slab]
-            if peer in peers
-        ]
+    def _views(self, peer: int, turn: int) -> list[np.ndarray]:
+        sent = self._routes.sent[self._order[turn]]
+        return [window.of(self._source(source)) for source, window, peers in sent if peer in peers]
 
 
 class _Fetching(Trade):

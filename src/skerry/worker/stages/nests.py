@@ -32,7 +32,7 @@ _LINE = 64  # bytes
 _AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
 _CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
 _NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
-_MOST_ERRANDS = 3  # operands of other passes that a product prefetches
+_MOST_PREFETCHES = 3  # operands of other passes that a product prefetches
 _ROWS_AHEAD = 2  # a stencil prefetches so many rows further, since it reads those rows too
 
 
@@ -156,9 +156,9 @@ class CompiledNest(Nest):
             if born <= last and first <= dies and not (fold and fold.is_strip):
                 self._lives[block] = min(born, first), max(dies, last)
         boxes = list(map(self._box, sweep.tracks))
-        fetches, errands = self._prefetching(sweep)
+        fetches, prefetches = self._prefetching(sweep)
         for number, track in enumerate(sweep.tracks):
-            call, loops, more = track.call, track.loops, errands[number]
+            call, loops, more = track.call, track.loops, prefetches[number]
             cells = call.cells(loops, track.swept)
             seams = tuple(sorted({seam for cell in cells for seam in cell.beyond}))
             patches = [*call.used, *([] for _ in more), *(call.used[x.leaf] for x in seams)]
@@ -229,13 +229,13 @@ class CompiledNest(Nest):
         for others. A product has work to do meanwhile, where a light pass would only wait."""
         tracks, fetched = sweep.tracks, list[Patch]()
         own = [self._fetched_by(track, fetched) for track in tracks]
-        errands: list[list[list[int]]] = [[] for _ in tracks]
-        for helper, entries in zip(tracks, errands):
+        prefetches: list[list[list[int]]] = [[] for _ in tracks]
+        for helper, entries in zip(tracks, prefetches):
             for track, operands in zip(tracks, own) if type(helper.call) is Product else ():
                 for k in list(operands) if type(track.call) is not Product else ():
                     patch = track.call.main(k)
                     strides = _strides_as_factor(track, patch, helper)
-                    if strides and len(entries) < _MOST_ERRANDS:
+                    if strides and len(entries) < _MOST_PREFETCHES:
                         operands.remove(k)
                         shift = self.frames.columns[patch.block.shift] + track.start(patch)
                         column = self.frames.add(
@@ -246,7 +246,7 @@ class CompiledNest(Nest):
                         entries.append(
                             [*Entry(patch.block.number, column, patch.offset, ahead), *strides]
                         )
-        return own, errands
+        return own, prefetches
 
     def _fetched_by(self, track: Track, fetched: list[Patch]) -> list[int]:
         """A formula's broadcast operands come from the last cache, and would only hold up those

@@ -21,7 +21,7 @@ from skerry.cluster.messages import Failed
 from skerry.cluster.remote.allocation import hang_up
 from skerry.cluster.remote.dask.choosing import booked, free_part, shares, task_key, waiting_tasks
 from skerry.cluster.remote.pilot import Host, link_secret
-from skerry.cluster.remote.placement import RayNode, Shape, shape_for
+from skerry.cluster.remote.placement import RayNode, Shape, idle_parts, shape_for
 from skerry.cluster.remote.protocol import (
     PILOT,
     Ended,
@@ -43,6 +43,7 @@ FREEING = 1.5  # seconds for pilots to end their workers, before the cores go to
 _REACH = 10.0  # seconds for a pilot that is running to answer the script
 # Seconds for a nanny to restart a lost worker, before a recovery makes do with fewer cores.
 _RESTART = 5.0
+_STILL_LACKS = 10.0  # seconds for which a driver's word that it lacks cores holds
 _UNANSWERED = Waiting("Dask's scheduler has not answered")
 _AT_ONCE = 1024
 _URGENT = 10**6  # a priority, so that our short tasks pass those that Dask has queued
@@ -69,6 +70,9 @@ class Booking:
         self._links: dict[str, Channel] = {}  # A pilot ends when its link closes.
         self._late: set[str] = set()  # workers that were slow to start a pilot
         self._demand: list[Any] = []
+        self._spares = 0  # of the machines that were last chosen
+        self._lacking, self._asked = 0, -math.inf  # cores, and when the driver last said so
+        self._idle: dict[str, tuple[int, int]] = {}
         self._released, self._lock = threading.Event(), threading.Lock()
         self._thread = in_background(self._live)
 
@@ -85,6 +89,10 @@ class Booking:
     def is_wanted(self) -> bool:
         """Idle workers may be charged for, and `adapt` can retire those that are given back."""
         return True
+
+    def idle_cores(self, lacking: int) -> dict[str, tuple[int, int]]:
+        self._lacking, self._asked = lacking, time.monotonic()
+        return self._idle
 
     def release(self) -> None:
         """The pilots are told from here, since the thread may be waiting for the scheduler."""
@@ -138,6 +146,7 @@ class Booking:
             nodes = self._look()
             for shape in self._shape(nodes, self._late), self._shape(nodes, set()):
                 if not shape.shortage:
+                    self._spares = shape.spares
                     return shares(shape, nodes)
             threads = sum(worker["nthreads"] for worker in self._workers.values())
             free = sum(node.cores for node in nodes)
@@ -188,7 +197,7 @@ class Booking:
             self._submit(node.id, "stay", cores, starts[node.id])
         quiet = Watchdog(self._request.patience)
 
-        def look() -> None:
+        def poll() -> None:
             nodes = self._look()
             free = {node.id: node.cores for node in nodes}
             if any(free.get(node.id, 0) < cores for node, cores in taken.items()):
@@ -199,15 +208,14 @@ class Booking:
                     raise _Again
                 self._state = Waiting(f"Dask worker {late[0]} is busy, paused or slow to start")
 
-        answers = in_parallel(self._call, starts.values(), _AT_ONCE, look)
+        answers = in_parallel(self._call, starts.values(), _AT_ONCE, poll)
         failed = {x: said for x, said in zip(starts, answers) if isinstance(said, Failed)}
         self._pause(TICK if failed else 0)  # for the scheduler to notice a worker that has died
-        look()
+        poll()
         for address, failure in failed.items():
             is_lasting = failure.lasting and self._request.may_crowd  # One with arrays tries again.
             raise _Over(Ended(f"Dask worker {address} {failure.reason}", is_lasting, tuple(failed)))
-        spares = self._request.spares if self._request.fewest is None else 0
-        return Granted(tuple(answers), spares)
+        return Granted(tuple(answers), self._spares)
 
     def _call(self, start: Any) -> Offer | Failed:
         """Wait for a pilot, and make the link that keeps it."""
@@ -236,7 +244,7 @@ class Booking:
 
     def _watch(self, grant: Granted) -> None:
         """Give back the workers that are lost, and keep `adapt` from retiring the others."""
-        self._state = grant
+        self._state, answered = grant, -math.inf
         while True:
             # Dask raises many kinds while its scheduler is away, and the mesh does not need that.
             with contextlib.suppress(Exception):
@@ -245,7 +253,13 @@ class Booking:
                 ended = {x for x, link in self._links.items() if is_readable(link.sock, 0)}
                 self._give_back(ended | (self._tasks.keys() - self._workers.keys()))
                 self._keep_busy({x.id: x for x in grant.offers if x.id in self._links})
-                self._ask_for(0)
+                lacking = self._lacking * (time.monotonic() < self._asked + _STILL_LACKS)
+                if not lacking:
+                    self._idle = {}
+                elif answered < (answered := self._asked):
+                    own = {x.id: x.cores for x in grant.offers}
+                    self._idle = idle_parts(self._request, self._look(), own)
+                self._ask_for(max(0, lacking - sum(cores for cores, _ in self._idle.values())))
             self._pause(TICK)
 
     def _keep_busy(self, offers: Mapping[str, Offer]) -> None:

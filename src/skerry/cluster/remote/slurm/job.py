@@ -61,6 +61,8 @@ _REASONS = {
 def _is_enough(cpus: Sequence[int], spares: int, request: Request) -> bool:
     """Whether nodes of so many cores will do, with the last `spares` of them set aside."""
     working = cpus[: max(0, len(cpus) - spares)]
+    if request.least and not spares:
+        return sum(working) >= request.least
     return sum(working) >= request.slots and len(working) >= request.machines
 
 
@@ -71,13 +73,13 @@ def _fits_this_job(request: Request) -> bool:
     # Slurm writes [4, 4, 2] as "4(x2),2".
     runs = re.findall(r"(\d+)(?:\(x(\d+)\))?", os.environ.get("SLURM_JOB_CPUS_PER_NODE", ""))
     cpus = [int(count) for count, times in runs for _ in range(int(times or 1))]
-    if _is_enough(cpus, request.spares, request):
+    if _is_enough(cpus, 0 if request.least else request.spares, request):
         return True
     if request.may_submit:  # A notebook may itself be a small job.
         return False
     raise ValueError(
-        f"it needs {request.slots} cores on at least {request.machines} nodes, with "
-        f"{request.spares} spare nodes, and this script is in Slurm job "
+        f"it needs {request.least or request.slots} cores on at least {request.machines} nodes, "
+        f"with {request.spares} spare nodes, and this script is in Slurm job "
         f"{os.environ['SLURM_JOB_ID']}, which has {sum(cpus)} cores on {len(cpus)} nodes. Raise "
         f"workers_per_core, or pass job={{...}} to submit another job"
     )
@@ -129,6 +131,10 @@ class SlurmJob:
     def is_wanted(self) -> bool:
         """Idle nodes are charged for, and a site may hide its queue."""
         return self._is_ours
+
+    def idle_cores(self, lacking: int) -> dict[str, tuple[int, int]]:
+        """A job cannot grow, and nothing tells how long another would queue."""
+        return {}
 
     def time_left(self) -> float:
         return self._ends - time.monotonic()

@@ -141,10 +141,14 @@ def new_job(request: Request, nodes: Mapping[str, Node]) -> list[str]:
         options["mem-per-cpu"] = f"{math.ceil((request.memory / USABLE + _PYTHON) / width / MiB)}M"
     most = max(1, max((node.cpus for node in nodes.values()), default=request.slots) // width)
     count = max(request.machines, -(-request.slots // _count(options, "ntasks-per-node", most)))
-    if request.spares or request.machines > 1 or {"nodes", "ntasks-per-node"} & set(options):
+    is_spread = request.spares or request.machines > 1 or (request.least and count > 1)
+    if is_spread or {"nodes", "ntasks-per-node"} & set(options):
         count = _count(options, "nodes", count)
         options["nodes"] = count + request.spares
         options.setdefault("ntasks-per-node", -(-request.slots // count))
+        fewest = -(-request.least // _count(options, "ntasks-per-node")) + request.spares
+        if request.least and fewest < count + request.spares:  # Slurm gives all that it can.
+            options["nodes"] = f"{fewest}-{options['nodes']}"
     else:
         options["ntasks"] = request.slots
     # Slurm takes minutes to notice a dead node, and would meanwhile hand it out again.

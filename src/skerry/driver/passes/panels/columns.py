@@ -13,6 +13,7 @@ from collections.abc import Collection, Mapping, Sequence
 import numpy as np
 
 from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.panels import copying
 from skerry.driver.passes.panels.copying import Division, Panel, Side, is_independent, most_panels
 from skerry.driver.passes.terms import NARROW, Term
 from skerry.io.formats.writing.writers import Write
@@ -20,36 +21,51 @@ from skerry.layout import chunks
 from skerry.plan.steps import Step
 
 _SHARE = 0.6  # of the limit, that a panel of the files should fit in
+_WIDE_SHARE = 0.75  # or this much, where it saves a pass and leaves room for the rest
+_ROWS = 60  # into which a map that is one chunk is cut. Each panel takes a run of them
 _SLIGHT = 64  # a value so many times smaller than that costs nothing to store
 
 
 def are_possible(batch: Batch) -> bool:
     steps = (call.step for call in batch.calls if isinstance(call.step, Step))
-    return batch.fuse and any(_columns(step, batch.limit) for step in steps)
+    return batch.fuse and any(_columns(step, batch) for step in steps)
 
 
-def choose(terms: Sequence[Term], batch: Batch) -> Division | None:
-    files = [x for x in terms if _columns(x.step, batch.limit)]
+def choose(terms: Sequence[Term], batch: Batch) -> list[Division]:
+    files = [x for x in terms if _columns(x.step, batch)]
     if not files:
-        return None
+        return []
     first = max(files, key=lambda x: x.nbytes)
     files = [x for x in files if x.spec.layout is first.spec.layout]
-    columns = _columns(first.step, batch.limit)
+    columns, most = _columns(first.step, batch), min(batch.limit, first.nbytes // NARROW)
+    # A sum over depth, say, ends the panels along depth while the values are still large.
+    left = {d: _left_over(_follow(terms, files, (d,))) for d in columns}
+    columns = {d: x for d, x in columns.items() if NARROW * (left[d] - min(left.values())) <= most}
     places = _follow(terms, files, tuple(columns))
     writes = [x for x in terms if _can_write_panels(x, places, list(columns.values()))]
-    copied, joined = _copied(terms, places, writes, min(batch.limit, first.nbytes // NARROW))
-    wanted = sum(x.nbytes for x in files) / (_SHARE * max(1, batch.limit - first.step.scratch))
-    panels = _panels(list(columns.values()), wanted, most_panels(copied))
-    return Division(panels, places, copied, joined, writes)
+    copied, joined = _copied(terms, places, writes, most)
+    room = (_WIDE_SHARE if batch.wide else _SHARE) * max(1, batch.limit - first.step.scratch)
+    wanted, most = max(2, sum(x.nbytes for x in files) / room), most_panels(len(copied))
+    edges, shared, ends = list(columns.values()), [], [*joined, *writes]
+    if batch.across_chunks:  # Each panel costs a pass, so they are even, and no more than wanted.
+        wanted = count = max(1, min(math.ceil(wanted), most, _ROWS))
+        edges = [[own[k * _ROWS // count] for k in range(count + 1)] for own in edges]
+        shared = [x for x in files if x.rematerialised and not {*copied, *writes} >= {*x.readers}]
+    panels = _panels(edges, wanted, most)
+    return [Division(panels, places, copied, ends, shared=shared)] if panels[1:] and ends else []
 
 
-def _columns(step: Step, limit: int) -> dict[int, list[int]]:
+def _columns(step: Step, batch: Batch) -> dict[int, list[int]]:
     """Where the chunks of a large file begin, along each dimension that every worker has whole."""
-    if not (step.is_file and step.window) or step.results[0].shard_bytes <= _SHARE * limit:
+    if not (step.is_file and step.window) or step.results[0].shard_bytes <= _SHARE * batch.limit:
         return {}
     sides = zip(step.results[0].layout.dims, step.window, step.grain, strict=True)
     edges = {d: chunks.edges(own, side) for d, (dim, own, side) in enumerate(sides) if not dim.axes}
-    return {d: own.tolist() for d, own in edges.items() if len(own) > 2 and d != step.flow}
+    columns = {d: own.tolist() for d, own in edges.items() if len(own) > 2 and d != step.flow}
+    if not batch.across_chunks:
+        return columns
+    rows = (d for d, own in edges.items() if own[-1] >= _ROWS and d != step.flow and not columns)
+    return {d: [k * edges[d][-1].item() // _ROWS for k in range(_ROWS + 1)] for d in [*rows][:1]}
 
 
 def _follow(
@@ -65,9 +81,17 @@ def _follow(
         after, *others = {
             tuple(k for d in own for k in relations[n][d].dims[:1]) for n, own in read
         }
-        if len(after) == len(dims) and not others and all(is_independent(term, k) for k in after):
+        if len(after) != len(dims) or others:
+            continue
+        if all(is_independent(term, k) and copying.can_be_spread(term, k) for k in after):
             places[term] = after
     return places
+
+
+def _left_over(places: Collection[Term]) -> int:
+    """Return the bytes of the values at which panels would have to be joined."""
+    readers = ((x, y) for x in places for y in x.readers if type(y.step) is not Write)
+    return sum(x.nbytes for x in {x for x, reader in readers if reader not in places})
 
 
 def _can_write_panels(

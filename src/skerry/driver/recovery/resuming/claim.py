@@ -3,11 +3,12 @@
 The holder pins the name's current version, and renews that pin often. A newcomer waits until it
 sees a renewal, and is refused, or until the holder is dead or has been silent for the deadline.
 
-It then takes a stamp by a vote of the store. All its checkpoints take the stamps just above that,
-as the attempts of one save do. So no driver can replace the checkpoint of one that came later.
+It then takes a commit ID by a vote of the store. All its checkpoints take the commit IDs just above
+that, as the attempts of one save do. So no driver can replace the checkpoint of one that came
+later.
 
-Two may get so far together. So each makes its pin, and then reads the latest stamp. Either it sees
-a later one and gives way, or the later driver has yet to look at the pins a second time.
+Two may get so far together. So each makes its pin, and then reads the latest commit ID. Either it
+sees a later one and gives way, or the later driver has yet to look at the pins a second time.
 """
 
 import contextlib
@@ -17,10 +18,11 @@ import threading
 import time
 
 from skerry.errors import StoreError
+from skerry.io.formats.base import Run
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.keys import CHECKPOINTS, is_holder_alive, pinned_version, split_version
+from skerry.io.store.format.keys import CHECKPOINTS, is_holder_alive, pinned_version, split_version
+from skerry.io.store.locations import Check, Store
 from skerry.io.store.pins import Pin
-from skerry.io.store.places import Check, Store
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.protocol.voter import merged
 from skerry.system import watchdog
@@ -33,21 +35,22 @@ _log = logging.getLogger("skerry")
 
 
 def last_reserved(catalog: Catalog, key: str) -> str:
-    """The stamp of the latest save or claim to have begun, whatever has become of it."""
-    roster = catalog.persist("reach the store", catalog.view).roster
-    replies = catalog.fleet.ask(roster.members, "read", roster, key).values()
-    if len(replies) < roster.to_read:
-        raise StoreError(f"too few of the store's disks answer{catalog.fleet.troubles()}")
+    """The commit ID of the latest save or claim to have begun, whatever has become of it."""
+    membership = catalog.persist("reach the store", catalog.view).membership
+    replies = catalog.disk_pool.ask(membership.members, "read", membership, key).values()
+    if len(replies) < membership.to_read:
+        raise StoreError(f"too few of the store's disks answer{catalog.disk_pool.troubles()}")
     return str(merged(reply["entry"] for reply in replies)["reserved"])
 
 
 class Claim:
     pin: Pin | None = None  # of the latest checkpoint that this driver has found or made
+    run: Run | None = None  # once the name has been taken
     _renewer: threading.Thread | None = None
 
     def __init__(self, store: Store, job: str) -> None:
         self._store, self._job, self.name = store, job, f"{FOLDER}/{job}"
-        self._ended, self.stamps = threading.Event(), list[str]()
+        self._ended, self.commit_ids = threading.Event(), list[str]()
         self._silent: set[str] = set()  # pins that went unrenewed, whatever their dates say
 
     def take(self, check: Check) -> bool:
@@ -55,8 +58,11 @@ class Claim:
         with self._store.catalog(check, patient=True) as catalog:
             catalog.take_place(self.name)  # This may begin a store, and refuses another's name.
             self._outwait_holders(catalog, check)
-            self.stamps = [catalog.take_place(self.name)]
-            return catalog.current_folder(self.name) is not None
+            self.commit_ids = [catalog.take_place(self.name)]
+            is_there = catalog.current_folder(self.name) is not None
+            job = f"{catalog.reach().membership.store}/{catalog.person.parse(self.name).key}"
+            self.run = Run(f"{job} {self.commit_ids[0]}", is_there)
+            return is_there
 
     def confirm(self, check: Check) -> None:
         """After the first `hold`. Raises if another driver has asked for the name meanwhile."""
@@ -67,7 +73,7 @@ class Claim:
 
     def _is_outranked(self, catalog: Catalog, folder: str) -> bool:
         key = split_version(folder)[0]
-        return bool(self.stamps) and last_reserved(catalog, key) > self.stamps[-1]
+        return bool(self.commit_ids) and last_reserved(catalog, key) > self.commit_ids[-1]
 
     def hold(self, pin: Pin) -> None:
         self.pin = pin
@@ -75,15 +81,17 @@ class Claim:
 
     def is_ours(self, folder: str) -> bool:
         """Whether a version is this driver's, or an earlier one's."""
-        return not self.stamps or split_version(folder)[1] <= self.stamps[-1]
+        return not self.commit_ids or split_version(folder)[1] <= self.commit_ids[-1]
 
     def is_lost(self, check: Check) -> bool:
         with self._store.catalog(check, patient=True) as catalog:
             if (folder := catalog.current_folder(self.name)) is None and self.pin:
-                self.stamps.clear()  # Somebody has removed the name, with a stamp above ours.
+                # Somebody has removed the name, with a commit ID above ours.
+                self.commit_ids.clear()
             if folder is None or not self.is_ours(folder):
                 return folder is not None
-            # An heir that has found a checkpoint has only a stamp and a pin, until it makes one.
+            # An heir that has found a checkpoint has only a commit ID and a pin, until it makes
+            # one.
             return self._is_outranked(catalog, folder) and bool(self._others(catalog, folder))
 
     def end(self, is_finished: bool = False) -> None:
@@ -131,10 +139,10 @@ class Claim:
 
     def _others(self, catalog: Catalog, prefix: str) -> dict[str, float]:
         """The ages of the others' pins that may be alive, on one version or on all of a key's."""
-        members = catalog.persist("reach the store", catalog.view).roster.members
+        members = catalog.persist("reach the store", catalog.view).membership.members
         ages, ours = dict[str, float](), self.pin and self.pin.name
         for pin, age in (
-            x for own in catalog.fleet.ask(members, "pins").values() for x in own.items()
+            x for own in catalog.disk_pool.ask(members, "pins").values() for x in own.items()
         ):
             is_others = pinned_version(pin).startswith(prefix) and pin not in (ours, *self._silent)
             if is_others and age < ages.get(pin, SILENCE) and is_holder_alive(pin) is not False:

@@ -12,18 +12,18 @@ from functools import partial
 import numpy as np
 
 from skerry.driver.data import saving, transfers
-from skerry.driver.program.graph import Node, Value, ancestors, quietest_cut
+from skerry.driver.program.graph import Node, Value, ancestors, quietest_split
+from skerry.driver.program.lineage import Source, reads_files
 from skerry.driver.program.program import BATCH_LENGTH, Program
 from skerry.driver.program.sending import may_read_anything
 from skerry.driver.recovery import cancelling, checkpoints
-from skerry.driver.recovery.lineage import Source, reads_files
 from skerry.driver.recovery.resuming import keys
 from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
 from skerry.driver.verdicts import Application
 from skerry.errors import MeshError, PlanError, StoreError
 from skerry.io.formats.reading import blocks
-from skerry.io.store.disks.keys import split_version
+from skerry.io.store.format.keys import split_version
 from skerry.io.store.pins import Pin
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.repair import inspect
@@ -70,10 +70,10 @@ class Job:
     def open(self) -> None:
         """Take the name, and read its checkpoint."""
         program, restartable = self._program, self._restartable
-        claim, is_there = self.claim, self.claim.take(program.look)
+        claim, is_there = self.claim, self.claim.take(program.poll)
         try:
             if is_there:
-                claim.hold(pin := self._store.pin(claim.name, program.look))
+                claim.hold(pin := self._store.pin(claim.name, program.poll))
                 restartable(partial(self._read_record, pin))
         except (StoreError, KeyError, ValueError) as error:
             _log.warning(
@@ -81,7 +81,7 @@ class Job:
             )
         if not claim.pin:
             restartable(partial(self._commit, {}, {}))
-        claim.confirm(program.look)
+        claim.confirm(program.poll)
 
     def note(self, nodes: list[Node]) -> list[Node]:
         """Give keys to the nodes of a new call. Returns those that may be started unasked."""
@@ -103,7 +103,7 @@ class Job:
     def note_upload(self, node: Node, data: np.ndarray) -> None:
         hashed = hashlib.sha256()
         for block in np.nditer(data, ["external_loop", "buffered"], order="C", buffersize=_BLOCK):
-            self._program.look()
+            self._program.poll()
             hashed.update(np.ascontiguousarray(block).view(np.uint8).data)
         if form := keys.digest((node.spec, data.dtype, data.shape)):
             node.key = keys.joined(self._root, form.bits, hashed.digest())
@@ -166,16 +166,16 @@ class Job:
         """A real save would also outrank any other that has begun since, and may yet commit."""
         with (
             contextlib.suppress(StoreError, NoQuorum),
-            self._store.catalog(self._program.look) as catalog,
+            self._store.catalog(self._program.poll) as catalog,
         ):
-            version, fleet = catalog.find(name), catalog.fleet
-            key, stamp = split_version(folder)
-            held = fleet.ask(catalog.view().roster.members, "versions").values()
+            version, disk_pool = catalog.find(name), catalog.disk_pool
+            key, commit_id = split_version(folder)
+            held = disk_pool.ask(catalog.view().membership.members, "versions").values()
             begun = (split_version(x) for folders in held for x in folders)
-            is_in_doubt = fleet.errors or any(k == key and at > stamp for k, at in begun)
+            is_in_doubt = disk_pool.errors or any(k == key and at > commit_id for k, at in begun)
             if version.folder == folder and not is_in_doubt:
                 is_whole = not inspect(catalog, version, deep=True).short
-                if is_whole and catalog.reaffirm(key, stamp, last_reserved(catalog, key)):
+                if is_whole and catalog.reaffirm(key, commit_id, last_reserved(catalog, key)):
                     return version
         return None
 
@@ -197,7 +197,7 @@ class Job:
         try:
             self._is_sending_ahead, start = True, 0
             while len(route) - start > BATCH_LENGTH:
-                cut, _ = quietest_cut(route[start : start + BATCH_LENGTH])
+                cut, _ = quietest_split(route[start : start + BATCH_LENGTH])
                 send(route[start : (start := start + cut)])
         finally:
             self._is_sending_ahead = False
@@ -265,7 +265,7 @@ class Job:
             record = transfers.uploader(self._spec_of_record(len(data)))(data, program)
             try:
                 values = checkpoints.Flattened(program, large | {_RECORD: record.node})
-                version = saving._commit(program, claim.name, values, claim.stamps)
+                version = saving._commit(program, claim.name, values, claim.commit_ids)
             finally:
                 del record  # A traceback must not keep it on the workers.
         if (pin := self._store.pin(claim.name, self._check)).version.folder != version.folder:

@@ -140,8 +140,10 @@ def _of_pickles(data: bytes) -> object:
 
 def _of_file(watched: Watched) -> bytes:
     """One that xarray reads may have its versions in another, within it."""
-    found = _of_pickled_file(watched._pickled)
-    if not found or not (found.has_file or watched._stamps.any()):
+    found, versions = _of_pickled_file(watched._pickled), watched._file_versions
+    # In a folder of chunks, a version of 0 says that the chunk is absent.
+    is_blank = versions.size > 1 and not versions.any() and pickle.loads(watched._pickled).is_local
+    if not found or not (found.has_file or versions.any() or is_blank):
         raise pickle.PicklingError("nothing would tell if this file changed")
     return found.bits
 

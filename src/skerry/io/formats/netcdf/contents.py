@@ -14,7 +14,7 @@ from typing import Any, BinaryIO
 import numpy as np
 
 from skerry.io.formats.netcdf import classic
-from skerry.io.formats.writing import publish_steps
+from skerry.io.formats.publishing import publish_steps
 from skerry.system.signals import held_back
 from skerry.units import MiB
 

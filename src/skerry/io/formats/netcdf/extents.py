@@ -24,8 +24,8 @@ class Extent(NamedTuple):
 
 
 def allocated(path: str, variable: str, shape: tuple[int, ...]) -> Extent | None:
-    """Of a variable in a draft, or None if that cannot be told. All of it must then be written, as
-    any room that is made for it is not filled."""
+    """Of a variable in a staged write, or None if that cannot be told. All of it must then be
+    written, as any room that is made for it is not filled."""
     if contents.is_classic(path):
         with open_raw(path) as dataset:
             dtype = dataset[variable.lstrip("/")].dtype.newbyteorder(">")

@@ -1,7 +1,8 @@
 """The chunks of a NetCDF 4 variable as HDF5 stores them, for workers to encode and decode.
 
 Only one process may add to an HDF5 file. So each worker leaves its encoded chunks in a *spool*,
-a file of its own beside the draft, and the driver moves them into the draft as they are.
+a file of its own beside the staged write, and the driver moves them into the staged write as they
+are.
 """
 
 import array
@@ -19,8 +20,8 @@ from skerry.errors import StoreError
 from skerry.io.formats import codecs
 from skerry.io.formats.base import Key, Part, chunks_in
 from skerry.io.formats.codecs import Codec
+from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.reading import reader_process
-from skerry.io.formats.writing import publish_steps
 from skerry.io.store.format.shards import Bytes, crc
 from skerry.layout.tiles import relative
 from skerry.system import nfs
@@ -140,7 +141,8 @@ def _index_of(path: str, variable: str, shape: Part, grain: Part) -> tuple[Any, 
 
 
 def encoding_to_fill(path: str, variable: str, shape: tuple[int, ...]) -> Encoding | None:
-    """For an array that is to be all of a variable, in a draft. None if it cannot be spooled."""
+    """For an array that is to be all of a variable, in a staged write. None if it cannot be
+    spooled."""
     import h5py
 
     with h5py.File(path) as file:
@@ -178,7 +180,7 @@ class Spool:
 
 
 def unspool(path: str, variable: str, shape: tuple[int, ...], spools: Sequence[str]) -> None:
-    """Move every chunk of a variable from the spools beside a draft into that."""
+    """Move every chunk of a variable from the spools beside a staged write into that."""
     import h5py
 
     nfs.revalidate(folder := os.path.dirname(path))

@@ -45,13 +45,13 @@ def sources_of(path: str) -> tuple[str, ...]:
     return tuple(x for x in paths if x != path)
 
 
-def refuse_to_write_through(draft: str, name: object) -> None:
-    """Raise if a draft refers to other files. HDF5 would seek those from the draft's folder, and
-    would change them at once, even if the write then failed."""
+def refuse_to_write_through(staged_write: str, name: object) -> None:
+    """Raise if a staged write refers to other files. HDF5 would seek those from the staged write's
+    folder, and would change them at once, even if the write then failed."""
     others = []
     # With no h5py, or if the file is damaged, it is left to the library that is to write it.
     with held_back(), contextlib.suppress(ImportError, OSError, RuntimeError, LookupError):
-        references = list_references(draft) if has_signature(draft) else []
+        references = list_references(staged_write) if has_signature(staged_write) else []
         others = [file for _, file, _ in references if file != "."]
     if others:
         raise StoreError(

@@ -15,10 +15,10 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
-from skerry.io.formats.netcdf import drafts
-from skerry.io.formats.writing import folders
-from skerry.io.formats.writing.folders import closing
+from skerry.io.formats.netcdf import staged_writes
+from skerry.io.formats.publishing import folders
 from skerry.system import rights
+from skerry.system.beneath import closing
 
 # The paths that are being written, and where each led when it was checked.
 _destinations = ContextVar[dict[str, str]]("destinations")
@@ -27,7 +27,9 @@ _destinations = ContextVar[dict[str, str]]("destinations")
 @contextlib.contextmanager
 def guarding(paths: list[str]) -> Iterator[None]:
     """For a block in which xarray opens the files at `paths`, to write them where they lie."""
-    new = {x: drafts.destination_of(x) for x in paths if x not in drafts.drafts}
+    new = {
+        x: staged_writes.destination_of(x) for x in paths if x not in staged_writes.staged_writes
+    }
     token = _destinations.set(_destinations.get({}) | new)
     try:
         yield
@@ -41,11 +43,13 @@ def guarded(opener: Callable[..., Any], path: Any, mode: Any) -> Callable[..., A
         return opener
     if isinstance(opener, (Opener, _Mended)):  # A copy of a manager is being unpickled.
         return opener
-    draft = drafts.drafts.get(path)
-    if draft and (path == draft.shared_path or "scipy" in opener.__module__):  # for its scalars
+    staged_write = staged_writes.staged_writes.get(path)
+    if staged_write and (
+        path == staged_write.shared_path or "scipy" in opener.__module__
+    ):  # for its scalars
         return Opener(opener, path)
     final = _destinations.get({}).get(path)
-    return Opener(opener, final) if final else _Mended(opener) if draft else opener
+    return Opener(opener, final) if final else _Mended(opener) if staged_write else opener
 
 
 @dataclass(frozen=True)
@@ -105,24 +109,28 @@ class Opener:
         return hash(self._token)
 
     @property
-    def draft(self) -> drafts.Draft | None:
+    def staged_write(self) -> staged_writes.StagedWrite | None:
         """The one that it opens, while this process is writing that."""
-        return drafts.drafts.get(self._final)
+        return staged_writes.staged_writes.get(self._final)
 
-    def move_to(self, draft: drafts.Draft) -> None:
+    def move_to(self, staged_write: staged_writes.StagedWrite) -> None:
         """From now on it opens this copy of its file, whatever path xarray gives."""
-        self._final = self._moved = draft.shared_path
+        self._final = self._moved = staged_write.shared_path
         self._identity = None
-        self._note(os.lstat(draft.own_path))
+        self._note(os.lstat(staged_write.own_path))
 
     def __call__(self, path: str, mode: str, **options: Any) -> Any:
         path = self._moved or path
-        if draft := drafts.drafts.get(path):  # This process has its folder open.
-            opened = _Mended(self._opener)(draft.own_path, mode, **options)
-            self._note(os.lstat(draft.own_path))
+        if staged_write := staged_writes.staged_writes.get(
+            path
+        ):  # This process has its folder open.
+            opened = _Mended(self._opener)(staged_write.own_path, mode, **options)
+            self._note(os.lstat(staged_write.own_path))
             return opened
         # Another machine may have other links on the way, and so is not held to ours.
-        above, name = os.path.split(drafts.destination_of(path) if self._identity else self._final)
+        above, name = os.path.split(
+            staged_writes.destination_of(path) if self._identity else self._final
+        )
         with closing(folders.reach_folder(above)) as parent:
             if not self._identity and self._makes_a_file(mode) and _make(parent, name):
                 mode = "w"  # A library cannot add to an empty file.

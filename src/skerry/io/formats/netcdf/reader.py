@@ -86,14 +86,14 @@ class NetcdfFile(File):
         self._number: int | None = None  # of its handle in the sandbox
         self._stored_dtype, self._asked = dtype.newbyteorder("="), 0  # bytes of chunks, so far
 
-    def twin(self, path: str, version: int, location: str) -> "NetcdfFile":
+    def clone(self, path: str, version: int, location: str) -> "NetcdfFile":
         """The same variable, stored alike in a file that has been inspected and has no sources."""
-        twin = copy.copy(self)
-        twin.path, twin.paths, twin.name = path, (path,), f"{path}:{self.variable}"
-        twin._sources, twin.locations, twin._inspected = (), (location,), version
-        twin.is_inspected = True
-        vars(twin).pop("_index", None)
-        return twin
+        clone = copy.copy(self)
+        clone.path, clone.paths, clone.name = path, (path,), f"{path}:{self.variable}"
+        clone._sources, clone.locations, clone._inspected = (), (location,), version
+        clone.is_inspected = True
+        vars(clone).pop("_index", None)
+        return clone
 
     def check(self) -> None:
         super().check()
@@ -101,7 +101,7 @@ class NetcdfFile(File):
             classic.check_length(self.path)
 
     def survey(self) -> np.ndarray:
-        version = self._inspected if self.is_inspected else self.stamp(())
+        version = self._inspected if self.is_inspected else self.file_version(())
         return np.full((1,) * len(self.shape), version, np.uint32)
 
     def read(self, key: Key) -> np.ndarray:
@@ -167,11 +167,11 @@ class NetcdfFile(File):
         if extent(key) == self.shape:
             advise_reading(self.path)
 
-    def stamp(self, part: tuple[int, ...]) -> int:
+    def file_version(self, part: tuple[int, ...]) -> int:
         return _version_of(self.path, self._sources)
 
     def check_is_current(self) -> None:
-        if self.stamp(()) != self.noted:
+        if self.file_version(()) != self.noted:
             raise versions.Changed(versions.REPLACED.format(self.path))
 
     def close(self) -> None:

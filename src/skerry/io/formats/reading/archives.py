@@ -14,8 +14,8 @@ import numpy as np
 
 from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import File, Key, absolute, opening, oriented, span
-from skerry.io.formats.reading import working_folder
-from skerry.io.formats.versions import EMPTY, STALE, UNKNOWN, NoVersion, Told, agree
+from skerry.io.formats.reading import packing, working_folder
+from skerry.io.formats.versions import EMPTY, STALE, UNDATED, UNKNOWN, NoVersion, Told, agree
 from skerry.layout import chunks
 from skerry.layout.chunks import Window
 from skerry.shipping import current_folder
@@ -85,10 +85,12 @@ class Watched(Archive):
         self.more_copies = file.more_copies
         self._paths = [str(absolute(x)) for x in file.paths]
         self._is_checked = file.is_checked = file.is_local or not unchanging
-        self._listing = file.late_listing() if self._is_checked and may_list_late else None
+        self._listing = (
+            file.late_listing(unchanging) if self._is_checked and may_list_late else None
+        )
         self.is_listed = not self._listing
         is_surveyed = self._is_checked and self.is_listed
-        self._stamps = file.survey() if is_surveyed else np.zeros((), np.uint32)
+        self._file_versions = file.survey() if is_surveyed else np.zeros((), np.uint32)
         if not file.can_be_sent:
             self.file = file
         try:
@@ -97,7 +99,7 @@ class Watched(Archive):
             if not file.stays_on_driver:
                 raise
             self.file = file
-        self._parts = list(map(np.arange, self._stamps.shape))  # to which the stamps belong
+        self._parts = list(map(np.arange, self._file_versions.shape))  # to which those belong
         self._folder = working_folder.current() if file.is_relative else None
 
     @functools.cached_property
@@ -109,11 +111,11 @@ class Watched(Archive):
         return file
 
     def narrowed(self, window: Window) -> Archive:
-        if not self._is_checked or self._stamps.size == 1:
+        if not self._is_checked or self._file_versions.size == 1:
             return self
         narrow = copy.copy(self)
         narrow._parts = list(map(chunks.touched, window, self._part_shape))
-        narrow._stamps = np.asarray(self._stamps[np.ix_(*narrow._parts)])
+        narrow._file_versions = np.asarray(self._file_versions[np.ix_(*narrow._parts)])
         return narrow
 
     def listed(self, window: Window) -> Archive:
@@ -122,7 +124,7 @@ class Watched(Archive):
         own = copy.copy(self)
         own._listing, own.is_listed = None, True
         own._parts = list(map(chunks.touched, window, self._part_shape))
-        own._stamps = self._listing.stamps(own._parts)
+        own._file_versions = self._listing.file_versions(own._parts)
         return own
 
     def read(self, key: Key, out: np.ndarray | None = None) -> np.ndarray:
@@ -136,8 +138,7 @@ class Watched(Archive):
         file, window = self.file, _window_of(key)
         try:
             block = out if out is not None and file.read_into(key, out) else file.read(key)
-            for decoder in file.decoders:
-                block = decoder(block)
+            block = packing.decoded(block, file.decoders, out)
         except (MemoryError, StoreError):
             raise
         except Exception as error:
@@ -159,18 +160,24 @@ class Watched(Archive):
         places = (own.searchsorted(x).tolist() for own, x in zip(self._parts, touched, strict=True))
         parts = itertools.product(*(numbers.tolist() for numbers in touched))
         for part, place in zip(parts, itertools.product(*places), strict=True):
-            if (expected := self._stamps[place]) == STALE:
+            if (expected := self._file_versions[place]) == STALE:
                 raise StoreError(f"{file.name} has changed since it was opened; open it again")
+            if expected == UNDATED:
+                raise StoreError(
+                    f"{file.name} may have changed since it was opened. It was too large to list "
+                    f"then, and its chunk {part} is absent or new, with nothing to show since "
+                    f"when. If the array does not change, open it with unchanging=True"
+                )
             with self._in_its_folder():
-                stamp = file.stamp(part)
-                if stamp != expected and isinstance(stamp, Told):  # It may go by another mark.
-                    stamp = asked if agree(stamp, asked := file.stamp(part)) else stamp
-            if UNKNOWN in (stamp, expected):
+                found = file.file_version(part)
+                if found != expected and isinstance(found, Told):  # It may go by another mark.
+                    found = asked if agree(found, asked := file.file_version(part)) else found
+            if UNKNOWN in (found, expected):
                 raise StoreError(f"{file.name} cannot be read: its server forbids its file {part}")
-            if stamp != expected:
-                what = "has changed since it was opened" if stamp else "is gone, in whole or part,"
+            if found != expected:
+                what = "has changed since it was opened" if found else "is gone, in whole or part,"
                 raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
-            if stamp == EMPTY:  # zarr would take an empty shard for an absent one
+            if found == EMPTY:  # zarr would take an empty shard for an absent one
                 raise DamagedFileError(f"{file.name} cannot be read: its file {part} is cut short")
 
     def read_ahead(self, key: Key) -> None:
@@ -290,7 +297,9 @@ class Joined(Archive):
             window = _window_of(inner)
             into, rest = np.split(rest, [len(window[self._axis])], self._axis)
             for box in blocks(window, file.grain, self.dtype.itemsize):
-                into[box] = file.read(tuple(span(p[side]) for p, side in zip(window, box)))
+                own = tuple(span(p[side]) for p, side in zip(window, box))
+                if (block := file.read(own, place := into[box])) is not place:
+                    place[...] = block
         return out
 
     def listed(self, window: Window) -> Archive:

@@ -1,5 +1,6 @@
 """A worker's part in reading: its shard of a file, decoded in blocks of whole chunks."""
 
+import functools
 import itertools
 import math
 import pickle
@@ -93,27 +94,20 @@ class Unlisted:
 
     def __init__(self, file: Archive, window: Window) -> None:
         self._file, self._window = file, window
-        self._pickled, self._is_listed = b"", False
+        self.pickled, self.is_listed, self.name = b"", False, " and ".join(file.locations[:2])
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return bytes, (self._pickled,)
+        return bytes, (self.pickled,)
 
-    def settled(self, look: Callable[[], object]) -> bytes:
+    def listed(self) -> Archive:
         """A failure is left for the reads to raise, so that it harms no other array."""
-        if not self._is_listed:
-            name = " and ".join(self._file.locations[:2])
-            try:
-                file = unless_silent(name, self._listed, look)
-            except StoreError as error:
-                file = Unreadable(self._file, f"the chunks of {name} cannot be listed: {error}")
-            self._pickled, self._is_listed = pickle.dumps(file), type(file) is not Unreadable
-        return self._pickled
-
-    def _listed(self) -> Archive:
         try:
             return self._file.listed(self._window)
         except Exception as error:  # Each client has errors of its own.
-            raise StoreError(repr(error)) from error
+            return self.unreadable(repr(error))
+
+    def unreadable(self, why: object) -> Archive:
+        return Unreadable(self._file, f"the chunks of {self.name} cannot be listed: {why}")
 
 
 def argument_for(file: Archive, window: Window) -> bytes | Unlisted:
@@ -122,9 +116,20 @@ def argument_for(file: Archive, window: Window) -> bytes | Unlisted:
     return Unlisted(file, window) if all(window) else pickle.dumps(Unreadable(file, "it is empty"))
 
 
-def settle(arguments: Sequence[Any], look: Callable[[], object] = lambda: None) -> tuple[Any, ...]:
-    """Return a read's arguments as workers get them. `look` is as for `unless_silent`."""
-    return tuple(x.settled(look) if type(x) is Unlisted else x for x in arguments)
+def settle(arguments: Sequence[Any], poll: Callable[[], object] = lambda: None) -> tuple[Any, ...]:
+    """Return the arguments of reads as workers get them. `poll` is as for `unless_silent`, whose
+    thread costs more than a look at one chunk, and so serves all the reads of a file."""
+    by_name: dict[str, list[Unlisted]] = {}
+    for x in dict.fromkeys(x for x in arguments if type(x) is Unlisted and not x.is_listed):
+        by_name.setdefault(x.name, []).append(x)
+    for name, reads in by_name.items():
+        try:
+            files = unless_silent(name, functools.partial(list, map(Unlisted.listed, reads)), poll)
+        except StoreError as error:
+            files = [x.unreadable(error) for x in reads]
+        for x, file in zip(reads, files, strict=True):
+            x.pickled, x.is_listed = pickle.dumps(file), type(file) is not Unreadable
+    return tuple(x.pickled if type(x) is Unlisted else x for x in arguments)
 
 
 def is_unchanged(file: bytes, window: Window) -> bool:

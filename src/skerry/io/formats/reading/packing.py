@@ -2,8 +2,8 @@
 
 import contextlib
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
 from functools import partial
-from operator import methodcaller
 from typing import Any
 
 import numpy as np
@@ -13,8 +13,23 @@ from skerry.io.formats.base import Decoder
 ATTRIBUTES = "_FillValue", "missing_value", "_Unsigned", "scale_factor", "add_offset"
 
 
-def cast(dtype: np.dtype) -> Decoder:
-    return methodcaller("astype", dtype, copy=False)
+@dataclass(frozen=True)
+class Cast:
+    dtype: np.dtype
+
+    def __call__(self, data: np.ndarray) -> np.ndarray:
+        return data.astype(self.dtype, copy=False)
+
+
+def decoded(data: np.ndarray, decoders: Iterable[Decoder], out: np.ndarray | None) -> np.ndarray:
+    """Apply the decoders. A cast to the dtype of `out` goes there, and so needs no fresh pages."""
+    for decoder in decoders:
+        if out is not None and type(decoder) is Cast and decoder.dtype == out.dtype != data.dtype:
+            np.copyto(out, data, "unsafe")
+            data = out
+        else:
+            data = decoder(data)
+    return data
 
 
 def mask(fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> Decoder:
@@ -76,13 +91,13 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     if stored.kind not in ("f", kind):
         meant = np.dtype(f"{kind}{stored.itemsize}")
         fills = [x.astype(stored).astype(meant) if holds(stored, x) else x for x in fills]
-        stored, decoders = meant, [cast(meant)]
+        stored, decoders = meant, [Cast(meant)]
     factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
         return stored, decoders
     dtype = _unpacked_dtype(stored, factor, offset)
     wide = np.result_type(stored, dtype)  # in `dtype`, a fill may be rounded and so be missed
-    decoders += cast(wide), mask(fills, wide), cast(dtype), partial(scaled, factor, offset)
+    decoders += Cast(wide), mask(fills, wide), Cast(dtype), partial(scaled, factor, offset)
     return dtype, decoders
 
 

@@ -18,8 +18,8 @@ PATIENCE = 22.0  # seconds in which no part of a file arrives
 _POLLING = 0.005  # seconds of a processor between two looks, which mere waiting does not take
 
 
-def unless_silent(name: object, call: Callable[[], _T], look: Callable[[], object]) -> _T:
-    """Make a call on a thread, and `look` every second. That may raise, to leave the call behind.
+def unless_silent(name: object, call: Callable[[], _T], poll: Callable[[], object]) -> _T:
+    """Make a call on a thread, and `poll` every second. That may raise, to leave the call behind.
 
     Other libraries do not say how far they have come. But whatever arrives has to be parsed, so a
     call that takes no time on a processor is getting nowhere. While it waits for a request that
@@ -34,7 +34,7 @@ def unless_silent(name: object, call: Callable[[], _T], look: Callable[[], objec
         return call()
 
     def watch() -> None:
-        look()
+        poll()
         before, own = list(spent), sum(map(thread_time, clocks))
         spent[:] = own, reader_process.work_done(), *map(thread_time, _clocks_of_loops())
         has_worked = own - before[0] > (_POLLING if _requests() - earlier else 0)

@@ -136,8 +136,8 @@ def _fetcher_of(file: Any, note: Callable[[int], object]) -> Any:
         vars(system := object.__new__(type(file.fs))).update(vars(file.fs))
         system.retry_exceptions = vars(system).get("retry_exceptions") or brief
     options |= {"size": file.size, "loop": file.loop, "cache_type": "none"}
-    twin = type(file)(system, file.url, file.session, **options)
-    return twin._fetch_range
+    clone = type(file)(system, file.url, file.session, **options)
+    return clone._fetch_range
 
 
 def _while_turning(loop: asyncio.AbstractEventLoop, request: Callable[[], Any]) -> Any:
@@ -145,10 +145,10 @@ def _while_turning(loop: asyncio.AbstractEventLoop, request: Callable[[], Any]) 
     It then keeps no time limit of its own."""
     watchdog, signs = Watchdog(timeouts.PATIENCE), list[bool]()
 
-    def look() -> None:
+    def poll() -> None:
         if watchdog.expired(alive=bool(signs)):
             raise TimeoutError("fsspec's thread has stopped")
         signs.clear()
         loop.call_soon_threadsafe(signs.append, True)
 
-    return attended(request, look)
+    return attended(request, poll)

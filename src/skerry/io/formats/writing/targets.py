@@ -1,12 +1,14 @@
 """What workers write into: a Zarr array, an Icechunk session, or the bytes of a NetCDF file."""
 
+import contextlib
+import hashlib
 import math
 import os
 import secrets
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -20,10 +22,14 @@ from skerry.io.formats.zarr.encodings import Strips, encoding_of
 from skerry.layout.tiles import relative
 from skerry.system import nfs
 from skerry.units import MiB
+from skerry.worker.spill import spill
+
+if TYPE_CHECKING:
+    from skerry.io.formats.zarr.publish.receipts import Order, Receipts
 
 _MOST_UNSYNCED = 512  # files. A file system commits its journal once for all of them.
-# Of a worker's blocks. A trial costs as much as two of them, which a short write would not repay.
-_FIRST_TUNED, _TUNED_EVERY = 4, 48
+# Bytes of a worker's blocks. A trial costs as much as two chunks, which a short write never repays.
+_FIRST_TUNED, _TUNED_EVERY = 8 * MiB, 256 * MiB
 _RUN = 4 * MiB  # for each write to a plain file
 
 
@@ -38,6 +44,7 @@ class Target(ABC):
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
     cores = threading.Semaphore()  # A thread holds one while it encodes. A worker gives its own.
+    rank = 0  # of the worker that has opened it
 
     @abstractmethod
     def open(self) -> None:
@@ -48,6 +55,19 @@ class Target(ABC):
 
     def foresee(self, key: Key, block: np.ndarray) -> None:  # noqa: B027
         """One thread tells of each block before it is written, in an order that a rerun repeats."""
+
+    @contextlib.contextmanager
+    def resuming(self, digest: bytes) -> Iterator[None]:
+        """For the driver, around a write whose values are the same in any run with this digest."""
+        yield
+
+    def was_written(self, key: Key) -> bool:
+        """Whether an earlier run seems to have left this block."""
+        return False
+
+    def take_over(self, key: Key) -> bool:
+        """Write a block that `was_written`, from what is left. Returns whether that was sound."""
+        raise NotImplementedError
 
     def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:
         """If a region's chunks can be written in strips, the shape of the least strip."""
@@ -63,14 +83,17 @@ class Target(ABC):
 
 
 class ZarrTarget(Target):
-    """The array is one that `MetadataLast.stage` gave, so its chunks go to a draft."""
+    """The array is one that `MetadataLast.stage` gave, so its chunks go to a staged write."""
 
     can_be_reopened = True
+    _order: "Order | None" = None
+    _receipts: "Receipts | None" = None
 
     def __init__(self, array: Any) -> None:
         self._array, self.grain = array, tuple(array.shards or array.chunks)
         self.location, self._encoding = stores.location(array.store_path), encoding_of(array)
-        self._foreseen, self._tuned, self._encodings = 0, self._encoding, dict[Part, Any]()
+        self._until_tuned, self._tuned = _FIRST_TUNED, self._encoding
+        self._encodings: dict[Part, Any] = {}
 
     def open(self) -> None:
         store = self._array.store
@@ -81,16 +104,44 @@ class ZarrTarget(Target):
                 f"machines share, or an object store"
             )
         store.sync_in_batches()
+        if self._order:
+            from skerry.io.formats.zarr.publish.receipts import receipts_for
+
+            self._receipts = receipts_for(self._order, self.rank)
+
+    @contextlib.contextmanager
+    def resuming(self, digest: bytes) -> Iterator[None]:
+        from skerry.io.formats.zarr.publish import receipts
+
+        array, hashed = self._array, hashlib.sha256(digest)
+        hashed.update(repr(array.metadata.update_attributes({}).to_dict()).encode())
+        self._order = receipts.begin(array.store, hashed.hexdigest()[:48])
+        yield
+        receipts.end(array.store, self._order)
+
+    def was_written(self, key: Key) -> bool:
+        return bool(self._receipts and self._receipts.has_all(self._array.store, self._files(key)))
+
+    def take_over(self, key: Key) -> bool:
+        assert self._receipts
+        is_whole = all(self._receipts.take_over(self._array.store, x) for x in self._files(key))
+        self._array.store.sync(_MOST_UNSYNCED)
+        return is_whole
+
+    def _files(self, key: Key) -> list[str]:
+        return [plain.file_key(self._array, part) for part, _, _ in chunks_in(key, self.grain)]
 
     def foresee(self, key: Key, block: np.ndarray) -> None:
-        self._foreseen += 1
-        if self._encoding and self._foreseen % _TUNED_EVERY == _FIRST_TUNED:
-            self._tuned = self._encoding.tuned_to(block)
+        self._until_tuned -= block.nbytes
+        if self._encoding and self._until_tuned <= 0:
+            self._until_tuned, self._tuned = _TUNED_EVERY, self._encoding.tuned_to(block)
         self._encodings[tuple(side.start for side in key)] = self._tuned
 
     def write(self, key: Key, block: np.ndarray) -> None:
         encoding = self._encodings.pop(tuple(side.start for side in key), self._encoding)
-        plain.assign(self._array, encoding, key, block, self.cores)
+        files = plain.assign(self._array, encoding, key, block, self.cores)
+        if self._receipts and not spill.mapped:  # Damage to spill may be found only afterwards.
+            self._receipts.note(self._array.store, files)
         self._array.store.sync(_MOST_UNSYNCED)
 
     def unit_for(self, region: Sequence[range]) -> tuple[int, ...] | None:
@@ -163,8 +214,8 @@ class IcechunkTarget(Target):
 
 class NetcdfTarget(Target):
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The file
-    is a draft, whose name no other write has. A colleague may give that name to another file, so
-    its `inode` must not be found by it."""
+    is a staged write, whose name no other write has. A colleague may give that name to another
+    file, so its `inode` must not be found by it."""
 
     def __init__(self, path: str, inode: int, extent: Extent, shape: tuple[int, ...]) -> None:
         self.location, self._inode = os.path.abspath(path), inode
@@ -191,7 +242,8 @@ class NetcdfTarget(Target):
 
 
 class SpoolTarget(Target):
-    """All of a NetCDF 4 variable that has chunks, in a draft. No two workers write to one file."""
+    """All of a NetCDF 4 variable that has chunks, in a staged write. No two workers write to one
+    file."""
 
     def __init__(self, path: str, inode: int, encoding: Encoding) -> None:
         self.location, self._inode = os.path.abspath(path), inode

@@ -2,6 +2,7 @@
 
 import contextlib
 import heapq
+import itertools
 import math
 import pickle
 import threading
@@ -16,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError, StoreError
-from skerry.io.formats.base import span
+from skerry.io.formats.base import Key, span
 from skerry.io.formats.writing.targets import Target
 from skerry.layout import Spec, chunks
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
@@ -104,14 +105,18 @@ def open_all(worker: Worker, orders: Sequence[Order]) -> dict[int, Target] | Non
         for k, ((layout, _), pickled, *_) in enumerate(orders):
             if layout.is_first_copy(worker.rank) and 0 not in layout.local_shape(worker.rank):
                 target = targets[k] = pickle.loads(pickled)
-                target.cores = cores
+                target.cores, target.rank = cores, worker.rank
                 target.open()
     except MeshError:
         raise
     except Exception:
         all_agree(worker, False)
         raise
-    return targets if all_agree(worker, worker.fault is None and not worker.has_abandoned) else None
+    return (
+        targets
+        if all_agree(worker, worker.deferred_error is None and not worker.has_abandoned)
+        else None
+    )
 
 
 def reply(worker: Worker, targets: dict[int, Target]) -> None:
@@ -156,7 +161,8 @@ def _writing(
     boxes = list(blocks(window, target.grain, shard.dtype.itemsize))
     # A slab ends where a block does, or the next would go back and decode some rows again.
     stops = sorted({side.stop for box in boxes for side in box[:1]})
-    for box in boxes:
+    keys = (tuple(span(p[side]) for p, side in zip(window, box)) for box in boxes)
+    for box, key in (yield from _still_to_write(target, list(zip(boxes, keys)), shard.dtype)):
         if not (held and intersect(held[0], box) == box):
             held, wanted = None, box  # so that two are never in memory at once
             if order.slab and isinstance(shard, Lazy):
@@ -164,11 +170,25 @@ def _writing(
                 wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
             held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
         block = inside(held[1], relative(box, held[0]))
-        key = tuple(span(p[side]) for p, side in zip(window, box))
         # A block that waits keeps all of its slab in memory, beside the next one.
         is_light = not isinstance(shard, Lazy) or memory.owner(block).nbytes == block.nbytes
         has_room = is_light or memory.spare_for(memory.owner(block).nbytes, 1)
         behind.write(target, key, block, may_wait=bool(has_room) and not pages_of(block))
+
+
+def _still_to_write(
+    target: Target, places: list[tuple[Box, Key]], dtype: np.dtype
+) -> Generator[float, None, list[tuple[Box, Key]]]:
+    """Take over the blocks that an earlier run has left, and return the others."""
+    found = [k for k, (_, key) in enumerate(places) if target.was_written(key)]
+    count = memory.spare_for(2 * math.prod(target.grain) * dtype.itemsize, _MOST_BEHIND) or 1
+    taken = set[int]()
+    for some in (found[k : k + 4 * count] for k in range(0, len(found), 4 * count)):
+        with reporting(target), ThreadPoolExecutor(count, "skerry-write") as threads:
+            keys = (places[k][1] for k in some)
+            taken.update(itertools.compress(some, threads.map(target.take_over, keys)))
+        yield 0
+    return [place for k, place in enumerate(places) if k not in taken]
 
 
 def _gathered(

@@ -49,14 +49,14 @@ class Answers(Wrapper):
             raise ValueError(f"{key} is cut short, or is not the range that was asked for")
         if self._may_rename and (
             (given and key not in given)
-            or not await asyncio.to_thread(stores.Stamps(self._store).of, key)
+            or not await asyncio.to_thread(stores.FileVersions(self._store).of, key)
         ):
             raise StoreError(
                 f"{key} is not in a file of that name, as its store has a class that renames "
                 f"chunks, so a change to it would go unnoticed. If the store will not change, open "
                 f"it with unchanging=True"
             )
-        inner = stores.Stamps(self._store).store if heard else None
+        inner = stores.FileVersions(self._store).store if heard else None
         if references.are_in(inner):
             heard = {references.version_of(references.at(inner, key), x) for x in heard}
         return stored, heard
@@ -64,7 +64,7 @@ class Answers(Wrapper):
 
 def _noting_keys(store: Any) -> Any:
     """The same store, which notes the keys that are found beneath its wrappers."""
-    inner = stores.Stamps(store).store
+    inner = stores.FileVersions(store).store
 
     async def get(key: str, *args: Any, **kwargs: Any) -> Any:
         if (stored := await inner.get(key, *args, **kwargs)) is not None:
@@ -83,14 +83,14 @@ def _has_its_length(length: int, part: Any) -> bool:
 
 async def _listening(store: Any) -> Any:
     """The same store, with clients that report the version that comes with each answer."""
-    if (stamps := stores.Stamps(store)).kind != "FsspecStore":
+    if (file_versions := stores.FileVersions(store)).kind != "FsspecStore":
         return store
-    fs = await _client_like(stamps.store.fs)
-    if references.are_in(stamps.store):
+    fs = await _client_like(file_versions.store.fs)
+    if references.are_in(file_versions.store):
         fs = stores.altered(fs, fss={name: await _client_like(x) for name, x in fs.fss.items()})
-    if fs is stamps.store.fs:
+    if fs is file_versions.store.fs:
         return store
-    return stores.wrapped_in(stores.wrappers_of(store), stores.altered(stamps.store, fs=fs))
+    return stores.wrapped_in(stores.wrappers_of(store), stores.altered(file_versions.store, fs=fs))
 
 
 def _hear(length: int | None, content_range: str | None, **marks: str | None) -> None:

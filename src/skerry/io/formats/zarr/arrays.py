@@ -11,7 +11,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.base import File, Key, Listing
 from skerry.io.formats.versions import Changed, NoVersion
 from skerry.io.formats.zarr import listing, references, stores
-from skerry.io.formats.zarr.stores import Stamps
+from skerry.io.formats.zarr.stores import FileVersions
 
 
 class ZarrFile(File):
@@ -29,7 +29,7 @@ class ZarrFile(File):
         self.can_be_sent = stores.can_be_sent(self.array.store)
         self.is_local = bool(stores.local_root(array.store)) and not stores.may_rename(array.store)
         self._answered: dict[str, set[int]] = {}  # versions by key, until they are checked
-        if (inner := Stamps(array.store)).kind == "ZipStore":
+        if (inner := FileVersions(array.store)).kind == "ZipStore":
             self.paths = (str(inner.store.path),)
 
     @functools.cached_property
@@ -77,17 +77,17 @@ class ZarrFile(File):
         place = zarr.storage.StorePath(Answers(store, note, self.is_checked), array.path)
         return zarr.Array(zarr.AsyncArray(metadata, place, array.config))
 
-    def stamp(self, part: tuple[int, ...]) -> int:
+    def file_version(self, part: tuple[int, ...]) -> int:
         if not self.is_checked:
             return 0
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
         if found := self._answered.pop(place.path, None):
             return versions.of_answers(found)
-        return Stamps(place.store).of(place.path, self.revalidated)
+        return FileVersions(place.store).of(place.path, self.revalidated)
 
     def survey(self) -> np.ndarray:
         """It reads no chunk."""
-        grid, store = listing.grid_of(self.array), Stamps(self.array.store)
+        grid, store = listing.grid_of(self.array), FileVersions(self.array.store)
         if not (self.can_be_sent and store.has_versions):
             raise NoVersion(f"{self.name} is in a kind of store that tells no versions")
         if references.is_icechunks(store.store) and stores.sync(
@@ -102,8 +102,8 @@ class ZarrFile(File):
             return np.array(store.of_references(keys), np.uint32).reshape(grid)
         return listing.everything(self.array)
 
-    def late_listing(self) -> Listing | None:
-        return None if stores.may_rename(self.array.store) else listing.late(self.array)
+    def late_listing(self, unchanging: bool) -> Listing | None:
+        return None if stores.may_rename(self.array.store) else listing.late(self.array, unchanging)
 
     def check_is_current(self) -> None:
         stores.check_is_current(self.array)

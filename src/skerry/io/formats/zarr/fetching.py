@@ -76,8 +76,8 @@ class _Files(Fetcher):
             advise_reading(self._path(part))
 
     def take(self, part: Part, places: Sequence[Part]) -> Iterator[tuple[Bytes | None, int | None]]:
-        nfs.revalidate(path := self._path(part), self._file.revalidated)
-        with contextlib.suppress(FileNotFoundError), open(path, "rb", buffering=0) as file:
+        path, opener = self._path(part), functools.partial(nfs.opened, done=self._file.revalidated)
+        with contextlib.suppress(FileNotFoundError), open(path, "rb", 0, opener=opener) as file:
             size, tail = os.fstat(file.fileno()).st_size, self._encoding.index_size
             if not self._encoding.grid:
                 yield _all_of(file, size), versions.of_path(path, self._file.revalidated)
@@ -90,11 +90,11 @@ class _Files(Fetcher):
         yield from [(None, 0)] * len(places)
 
     def _path(self, part: Part) -> str:
-        return os.path.join(self._folder, self._name(part))
+        return self._folder + self._name(part)
 
     @functools.cached_property
     def _folder(self) -> str:
-        return str(os.path.join(self._file.array.store.root, self._file.array.path))
+        return str(os.path.join(self._file.array.store.root, self._file.array.path, ""))
 
 
 class _Requests(Fetcher):
@@ -172,12 +172,12 @@ class _Requests(Fetcher):
         file, prototype = self._file, default_buffer_prototype()
         stored, found = stores.sync(file.guarded.store.with_versions(key, prototype))
         if not found:
-            stamps = stores.Stamps(file.array.store)
-            found = {stamps.of(key, file.revalidated) if file.is_checked else 0}
+            file_versions = stores.FileVersions(file.array.store)
+            found = {file_versions.of(key, file.revalidated) if file.is_checked else 0}
         return None if stored is None else stored.as_numpy_array(), versions.of_answers(found)
 
     def _version(self, entry: Any) -> int:
-        return stores.object_stamp(entry) if self._file.is_checked else 0
+        return stores.object_file_version(entry) if self._file.is_checked else 0
 
     def _key(self, part: Part) -> str:
         return f"{self._file.array.path}/{self._name(part)}".lstrip("/")

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.io.formats.writing.narrowing import RangeCheck, check_fits, pieces_of
+from skerry.io.formats.narrowing import RangeCheck, check_fits, pieces_of
 
 _SLACK = 1e-3  # of the largest value, by which those beside a gap may be rounded
 _ROUNDING = "astype", "bitround", "fixedscaleoffset", "quantize"  # Each takes elements one by one.

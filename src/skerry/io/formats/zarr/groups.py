@@ -105,7 +105,7 @@ def _stores_above(store: Any) -> Iterator[Any]:
     """Through a link, an array is a member of the group that it really lies in."""
     from zarr.storage import FsspecStore, ObjectStore
 
-    inner = stores.Stamps(store).store
+    inner = stores.FileVersions(store).store
     if (root := local_root(store)) is not None:
         folders = map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
         for folder in itertools.takewhile(_may_be_a_group, folders):

@@ -10,9 +10,9 @@ class IcechunkCopy(IcechunkStore):
 
     @classmethod
     def of(cls, store: Any) -> Self:
-        twin = object.__new__(cls)
-        twin.__setstate__(cls.__getstate__(store))
-        return twin
+        clone = object.__new__(cls)
+        clone.__setstate__(cls.__getstate__(store))
+        return clone
 
     def __getstate__(self) -> dict[str, Any]:
         return vars(self) | {"_store": self._store.as_bytes()}

@@ -14,8 +14,8 @@ from collections.abc import Callable, Container, Iterable
 from pathlib import Path, PurePosixPath
 from typing import Any
 
-from skerry.io.formats.writing.folders import closing
 from skerry.system import rights
+from skerry.system.beneath import closing
 
 _PLACE = getattr(os, "O_PATH", 0) | os.O_DIRECTORY  # A dry run imports this on macOS too.
 

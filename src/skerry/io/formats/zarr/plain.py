@@ -30,7 +30,9 @@ class PlainZarr(ZarrFile):
         self._encoding, self._stored_dtype = encoding, array.dtype
         # These cannot inflate into a buffer that they are given.
         self.more_copies = sum(codec.name in ("gzip", "zlib") for codec in encoding.pipeline)
-        self._stamps: dict[Part, int] = {}  # of what has just been read, if they came with it
+        self._file_versions: dict[
+            Part, int
+        ] = {}  # of what has just been read, if they came with it
 
     @functools.cached_property
     def _fetcher(self) -> fetching.Fetcher:
@@ -48,7 +50,7 @@ class PlainZarr(ZarrFile):
         if out.dtype != self._stored_dtype:
             return False
         parts, started = self._parts_in(key), 0
-        self._stamps.clear()
+        self._file_versions.clear()
         for k, (part, box, chunks) in enumerate(parts):
             # Many small chunks share one wait.
             for later, _, places in parts[max(k, started) : (started := k + self._fetcher.lead)]:
@@ -56,7 +58,7 @@ class PlainZarr(ZarrFile):
             try:
                 self._read_part(part, chunks, out[box])
             except ValueError:  # zarr can read it in some other way, or knows what is wrong.
-                self._stamps.pop(part, None)
+                self._file_versions.pop(part, None)
                 sides = (range(x.start, x.stop, x.step)[own] for x, own in zip(key, box))
                 out[box] = super().read(tuple(map(span, sides)))
         return True
@@ -66,7 +68,7 @@ class PlainZarr(ZarrFile):
         fetched = self._fetcher.take(part, list(chunks))
         for (wanted, box), (stored, version) in zip(chunks.values(), fetched, strict=True):
             if version is not None:
-                self._stamps[part] = version
+                self._file_versions[part] = version
             into = out[box]
             if stored is None:
                 if not getattr(self.array.config, "read_missing_chunks", True):
@@ -94,8 +96,12 @@ class PlainZarr(ZarrFile):
         for part, _, chunks in self._parts_in(key):
             self._fetcher.start(part, list(chunks))
 
-    def stamp(self, part: Part) -> int:
-        return self._stamps.pop(part) if part in self._stamps else super().stamp(part)
+    def file_version(self, part: Part) -> int:
+        return (
+            self._file_versions.pop(part)
+            if part in self._file_versions
+            else super().file_version(part)
+        )
 
     def close(self) -> None:
         if fetcher := vars(self).pop("_fetcher", None):
@@ -111,11 +117,12 @@ def file_of(array: Any) -> ZarrFile:
 
 def assign(
     array: Any, encoding: Encoding | None, key: Key, block: np.ndarray, cores: threading.Semaphore
-) -> None:
-    """`array[key] = block`, in a `SyncedStore`. Files that are cut are left to zarr."""
+) -> dict[str, Any]:
+    """`array[key] = block`, in a `SyncedStore`. Files that are cut are left to zarr. Returns the
+    contents of the others, by their keys."""
     if not encoding or block.dtype != array.dtype or any(side.step != 1 for side in key):
         assign_each(array, key, block)
-        return
+        return {}
     files, cut, everything = {}, [], whole(array.shape)
     for part, box, common in chunks_in(key, array.shards or array.chunks):
         if common != intersect(box, everything):
@@ -123,9 +130,14 @@ def assign(
             continue
         with cores:
             stored = encoding.encode(block[relative(common, key)], array.config.write_empty_chunks)
-        files[f"{array.path}/{array.metadata.encode_chunk_key(part)}".lstrip("/")] = stored
+        files[file_key(array, part)] = stored
     array.store.put_all(files)
     _by_zarr(array, cut)
+    return files
+
+
+def file_key(array: Any, part: Part) -> str:
+    return f"{array.path}/{array.metadata.encode_chunk_key(part)}".lstrip("/")
 
 
 def assign_each(array: Any, key: Key, block: np.ndarray) -> None:

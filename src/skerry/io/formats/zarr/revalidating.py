@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from typing import Any
 
-from skerry.io.formats.zarr.stores import Stamps
+from skerry.io.formats.zarr.stores import FileVersions
 from skerry.io.formats.zarr.wrapper import Wrapper
 from skerry.system import nfs
 
@@ -20,7 +20,7 @@ class RevalidatingStore(Wrapper):
         return str(self._store)
 
     async def _revalidate(self, key: str) -> None:
-        if path := Stamps(self._store).path_of(key):
+        if path := FileVersions(self._store).path_of(key):
             await asyncio.to_thread(nfs.revalidate, path, self._done)
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:

@@ -26,9 +26,9 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.base import File, NoSuchVariable, absolute, opening
+from skerry.io.formats.publishing.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.reading.packing import ATTRIBUTES, unpacking
 from skerry.io.formats.versions import REPLACED, Changed
-from skerry.io.formats.writing.folders import NEW, OLD, PATIENCE, now
 from skerry.io.formats.zarr import references
 from skerry.system import nfs
 from skerry.system.threads import current_frames, in_parallel
@@ -38,22 +38,24 @@ Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
 DECODING = *ATTRIBUTES, "units", "calendar"
 _AT_EXIT = 5.0  # seconds
-_AT_ONCE = 32  # requests for the stamps of remote files
+_AT_ONCE = 32  # requests for the file versions of remote files
 _STALE_CACHE = "the cache of {} has an old version of it. Clear the cache, or open it without one"
 # By default obstore gives a whole download 30 s, however steadily it arrives.
 _TIMEOUTS = {"timeout": "24h", "read_timeout": "30s"}
+# These replace the user's options, in a process that is known to have no network.
+overrides: dict[str, Any] = {}
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
-class Stamps:
+class FileVersions:
     """Zarr's own interface tells nothing of when a key was written, so each store is asked in
-    its own way. One in memory has no stamps and needs none: workers get a copy of it."""
+    its own way. One in memory has no file versions and needs none: workers get a copy of it."""
 
     def __init__(self, store: Any) -> None:
         self.store, self.kind = _unwrapped(store), _kind(store)
         # fsspec tells too little of a local file, which may be replaced by one with its old time.
         self.root = local_root(store) if self.kind != "ObjectStore" else None
-        self._targets: dict[str, int] = {}  # the stamps of the files that references lead to
+        self._targets: dict[str, int] = {}  # the file versions of the files that references lead to
 
     @property
     def has_versions(self) -> bool:
@@ -166,7 +168,7 @@ class Stamps:
     def _of_object(self, entry: Mapping[str, Any]) -> int:
         if type(self.store.store).__name__ == "HTTPStore":  # Its ETag may be only its date.
             versions.let_second_pass(int(entry["last_modified"].timestamp()))
-        return object_stamp(entry)
+        return object_file_version(entry)
 
     def _target_of(self, key: str) -> str:
         """The file that holds a chunk, if the store is only references, as Kerchunk makes."""
@@ -226,7 +228,7 @@ def _root_of(store: Any) -> Any:
         return zarr.open(store, mode="r")
     except Exception:
         with contextlib.suppress(Exception):
-            if Stamps(store).of(".zarray") == versions.UNKNOWN:
+            if FileVersions(store).of(".zarray") == versions.UNKNOWN:
                 return zarr.open(store, mode="r", zarr_format=3)
         raise
 
@@ -403,7 +405,7 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
         url = where.replace("%", "%25").replace("#", "%23").replace("?", "%3F")  # parts of a name
         given = _with_environment(url, options)
         given["client_options"] = _TIMEOUTS | (given.get("client_options") or {})
-        return ObjectStore(from_url(url, **given), read_only=read_only)
+        return ObjectStore(from_url(url, **given | overrides), read_only=read_only)
     if "://" in where and "cache::" in where:
         # Each thread has a cache of its own, and zarr opens a URL on the thread of its loop.
         async def opened() -> Any:
@@ -436,8 +438,8 @@ def portable(array: Any) -> Any:
 
         with contextlib.suppress(sys.modules["icechunk"].IcechunkError):
             # This reads only the snapshot, which a copy lacks if the repository is in memory.
-            sync((twin := IcechunkCopy.of(inner)).exists("no such node/zarr.json"))
-            store = wrapped_in(wrappers_of(store), twin)
+            sync((clone := IcechunkCopy.of(inner)).exists("no such node/zarr.json"))
+            store = wrapped_in(wrappers_of(store), clone)
     return placed_at(array, StorePath(store, array.path))
 
 
@@ -458,9 +460,9 @@ def wrapped_in(wrappers: list[Any], store: Any) -> Any:
 
 def altered(original: Any, **attributes: Any) -> Any:
     """A shallow copy. `copy.copy` would open a store again, or give back the same file system."""
-    twin = object.__new__(type(original))
-    vars(twin).update(vars(original) | attributes)
-    return twin
+    clone = object.__new__(type(original))
+    vars(clone).update(vars(original) | attributes)
+    return clone
 
 
 def _harmless(store: Any) -> Any:
@@ -739,7 +741,7 @@ def _kind(store: Any) -> str:
     return next((c.__name__ for c in classes if c.__module__.startswith("zarr.storage")), "")
 
 
-def object_stamp(entry: Mapping[str, Any]) -> int:
+def object_file_version(entry: Mapping[str, Any]) -> int:
     """obstore gives the start of 1970 for a date that the server did not send."""
     date = entry["last_modified"]
     dated = {"name": entry["path"], "last_modified": date if date.timestamp() else None}

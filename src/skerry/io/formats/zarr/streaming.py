@@ -10,7 +10,7 @@ import google_crc32c
 import numpy as np
 
 from skerry.io.formats.base import Part, padded
-from skerry.io.formats.writing.narrowing import check_fits
+from skerry.io.formats.narrowing import check_fits
 from skerry.io.formats.zarr.encodings import Encoding, Strips
 from skerry.io.store.format.shards import CHECKSUM
 from skerry.layout.tiles import extent

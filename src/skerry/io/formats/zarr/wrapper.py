@@ -1,7 +1,7 @@
 """The base of our stores that stand in front of another.
 
 zarr's `WrapperStore` hands every method to the store within, and zarr gains methods. One that we
-had not heard of would go round our `get` and `set`, with their drafts, syncs and checks.
+had not heard of would go round our `get` and `set`, with their staged writes, syncs and checks.
 """
 
 import asyncio

@@ -15,9 +15,9 @@ import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import GCSStore, S3Store
 
-from skerry.io.store.disks.keys import HEADER, VERSION
 from skerry.io.store.disks.stalls import advance, on_behalf
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
+from skerry.io.store.format.keys import HEADER, VERSION
 from skerry.io.store.protocol.voter import Refused
 from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK, Watchdog

@@ -30,10 +30,10 @@ def write(file: OpenFile, start: int, data: memoryview, is_direct: bool) -> None
         raise OSError(errno.EIO, "the disk took only a part of a write")
 
 
-def read(file: OpenFile, start: int, into: memoryview, twin: OpenFile | None) -> memoryview:
-    """It goes directly if it can, through `twin`, which is the same file opened again. Other
+def read(file: OpenFile, start: int, into: memoryview, clone: OpenFile | None) -> memoryview:
+    """It goes directly if it can, through `clone`, which is the same file opened again. Other
     threads are reading both, so neither may change its ways for this one."""
-    done = _directly(os.preadv, twin, start, into) if twin else None
+    done = _directly(os.preadv, clone, start, into) if clone else None
     return into[: _move(os.preadv, file, start, into) if done is None else done]
 
 

@@ -1,11 +1,11 @@
 """Everything that can be asked of one disk.
 
 records/roster, records/<key>     the voter's documents
-versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
-manifests/<key>-<stamp>/          the list of that version's arrays, in numbered parts
-leases/<key>-<stamp>              rewritten every second while that save is running
-pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
-retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
+versions/<key>-<commit ID>/           a Zarr group, with this disk's share of its chunks
+manifests/<key>-<commit ID>/          the list of that version's arrays, in numbered parts
+leases/<key>-<commit ID>              rewritten every second while that save is running
+pins/<key>-<commit ID>.<holder>       that version is being read; empty, or a copy's age when made
+retired/<key>-<commit ID>             its record, if it was replaced while pinned; repair needs that
 readers/<key>                     with whom a name was last shared; see guard.py
 folders                           more folders for versions, or whose this one is; see `Folders`
 .skerry-clock                     rewritten to learn the time by the disk's own clock
@@ -27,25 +27,25 @@ from typing import Any
 
 from skerry.io.store.disks.documents import READERS, RETIRED, StoredDocuments
 from skerry.io.store.disks.drives import Folders
-from skerry.io.store.disks.keys import (
-    BUCKETS,
-    DRAFT,
-    IN_VERSION,
-    PIN,
-    VERSION,
-    checked,
-    draft_of,
-    kept_key,
-    pinned_version,
-    split_version,
-)
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.tree import browsing
 from skerry.io.store.disks.volume import MANIFESTS, Append, Bytes, Folder, Volume, atomically
 from skerry.io.store.format import shards
+from skerry.io.store.format.keys import (
+    BUCKETS,
+    IN_VERSION,
+    PIN,
+    STAGED_WRITE,
+    VERSION,
+    checked,
+    kept_key,
+    pinned_version,
+    split_version,
+    staged_write_of,
+)
 from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document, Roster
-from skerry.io.store.protocol.voter import SEAT, Refused, Voter
+from skerry.io.store.protocol.terms import MOVED, Document, Membership
+from skerry.io.store.protocol.voter import VOTER_STATE, Refused, Voter
 from skerry.system.threads import in_parallel
 from skerry.units import MiB
 
@@ -53,8 +53,8 @@ _MOST_LET_GO = 10_000  # pins whose end is remembered, for a disk that was away 
 _MOST_WRITERS = 128  # processes that fill one disk at once
 _RUNNING = 5.0  # seconds since a lease was renewed
 _RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
-_FRESH_SEAT = 3600.0  # seconds, after which a commit writes the roster again
-_LEFT_BEHIND = 3600.0  # seconds since a file's draft was written to
+_FRESH_VOTER_STATE = 3600.0  # seconds, after which a commit writes the membership again
+_LEFT_BEHIND = 3600.0  # seconds since a file's staged write was written to
 _LOOKS = "get", "sizes", "get_manifest", "hash_manifest"  # each begins with a path in a version
 _MOST_READ = 8 * MiB  # for one answer to many of those
 _READ_TOGETHER = 64  # records, from a bucket
@@ -109,7 +109,11 @@ class Disk:
             return self._voter.contents() | {"versions": list(map(split_version, versions))}
         if method in Voter.READS:
             with browsing():
-                reply = self._seat() if method == "seat" else self._voter.answer(method, *arguments)
+                reply = (
+                    self._voter_state()
+                    if method == "seat"
+                    else self._voter.answer(method, *arguments)
+                )
             return reply if reply == MOVED else reply | {"at": self._place()}
         if method not in Voter.WRITES:
             raise PermissionError(f"a disk has no method {method!r}")
@@ -119,7 +123,7 @@ class Disk:
         reply = atomically(self._volume, partial(self._voter.answer, method, *arguments))
         if is_new:  # In a copy, an entry that was not counted could stand for one that is missing.
             with self._after_a_commit():
-                atomically(self._volume, self._rewrite_seat)
+                atomically(self._volume, self._rewrite_voter_state)
         return reply
 
     def _is_uncounted(self, key: str) -> bool:
@@ -127,18 +131,18 @@ class Disk:
             return bool(self._documents.counted) and not self._documents.get(key)
         return False
 
-    def _seat(self) -> Document:
-        seat = self._voter.seat()
+    def _voter_state(self) -> Document:
+        voter_state = self._voter.seat()
         if isinstance(self._volume, Folders) and self._volume.away():
-            seat = seat | {"lacks_a_drive": True}
+            voter_state = voter_state | {"lacks_a_drive": True}
         if self._documents.lacking():
-            seat = seat | {"lacks_records": True}
+            voter_state = voter_state | {"lacks_records": True}
         if copied := self._documents.copied_pins():
-            seat = seat | {"copied_pins": copied}
-        return seat
+            voter_state = voter_state | {"copied_pins": copied}
+        return voter_state
 
     def _place(self) -> str:
-        """It stands for where this disk is; see protocol/company.py."""
+        """It stands for where this disk is; see protocol/copy_detection.py."""
         if not self._at and isinstance(self._volume, Folder):
             self._at = hashlib.sha256(os.fsencode(os.path.realpath(self._where))).hexdigest()[:16]
         return self._at
@@ -158,7 +162,7 @@ class Disk:
             raise OSError(errno.EMSGSIZE, "that is too much to read at once")
         return self._volume.read_part(_path(key), start, length, is_direct, into)
 
-    def _accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Any:
+    def _accept(self, membership: Sequence[Any], key: str, commit_id: str, record: Document) -> Any:
         """The pins are read afterwards, since whoever pins later will see the new record."""
 
         def change() -> Any:
@@ -166,7 +170,7 @@ class Disk:
                 old = (self._documents.get(key) or {}).get("record")
                 if old:
                     replaced[old["version"]] = old
-            return self._voter.answer("accept", roster, key, stamp, record)
+            return self._voter.answer("accept", membership, key, commit_id, record)
 
         replaced: dict[str, Document] = {}
         reply = atomically(self._volume, change)
@@ -175,15 +179,15 @@ class Disk:
                 is_gone = reply != MOVED and (reply["record"] or old)["version"] != version
                 pins = filter(PIN.fullmatch, self._volume.sizes("pins") if is_gone else ())
                 for folder in set(map(pinned_version, pins)):
-                    own_key, own_stamp = split_version(folder)
-                    if own_stamp == version and key in (own_key, kept_key(folder)):
+                    own_key, own_commit_id = split_version(folder)
+                    if own_commit_id == version and key in (own_key, kept_key(folder)):
                         self.retire(folder, old)
         with self._after_a_commit():
             if not self._timeouts and (
                 (self._documents.counted and not replaced)
-                or self._documents.age(SEAT) > _FRESH_SEAT
+                or self._documents.age(VOTER_STATE) > _FRESH_VOTER_STATE
             ):
-                atomically(self._volume, self._rewrite_seat)
+                atomically(self._volume, self._rewrite_voter_state)
         return reply
 
     @contextlib.contextmanager
@@ -196,13 +200,14 @@ class Disk:
         except OSError:
             pass
 
-    def _rewrite_seat(self, forgives: bool = False) -> None:
-        """Every save needs the roster, so a purge of old files must not find it older than they."""
-        if seat := self._documents.get(SEAT):
-            self._documents.put(SEAT, seat, forgives)
+    def _rewrite_voter_state(self, forgives: bool = False) -> None:
+        """Every save needs the membership, so a purge of old files must not find it older than
+        they."""
+        if voter_state := self._documents.get(VOTER_STATE):
+            self._documents.put(VOTER_STATE, voter_state, forgives)
 
     def recount(self) -> None:
-        atomically(self._volume, partial(self._rewrite_seat, forgives=True))
+        atomically(self._volume, partial(self._rewrite_voter_state, forgives=True))
 
     def entry_if_tagged(self, key: str, tag: str) -> Document | None:
         """Return a key's entry in a bucket, unless it is damaged or has lost this tag."""
@@ -251,12 +256,12 @@ class Disk:
 
     def _count(self, folder: str, strays: Sequence[str]) -> int:
         names = set(self._volume.names(_path(folder))) - set(strays)
-        drafts = {name for name in names if name.endswith(DRAFT)}
-        for name in drafts:  # of a repair that was cut short
+        staged_writes = {name for name in names if name.endswith(STAGED_WRITE)}
+        for name in staged_writes:  # of a repair that was cut short
             with contextlib.suppress(OSError):
                 if self._volume.age(path := _path(f"{folder}/{name}")) > _LEFT_BEHIND:
                     self._volume.remove(path)
-        return sum(name.startswith("c") for name in names - drafts)
+        return sum(name.startswith("c") for name in names - staged_writes)
 
     def drop(self, version: str, keep_chunks: bool = False) -> None:
         if not keep_chunks:
@@ -268,7 +273,7 @@ class Disk:
     def versions(self, key: str = "") -> dict[str, float]:
         """Each version here, or of one key, and the seconds since its saver was last heard from."""
         if isinstance(self._volume, Folders):  # Every commit and every look by repair comes here.
-            self._volume.renew_own_files(older_than=_FRESH_SEAT)
+            self._volume.renew_own_files(older_than=_FRESH_VOTER_STATE)
         names = [x for top in ("versions", MANIFESTS, RETIRED) for x in self._named(top, key)]
         ages = dict.fromkeys(names, math.inf)
         for version in self._named("leases", key):
@@ -283,8 +288,8 @@ class Disk:
         """It must end up in that store, and not under its mount point."""
         self._volume.make_folder(folder := _manifest(version))
         self._volume.replace(f"{folder}/{number:d}", part)
-        if Roster.of(self._voter.seat()["roster"]).store != store:
-            raise Refused("this disk does not have the store's roster")
+        if Membership.of(self._voter.seat()["roster"]).store != store:
+            raise Refused("this disk does not have the store's membership")
         self._volume.sync_folder(folder)
 
     def get_manifest(self, version: str, number: int, _ticket: str = "") -> Bytes:
@@ -440,7 +445,7 @@ class Disk:
         return self._volume.append(_path(key), Append(*where), data)
 
     def abandon(self, key: str, nonce: str) -> None:
-        self._volume.remove(_path(draft_of(key, nonce)))
+        self._volume.remove(_path(staged_write_of(key, nonce)))
 
     def is_sound(self, key: str, size: int, mark: str, count: int = 0) -> bool:
         file = shards.File(key, size, mark, count)

@@ -6,11 +6,11 @@ import json
 import zlib
 from collections.abc import Iterable, Mapping
 
-from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Folder, Volume
+from skerry.io.store.format.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.protocol.terms import Document
-from skerry.io.store.protocol.voter import SEAT, Refused, Unread
+from skerry.io.store.protocol.voter import VOTER_STATE, Refused, Unread
 
 _MOST_SPACES = 1024
 _FOLDER, RETIRED, READERS = "records", "retired", "readers/"
@@ -26,7 +26,7 @@ class StoredDocuments:
         self._is_rooted = False  # A server has synced the folders above its records.
 
     def get(self, key: str) -> Document | None:
-        if (document := self._get(key)) and key == SEAT:
+        if (document := self._get(key)) and key == VOTER_STATE:
             document.pop("names", None)
         return document
 
@@ -50,22 +50,22 @@ class StoredDocuments:
             except OSError as error:
                 if error.errno != errno.EIO:
                     raise
-        if self._has_copies and key != SEAT:
+        if self._has_copies and key != VOTER_STATE:
             raise Refused(f"{_path(key)} is damaged")
         raise Unread(errno.EIO, f"Input/output error in {_path(key)}")
 
     def put(self, key: str, document: Document, forgives: bool = False) -> None:
-        """A seat that `forgives` counts only the entries that are here."""
-        lacking = self.lacking() if key == SEAT and not forgives else 0
-        if key == SEAT and self.counted:
+        """A voter state that `forgives` counts only the entries that are here."""
+        lacking = self.lacking() if key == VOTER_STATE and not forgives else 0
+        if key == VOTER_STATE and self.counted:
             document = document | {"names": len(list(self.names())) + lacking}
-        if key == SEAT and self._is_rooted:  # The disk may have been emptied since.
-            self._is_rooted = SEAT in self._volume.names(_FOLDER)
+        if key == VOTER_STATE and self._is_rooted:  # The disk may have been emptied since.
+            self._is_rooted = VOTER_STATE in self._volume.names(_FOLDER)
         self._volume.make_folder(_path(key).partition("/")[0])
         self._volume.replace(_path(key), self._encoded(key, document))
-        if key == SEAT:
+        if key == VOTER_STATE:
             if self.counted:
-                self.counted.mark(_path(SEAT), is_original=not lacking)
+                self.counted.mark(_path(VOTER_STATE), is_original=not lacking)
             if not self._is_rooted:
                 self._volume.sync_folder("")
                 self._is_rooted = self._has_copies
@@ -83,11 +83,11 @@ class StoredDocuments:
         return _checksum(key, text) + b"\n" + text
 
     def lacking(self) -> int:
-        """How many entries a copy of a folder has yet to be given, by its seat. Those that the
-        original lacks have been purged or deleted, and no other name need wait for them."""
+        """How many entries a copy of a folder has yet to be given, by its voter state. Those that
+        the original lacks have been purged or deleted, and no other name need wait for them."""
         with contextlib.suppress(FileNotFoundError, Refused):
-            if self.counted and not self.counted.is_original(_path(SEAT)):
-                count: int = (self._get(SEAT) or {}).get("names", 0)
+            if self.counted and not self.counted.is_original(_path(VOTER_STATE)):
+                count: int = (self._get(VOTER_STATE) or {}).get("names", 0)
                 return max(0, count - len(list(self.names())))
         return 0
 
@@ -95,7 +95,7 @@ class StoredDocuments:
         """In a copy of a folder, those that came with it, and that nobody has renewed here."""
         copied = []
         with contextlib.suppress(FileNotFoundError, PermissionError):
-            if (folder := self.counted) and not folder.is_original(_path(SEAT)):
+            if (folder := self.counted) and not folder.is_original(_path(VOTER_STATE)):
                 for name in folder.names("pins"):
                     with contextlib.suppress(FileNotFoundError):
                         copied += [name] * folder.is_copied(f"pins/{name}")
@@ -123,7 +123,7 @@ def _path(key: str) -> str:
         return READERS + checked(NAME_KEY, key.removeprefix(READERS))
     if VERSION.fullmatch(key):
         return f"{RETIRED}/{key}"
-    return f"{_FOLDER}/{key if key == SEAT else checked(NAME_KEY, key)}"
+    return f"{_FOLDER}/{key if key == VOTER_STATE else checked(NAME_KEY, key)}"
 
 
 def _checksum(key: str, text: bytes) -> bytes:

@@ -12,14 +12,14 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
-from skerry.io.store.disks.keys import VERSION, draft_of
+from skerry.io.store.disks.mounts import fingerprint, guard
 from skerry.io.store.disks.volume import Append, Bytes, Folder
-from skerry.io.store.mounts import fingerprint, guard
+from skerry.io.store.format.keys import VERSION, staged_write_of
 from skerry.system import beneath
 from skerry.units import GiB
 
 _AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
-_OTHERS, _ROSTER = "folders", "records/roster"
+_OTHERS, _MEMBERSHIP = "folders", "records/roster"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 _MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
 _RECENT = 1.0  # seconds for which a list of the drives serves the pieces of a file
@@ -190,9 +190,11 @@ class Folders(Folder):
     def append(self, key: str, where: Append, data: Bytes) -> str:
         """A file stays on the drive that it begins on, and replaces any copy on another."""
         parts = self._recent_parts(key) if where.start and not where.is_last else self._parts(key)
-        draft = draft_of(key, where.nonce)
+        staged_write = staged_write_of(key, where.nonce)
         if where.start:
-            own = next((part for part in parts[1:] if (part._root / draft).exists()), parts[0])
+            own = next(
+                (part for part in parts[1:] if (part._root / staged_write).exists()), parts[0]
+            )
         else:
             own = self._choose(key, len(data), has_more=not where.is_last)
         token = Folder.append(own, key, where, data)
@@ -206,7 +208,7 @@ class Folders(Folder):
 
     def replace(self, key: str, data: Bytes) -> None:
         holders = [part for part in self._parts(key) if (part._root / key).exists()]
-        if key == _ROSTER and self._is_private and not holders:
+        if key == _MEMBERSHIP and self._is_private and not holders:
             self._restore_own_files()
         for part in holders or [self._choose(key, len(data))]:
             Folder.replace(part, key, data)
@@ -345,11 +347,11 @@ def _is_away(part: Folder) -> bool:
     return is_blank(part._root) or part._has_failed()
 
 
-def _from_any(parts: Sequence[Folder], look: Callable[..., Any], key: str, *arguments: Any) -> Any:
+def _from_any(parts: Sequence[Folder], poll: Callable[..., Any], key: str, *arguments: Any) -> Any:
     for part in parts[:-1]:
         with contextlib.suppress(FileNotFoundError):
-            return look(part, key, *arguments)
-    return look(parts[-1], key, *arguments)
+            return poll(part, key, *arguments)
+    return poll(parts[-1], key, *arguments)
 
 
 def is_further_drive(path: Path) -> bool:

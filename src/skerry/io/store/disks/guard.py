@@ -14,7 +14,9 @@ from typing import Any
 
 import msgspec
 
-from skerry.io.store.disks.keys import (
+from skerry.io.store.disks.link import MANY
+from skerry.io.store.format import format2
+from skerry.io.store.format.keys import (
     IN_VERSION,
     is_made_by,
     is_owned_by,
@@ -24,18 +26,16 @@ from skerry.io.store.disks.keys import (
     split_version,
     version_folder,
 )
-from skerry.io.store.disks.link import MANY
-from skerry.io.store.format import format2
 from skerry.io.store.format.schema import Digest, Record
 from skerry.io.store.owners import EVERYONE, readers_in_force
 from skerry.io.store.protocol.records import NOTHING
-from skerry.io.store.protocol.terms import MOVED, Document, Roster
+from skerry.io.store.protocol.terms import MOVED, Document, Membership
 from skerry.units import KiB, MiB
 
 # Every listing reads every entry, so none may be long.
 _LONGEST_HEAD = 64 * KiB
 LONGEST_MANIFEST = 32 * MiB  # A server decodes it whole, to repair that version.
-_STAMP = re.compile(rf"[0-9a-f]{{16}}(-[0-9a-f]{{8}}){{1,{_LONGEST_HEAD // 9}}}")
+_COMMIT_ID = re.compile(rf"[0-9a-f]{{16}}(-[0-9a-f]{{8}}){{1,{_LONGEST_HEAD // 9}}}")
 _OF_ONE_PATH = {"put", "repair", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
 _OF_ONE_PATH |= {"append", "abandon"}
 
@@ -59,18 +59,20 @@ class Guard:
                 return {name: x for name, x in reply.items() if self._is_concerned(name)}
             case ["keys"]:  # "entries" shows them too, unless their records have been lost.
                 return sorted({split_version(folder)[0] for folder in self._call("versions")})
-            case ["read", roster, str(key)]:
-                return self._read(roster, key)
-            case ["entries", roster]:
-                return self._entries(roster)
+            case ["read", membership, str(key)]:
+                return self._read(membership, key)
+            case ["entries", membership]:
+                return self._entries(membership)
             case ["get", str(path), str(ticket), *_]:
                 self._need(self._may_read(path.partition("/")[0], ticket))
-            case ["reserve", _, str(key), str(stamp), *_]:
-                self._need(self._owns(key) and _STAMP.fullmatch(stamp))
-            case ["accept", roster, str(key), str(stamp), dict(record)]:
-                self._need(self._owns(key) and _STAMP.fullmatch(stamp))
+            case ["reserve", _, str(key), str(commit_id), *_]:
+                self._need(self._owns(key) and _COMMIT_ID.fullmatch(commit_id))
+            case ["accept", membership, str(key), str(commit_id), dict(record)]:
+                self._need(self._owns(key) and _COMMIT_ID.fullmatch(commit_id))
                 self._need(record == NOTHING or self._is_proper(key, record))
-                return self._call(method, roster, key, stamp, self._made_small(roster, key, record))
+                return self._call(
+                    method, membership, key, commit_id, self._made_small(membership, key, record)
+                )
             case ["get_manifest", str(version), int(), str(ticket)]:
                 self._need(self._may_read(version, ticket))
             case ["put_manifest", str(version), str(), int(number), part]:
@@ -101,7 +103,7 @@ class Guard:
     def _admit_readers(self, lists: dict[str, Any]) -> None:
         self._need(len(msgspec.msgpack.encode(lists)) <= _LONGEST_HEAD)
         for key, (version, _) in msgspec.convert(lists, dict[str, tuple[str, list[str]]]).items():
-            self._need(self._owns(key) and _STAMP.fullmatch(version))
+            self._need(self._owns(key) and _COMMIT_ID.fullmatch(version))
 
     def _admit_many(self, method: str, requests: list[Any]) -> None:
         """The disk takes only methods that read, and whose first argument is a path."""
@@ -112,16 +114,16 @@ class Guard:
                 self._may_read(path, rest[1]) if method == "get_manifest" else self._owns(path)
             )
 
-    def _read(self, roster: Any, key: str) -> Any:
-        reply = self._call("read", roster, key)
+    def _read(self, membership: Any, key: str) -> Any:
+        reply = self._call("read", membership, key)
         if reply == MOVED or self._owns(key) or _is_common(key):
             return reply
-        if (sharing := self._call("read", roster, readers_key(key))) == MOVED:
+        if (sharing := self._call("read", membership, readers_key(key))) == MOVED:
             return MOVED
         return reply | {"entry": self._shown(key, reply["entry"], sharing["entry"])}
 
-    def _entries(self, roster: Any) -> Any:
-        if (reply := self._call("entries", roster)) == MOVED:
+    def _entries(self, membership: Any) -> Any:
+        if (reply := self._call("entries", membership)) == MOVED:
             return MOVED
         every = reply["entries"]
         shown = {key: self._shown(key, x, every.get(readers_key(key))) for key, x in every.items()}
@@ -152,7 +154,7 @@ class Guard:
             raise OSError(errno.EACCES, f"{self._person} is not allowed to do that")
 
     def _shown(self, key: str, entry: Document, sharing: Document | None) -> Document:
-        """A record that is not shared looks removed. Its stamp stays, to outrank older ones."""
+        """A record that is not shared looks removed. Its commit ID stays, to outrank older ones."""
         record = entry["record"]
         if record is None or self._owns(key) or _is_common(key):
             return entry
@@ -162,12 +164,12 @@ class Guard:
         ticket = self._ticket(version_folder(key, record["version"]), since)
         return entry | {"record": record | {"ticket": ticket}}
 
-    def _made_small(self, roster: Any, key: str, record: Document) -> Document:
+    def _made_small(self, membership: Any, key: str, record: Document) -> Document:
         """A record of format 1 is offered again when it is shared, or when a disk has missed it.
         If its list of arrays is long, that goes into a manifest, which no listing reads."""
         if len(msgspec.msgpack.encode(record)) <= _LONGEST_HEAD:
             return record
-        parsed, store = Record.of(record), Roster.of(roster).store
+        parsed, store = Record.of(record), Membership.of(membership).store
         assert isinstance(parsed.arrays, list)
         arrays = {label: saved.with_recorded_cuts() for label, saved in parsed.arrays}
         text = format2.encode(store, folder := version_folder(key, parsed.version), 2, arrays)

@@ -9,11 +9,10 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from skerry.cluster import helpers
-from skerry.io.store import mounts
+from skerry.io.store.disks import mounts
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.guard import Guard
-from skerry.io.store.disks.keys import boot_id
 from skerry.io.store.disks.link import (
     EACH_PERSON,
     TRUSTED,
@@ -26,6 +25,7 @@ from skerry.io.store.disks.link import (
 )
 from skerry.io.store.disks.stalls import Stalls
 from skerry.io.store.format import shards
+from skerry.io.store.format.keys import boot_id
 from skerry.io.store.protocol.terms import Document
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
@@ -51,9 +51,9 @@ class DiskServer:
     """It serves from threads, until the process ends.
 
     `services` are further methods, which take no arguments and which anybody may call.
-    `labels`, such as its rack, are given with its seat.
-    `learn_readers` is given a list's key and this disk's seat, and returns the voters' latest list.
-    `peers` are the only servers from which a guest may have it copy.
+    `labels`, such as its rack, are given with its voter state.
+    `learn_readers` is given a list's key and this disk's voter state, and returns the voters'
+    latest list. `peers` are the only servers from which a guest may have it copy.
     """
 
     def __init__(

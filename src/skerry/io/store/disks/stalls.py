@@ -48,11 +48,11 @@ def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
     """Make a call on a thread, which is left behind if it stops advancing."""
     work = on_behalf(call, watchdog := Watchdog(HUNG_AFTER))
 
-    def look() -> None:
+    def poll() -> None:
         if watchdog.expired():
             raise stuck()
 
-    return attended(work, look, start=on_a_kept_thread if is_one_of_many else in_this_context)
+    return attended(work, poll, start=on_a_kept_thread if is_one_of_many else in_this_context)
 
 
 class Stalls:

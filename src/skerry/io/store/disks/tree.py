@@ -10,8 +10,8 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
-from skerry.io.store.disks.keys import HEADER
 from skerry.io.store.disks.stalls import advance
+from skerry.io.store.format.keys import HEADER
 from skerry.system import beneath, rights
 
 # The folders that a store makes for itself, in the one that its user has named.

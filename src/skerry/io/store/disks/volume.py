@@ -15,9 +15,9 @@ from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Protocol
 
 from skerry.io.store.disks import direct, warm
-from skerry.io.store.disks.keys import VERSION_FILE, draft_of
 from skerry.io.store.disks.stalls import STUCK_AFTER, advance, on_behalf, stuck
 from skerry.io.store.disks.tree import Tree, remove_own
+from skerry.io.store.format.keys import VERSION_FILE, staged_write_of
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
 from skerry.system import beneath
@@ -55,7 +55,7 @@ class Conflict(OSError):
 class Append(NamedTuple):
     """Where a piece of a file goes."""
 
-    nonce: str  # of its draft
+    nonce: str  # of its staged write
     token: str  # what the piece before it returned
     start: int
     is_last: bool
@@ -74,8 +74,8 @@ class Volume(Protocol):
         """As much of it as there is. A negative `start` is counted from the end."""
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
-        """Add to a draft. Its last piece gives it the name `key`, and it is then as safe as if it
-        had been `create`d. One that fails removes it."""
+        """Add to a staged write. Its last piece gives it the name `key`, and it is then as safe as
+        if it had been `create`d. One that fails removes it."""
 
     def create(self, key: str, data: Bytes) -> None:
         """Write into a folder that exists. It is safe once that folder is synced."""
@@ -147,28 +147,29 @@ class Folder(Tree):
         self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
     ) -> Bytes:
         """If `is_direct`, it is one of many, and what is not in the page cache stays out of it."""
-        opened, twin = partial(self._opened, key, os.O_RDONLY), None
+        opened, clone = partial(self._opened, key, os.O_RDONLY), None
         if is_direct and start >= 0:
             file = warm.file((self._run, key, False), opened)
             if not direct.is_cached(file, start, length):
-                twin = warm.file((self._run, key, True), opened)
+                clone = warm.file((self._run, key, True), opened)
         else:
             with opened() as fd:
                 file = warm.OpenFile(fd)
             start = max(0, os.fstat(file.fd).st_size + start) if start < 0 else start
-        return direct.read(file, start, (into or rooms.take(length))[:length], twin)
+        return direct.read(file, start, (into or rooms.take(length))[:length], clone)
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
-        """The token shows that the draft is still the file that we made, and that this process has
-        not been restarted, as by a power cut that took some of what it had not yet synced."""
-        draft = draft_of(key, where.nonce)
-        name = self._run, draft
+        """The token shows that the staged write is still the file that we made, and that this
+        process has not been restarted, as by a power cut that took some of what it had not yet
+        synced."""
+        staged_write = staged_write_of(key, where.nonce)
+        name = self._run, staged_write
         try:
             if where.start:
-                file = warm.file(name, partial(self._opened, draft, os.O_WRONLY))
+                file = warm.file(name, partial(self._opened, staged_write, os.O_WRONLY))
             else:
                 warm.forget(name)
-                file = warm.file(name, partial(self._for_writing, draft))
+                file = warm.file(name, partial(self._for_writing, staged_write))
             token = f"{self._run} {(status := os.fstat(file.fd)).st_ino}"
             is_same = (token, status.st_size) == (where.token, where.start) and status.st_nlink
             if where.start and not is_same:
@@ -176,11 +177,11 @@ class Folder(Tree):
             self._write_piece(file, where, memoryview(data))
             if where.is_last:
                 warm.forget(name)
-                self._rename(draft, key)
+                self._rename(staged_write, key)
         except OSError as error:
             warm.forget(name)
             with contextlib.suppress(OSError):
-                Folder.remove(self, draft)
+                Folder.remove(self, staged_write)
             if isinstance(error, FileNotFoundError) and where.start:  # Its folder may be there.
                 raise OSError(errno.ESTALE, "a file was removed as it was written") from None
             raise
@@ -236,15 +237,15 @@ class Folder(Tree):
         return self
 
     def replace(self, key: str, data: Bytes) -> None:
-        def write(draft: str) -> None:
+        def write(staged_write: str) -> None:
             try:
                 if turn and not os.path.lexists(self._root / key):
                     self._put_by_spare()  # A new record keeps its inode, so it may not have this.
                     self._put_by(_LEAST_BALLAST // 2)  # Nor the room that a removal needs.
-                self.create(draft, data)
-                self._rename(draft, key)
+                self.create(staged_write, data)
+                self._rename(staged_write, key)
             except OSError:
-                Folder.remove(self, draft)
+                Folder.remove(self, staged_write)
                 raise
 
         if turn := getattr(self._here, "turn", None):
@@ -252,7 +253,7 @@ class Folder(Tree):
             with _in_turn():
                 self._using_ballast(partial(write, f"{turn}/draft"))
         else:
-            write(draft_of(key, secrets.token_hex(4)))
+            write(staged_write_of(key, secrets.token_hex(4)))
         with self._entry(key) as (folder, _):
             beneath.sync(folder)
 
@@ -267,30 +268,34 @@ class Folder(Tree):
             except OSError as error:
                 if error.errno not in FULL:
                     raise
-                for key, data in batch.items():  # One draft at a time fits in the ballast's room.
+                for (
+                    key,
+                    data,
+                ) in batch.items():  # One staged write at a time fits in the ballast's room.
                     self.replace(key, data)
         with self._entry(keys[0]) as (folder, _):
             beneath.sync(folder)
 
     def _replace_together(self, blobs: Mapping[str, Bytes]) -> None:
-        """Write and sync all the drafts at once, and then rename them. The folder is not synced."""
+        """Write and sync all the staged writes at once, and then rename them. The folder is not
+        synced."""
 
-        def write(draft: str) -> None:
-            self.create(draft, blobs[drafts[draft]])
+        def write(staged_write: str) -> None:
+            self.create(staged_write, blobs[staged_writes[staged_write]])
             advance()
 
-        drafts = {f"{self._here.turn}/draft{k}": key for k, key in enumerate(blobs)}
+        staged_writes = {f"{self._here.turn}/draft{k}": key for k, key in enumerate(blobs)}
         self._put_by_spare()
         self._put_by(_LEAST_BALLAST // 2)
         try:
-            for error in in_parallel(on_behalf(write), drafts, len(drafts)):
+            for error in in_parallel(on_behalf(write), staged_writes, len(staged_writes)):
                 if error:
                     raise error
-            for draft, key in drafts.items():
-                self._rename(draft, key)
+            for staged_write, key in staged_writes.items():
+                self._rename(staged_write, key)
         except OSError:
-            for draft in drafts:
-                Folder.remove(self, draft)
+            for staged_write in staged_writes:
+                Folder.remove(self, staged_write)
             raise
 
     def make_folder(self, key: str, syncs: bool = True) -> None:
@@ -373,37 +378,37 @@ class Folder(Tree):
             os.rename(name, new, src_dir_fd=folder, dst_dir_fd=folder)
         return new
 
-    def link(self, key: str, target: str | None, among: str, draft: str) -> None:
+    def link(self, key: str, target: str | None, among: str, staged_write: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else.
 
-        Each is a rename from `draft` or to it, and so fails if that one's folder has gone.
+        Each is a rename from `staged_write` or to it, and so fails if that one's folder has gone.
         """
         with contextlib.suppress(FileNotFoundError):  # Its folder may be pruned just now.
-            return self._link(key, target, among, draft)
-        return self._link(key, target, among, draft) if target else None
+            return self._link(key, target, among, staged_write)
+        return self._link(key, target, among, staged_write) if target else None
 
-    def _link(self, key: str, target: str | None, among: str, draft_key: str) -> None:
+    def _link(self, key: str, target: str | None, among: str, staged_write_key: str) -> None:
         *names, name = map(beneath.check_name, key.split("/"))
         way = self._descending(names, makes=bool(target), for_links=True)
         ours = "../" * len(names) + f"{among}/"  # Other stores' links climb more or less.
-        with self._entry(draft_key) as (drafts, draft), way as folder:
+        with self._entry(staged_write_key) as (staged_writes, staged_write), way as folder:
             with contextlib.suppress(*[FileNotFoundError] * bool(target)):
                 if not os.readlink(name, dir_fd=folder).startswith(ours):
                     return
             try:
                 if target:
-                    os.symlink(ours + target, draft, dir_fd=drafts)
-                    os.rename(draft, name, src_dir_fd=drafts, dst_dir_fd=folder)
+                    os.symlink(ours + target, staged_write, dir_fd=staged_writes)
+                    os.rename(staged_write, name, src_dir_fd=staged_writes, dst_dir_fd=folder)
                 else:
-                    os.rename(name, draft, src_dir_fd=folder, dst_dir_fd=drafts)
+                    os.rename(name, staged_write, src_dir_fd=folder, dst_dir_fd=staged_writes)
             finally:
-                remove_own(drafts, draft)
+                remove_own(staged_writes, staged_write)
             beneath.sync(folder)
         if not target:
             self._prune(names)
 
     @contextlib.contextmanager
-    def draft_in_turn(self) -> Iterator[str]:
+    def staged_write_in_turn(self) -> Iterator[str]:
         """Within `locked`, a key that can be used only for as long as the lock is held."""
         with _in_turn():
             yield f"{self._here.turn}/draft"
@@ -464,12 +469,12 @@ class Folder(Tree):
                 kept = os.lstat(name, dir_fd=root).st_size
             while size > kept:  # What a write has left of it must be taken back, though it is less.
                 try:
-                    with self._for_writing(draft := f"{name}.draft") as fd:
+                    with self._for_writing(staged_write := f"{name}.draft") as fd:
                         os.posix_fallocate(fd, 0, size)
-                    os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
+                    os.rename(staged_write, name, src_dir_fd=root, dst_dir_fd=root)
                     return
                 except OSError as error:
-                    remove_own(root, draft)
+                    remove_own(root, staged_write)
                     size = size - max(size // 8, 4 * KiB) if error.errno in FULL else 0
 
     def _put_by_spare(self) -> None:

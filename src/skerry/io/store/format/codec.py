@@ -83,9 +83,9 @@ class Encoder:
         if self._to_skip:
             self._to_skip -= 1
         else:
-            if (chunk.shape, chunk.dtype) != (saved.grain, self._dtype):
+            if chunk.dtype != self._dtype:
                 chunk = self._gather(chunk, rooms.take(size))
-            length = frames.compress(chunk, out)  # It may borrow from the tail's room.
+            length = frames.compress(chunk, out, saved.grain)  # It may borrow from the tail's room.
             if length and length * _WORTHWHILE <= size:
                 return length
             self._to_skip = _SKIPPED

@@ -24,6 +24,7 @@ _SMALLEST_FILE, _LONG_FILE, _LARGEST_FILE = (
 )  # if a block has more than one
 _SHORT_ROW = 512  # bytes, below which copying a chunk costs more for its rows than for its elements
 _MISFIT = 200  # how much worse a cut is, for each share of a shard that it moves or pads
+_LEAST_SHIFT = 8  # blocks that such a cut is taken to shift, if they are large
 STREAMS = 2  # that a plan has room for, so that a worker works while a disk does
 PEERS = 8  # disks that one worker sends to at once, each of which needs a file of its own
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
@@ -164,7 +165,7 @@ def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut
 
     def price(cut: _Cut) -> tuple[bool, float]:
         d, ways = cut
-        misfit = (side(d, ways) * ways - side(d)) * counts[d] * parts[d] / span[d]
+        misfit = (side(d, ways) * ways - side(d)) * counts[d] * shifts[d] / span[d]
         is_short = d == len(span) - 1 and side(d, ways) * itemsize < _SHORT_ROW
         excess = max(1, ways / needed / 2) ** 3  # which leaves chunks under half their size
         return is_short, counts[d] * ways / span[d] ** lean * (1 + _MISFIT * misfit) * excess
@@ -173,6 +174,8 @@ def _cuts(span: Sequence[int], parts: Sequence[int], itemsize: int) -> list[_Cut
     thickest = max(1 * MiB, min(size // 16, 4 * MiB), min(size // 64, 128 * MiB))
     largest = _CHUNK if size <= _CHUNK else min(max(size // 48, 384 * KiB), _CHUNK)
     lean = 0.25 * (size > _LARGEST_FILE)  # towards cubes, where a patch would read too much
+    # To shift a large block at all takes a pass over it, and its edges cross the links.
+    shifts = [max(n, _LEAST_SHIFT) if lean and n > 1 else n for n in parts]
     while (needed := math.prod(map(side, range(len(span)))) * itemsize / largest) > 1:
         is_thick = side(0) > 1 and side(0) * size // span[0] > thickest
         dims = [0] if is_thick else [d for d in range(len(span)) if side(d) > 1]

@@ -36,7 +36,7 @@ class Saved(NamedTuple):
     itemsize: _Size
     chunk: _Sides  # of a file
     block: _Sides  # in files
-    homes: tuple[tuple[str, ...], ...]  # where each block was meant to go, in C order
+    homes: tuple[tuple[str, ...], ...]  # where the save put each block, in C order
     # The start of each file's checksum, in C order. A sound file in the wrong place fails it.
     marks: str = ""
     # The mesh's shape and each dimension's factors, if the array was not cut evenly.
@@ -56,11 +56,24 @@ class Saved(NamedTuple):
             cuts = msgspec.json.decode(text.removeprefix(_CUTS), type=_Cuts)
         return self._replace(homes=(tuple(first), *self.homes[1:]), cuts=cuts)
 
-    def marked(self, files: Mapping[Index, tuple[int, str]]) -> "Saved":
-        """`files` has each one's size and checksum."""
+    def marked(self, files: Mapping[Index, tuple[int, str, tuple[str, ...]]]) -> "Saved":
+        """Return the array as it was written. `files` has each one's size, checksum and homes."""
         digits, listed = _digits_for(len(files)), [files[index] for index in self.indices()]
-        marks = "".join(checksum[:digits] for _, checksum in listed)
-        return self._replace(marks=marks, sizes=tuple(size for size, _ in listed))
+        marks = "".join(checksum[:digits] for _, checksum, _ in listed)
+        # Only a file that is a block by itself can have been given other homes.
+        homes = tuple(x[2] for x in listed) if len(listed) == len(self.homes) else self.homes
+        return self._replace(marks=marks, sizes=tuple(x[0] for x in listed), homes=homes)
+
+    def held_by(self, holders: Mapping[Index, Sequence[str]]) -> "Saved":
+        """Return the array with each file's homes among its holders. Repair trusts a home that is
+        restarting to have the file, so one that a save went around must not stay on record."""
+        if len(holders) != len(self.homes):
+            return self
+        homes = (
+            tuple(sorted(holders[index], key=lambda x: (*planned, x).index(x))[: len(planned)])
+            for index, planned in zip(self.indices(), self.homes, strict=True)
+        )
+        return self._replace(homes=tuple(homes))
 
     def with_blank_marks(self) -> "Saved":
         """At least as long as it will be, once it has been `marked`."""
@@ -149,11 +162,15 @@ class Saved(NamedTuple):
         return math.prod(-(-s.stop // n) - s.start // n for s, n in zip(box, self.chunk))
 
     def preference(
-        self, index: Index, disks: Collection[str], groups: Sequence[Collection[str]] = ()
+        self,
+        index: Index,
+        disks: Collection[str],
+        groups: Sequence[Collection[str]] = (),
+        homes: Sequence[str] = (),
     ) -> Iterator[str]:
         """Where a file's copies belong, best first. Writers, repair and readers agree on it
-        without a word, so a file that went around a slow or full home needs no record of that."""
-        homes, key = self.homes[self.block_of(index)], self.key(index)
+        without a word, so a copy that repair makes needs no record."""
+        homes, key = homes or self.homes[self.block_of(index)], self.key(index)
         yield from (home for home in homes if home in disks)
         near = {disk for group in groups if any(x in group for x in homes) for disk in group}
         yield from sorted(

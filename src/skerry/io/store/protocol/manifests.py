@@ -7,35 +7,39 @@ is the right one.
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
-from skerry.io.store.protocol.terms import NoQuorum, Procedure, Roster, ask
+from skerry.io.store.protocol.terms import Membership, NoQuorum, Procedure, ask
 
 
 def write(
-    roster: Roster,
+    membership: Membership,
     version: str,
     parts: Sequence[Any],
     copies: int = 1,
     racks: Mapping[str, str] = {},
 ) -> Procedure[None]:
     """Every voter is given it. Only as many must take it as take a chunk: a full disk can vote."""
-    takers = yield from copy_to(roster.members, roster, version, parts)
-    if len(takers) < (needed := max(copies, min(2, roster.to_write))):
+    takers = yield from copy_to(membership.members, membership, version, parts)
+    if len(takers) < (needed := max(copies, min(2, membership.to_write))):
         raise NoQuorum(f"{needed} disks must take its manifest, and {len(takers)} did")
-    if is_in_one_rack(takers, roster, racks):
+    if is_in_one_rack(takers, membership, racks):
         raise NoQuorum(f"only disks of rack {racks[takers[0]]} took its manifest")
 
 
-def is_in_one_rack(holders: Collection[str], roster: Roster, racks: Mapping[str, str]) -> bool:
+def is_in_one_rack(
+    holders: Collection[str], membership: Membership, racks: Mapping[str, str]
+) -> bool:
     """Whether it is, though some voter is known to be in another."""
     held = set(map(racks.get, holders))
-    others = set(map(racks.get, roster.members)) - held - {None}
+    others = set(map(racks.get, membership.members)) - held - {None}
     return len(held) == 1 and None not in held and bool(others)
 
 
 def copy_to(
-    disks: Sequence[str], roster: Roster, version: str, parts: Sequence[Any]
+    disks: Sequence[str], membership: Membership, version: str, parts: Sequence[Any]
 ) -> Procedure[Sequence[str]]:
     """It returns the disks that took every part."""
     for number, part in enumerate(parts):
-        disks = sorted((yield from ask(disks, "put_manifest", version, roster.store, number, part)))
+        disks = sorted(
+            (yield from ask(disks, "put_manifest", version, membership.store, number, part))
+        )
     return disks

@@ -10,17 +10,17 @@ from typing import NamedTuple
 
 from skerry.io.store.protocol.terms import Document
 
-REMOVAL = "0" * 8  # the nonce of a removal's stamp
+REMOVAL = "0" * 8  # the nonce of a removal's commit ID
 
 
 class Seen(NamedTuple):
     """The saves of one name that a mesh knows of."""
 
-    version: str = ""  # This one, and all with lower stamps.
+    version: str = ""  # This one, and all with lower commit IDs.
     # These later reservations. One may be on too few disks to be outranked by the next save, so
-    # they vouch for no lower stamp.
+    # they vouch for no lower commit ID.
     begun: Sequence[str] = ()
-    own: str = REMOVAL  # The nonces of the mesh's own stamps begin with this.
+    own: str = REMOVAL  # The nonces of the mesh's own commit IDs begin with this.
 
     @property
     def highest(self) -> str:
@@ -29,10 +29,10 @@ class Seen(NamedTuple):
     def lacks(self, entry: Document) -> bool:
         """Return whether one disk's entry shows a save that is not among these."""
         return any(
-            stamp > self.version
-            and stamp not in self.begun
-            and not stamp.partition("-")[2].startswith((self.own, REMOVAL))
-            for stamp in (_version_in(entry), entry["reserved"])
+            commit_id > self.version
+            and commit_id not in self.begun
+            and not commit_id.partition("-")[2].startswith((self.own, REMOVAL))
+            for commit_id in (_version_in(entry), entry["reserved"])
         )
 
     def including(self, entries: Collection[Document]) -> "Seen":

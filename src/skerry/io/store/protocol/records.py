@@ -1,7 +1,7 @@
-"""Committing and finding the record of one name. The highest stamp wins.
+"""Committing and finding the record of one name. The highest commit ID wins.
 
-A record's `version` is the stamp that its save took before writing any chunk. So once a record
-is *settled*, on a majority, no version with a lower stamp can ever be current, save its own.
+A record's `version` is the commit ID that its save took before writing any chunk. So once a record
+is *settled*, on a majority, no version with a lower commit ID can ever be current, save its own.
 """
 
 import contextlib
@@ -9,18 +9,18 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from skerry.io.store.protocol import succession
+from skerry.io.store.protocol import handover
 from skerry.io.store.protocol.order import REMOVAL, Seen, Unseen
 from skerry.io.store.protocol.terms import (
     Document,
+    Membership,
     NoQuorum,
     Procedure,
-    Roster,
     ask,
+    commit_id,
     counter_of,
     just_above,
     next_after,
-    stamp,
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
 
@@ -29,7 +29,7 @@ NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that
 
 
 class Found(NamedTuple):
-    stamp: str
+    commit_id: str
     record: Document
     settled: bool
     is_barred: bool = False  # It would have been settled, but for the disks' promises to a repair.
@@ -40,7 +40,7 @@ class Found(NamedTuple):
 
     def outdates(self, version: str) -> bool:
         """Whether that version's chunks can go."""
-        return self.settled and version < self.stamp and version != self.record["version"]
+        return self.settled and version < self.commit_id and version != self.record["version"]
 
 
 class Overtaken(Exception):
@@ -49,117 +49,118 @@ class Overtaken(Exception):
 
 class Barred(NoQuorum):
     """A repair began to give the save up, and has not finished. So the save cannot commit under
-    this stamp, and yet it may become current."""
+    this commit ID, and yet it may become current."""
 
 
 def reserve(
-    roster: Roster, key: str, clock: int, nonce: str, seen: Seen | None = None
+    membership: Membership, key: str, clock: int, nonce: str, seen: Seen | None = None
 ) -> Procedure[str]:
-    """A stamp above that of every earlier save, finished or not. The clock only saves a round.
+    """A commit ID above that of every earlier save, finished or not. The clock only saves a round.
 
     Raises `Unseen` if any such save is not among those that have been `seen`.
     """
 
     def raised(bar: str) -> str:
-        return stamp(counter_of(bar) + 1, nonce)
+        return commit_id(counter_of(bar) + 1, nonce)
 
-    first = max(stamp(clock, nonce), raised(seen.highest) if seen else "")
-    return (yield from reserve_from(roster, key, first, raised, seen))
+    first = max(commit_id(clock, nonce), raised(seen.highest) if seen else "")
+    return (yield from reserve_from(membership, key, first, raised, seen))
 
 
 def reserve_from(
-    roster: Roster, key: str, first: str, raised: Callable[[str], str], seen: Seen | None
+    membership: Membership, key: str, first: str, raised: Callable[[str], str], seen: Seen | None
 ) -> Procedure[str]:
-    """The same with given stamps: `first`, or else one that is `raised` above another's. If that
-    gives none, the save stays below. `first` must be above all that has been `seen`, as the disks
-    that answer may not show it."""
-    known = merged((yield from _take(roster, key, first, seen)))
+    """The same with given commit IDs: `first`, or else one that is `raised` above another's. If
+    that gives none, the save stays below. `first` must be above all that has been `seen`, as the
+    disks that answer may not show it."""
+    known = merged((yield from _take(membership, key, first, seen)))
     highest = max(known["reserved"], known["promised"], known["stamp"])
     if not (second := highest > first and raised(highest)):
         return first
-    yield from _take(roster, key, second, seen)
+    yield from _take(membership, key, second, seen)
     return second
 
 
 def reserve_again(
-    roster: Roster, key: str, earlier: str, clock: int, nonce: str, seen: Seen | None = None
+    membership: Membership, key: str, earlier: str, clock: int, nonce: str, seen: Seen | None = None
 ) -> Procedure[str]:
-    """A stamp for another attempt at the save that took `earlier`. Raises `Unseen`.
+    """A commit ID for another attempt at the save that took `earlier`. Raises `Unseen`.
 
-    It is the very next stamp, so a save that began in between still wins. But if one that began
+    It is the very next commit ID, so a save that began in between still wins. But if one that began
     later has been abandoned, no record so low can ever be taken. This one then begins anew. Unless
     it is told what has been `seen`, it may pass the abandoned save, and no other.
     """
     if taken := next_after(earlier):
-        known = merged((yield from _take(roster, key, taken)))
+        known = merged((yield from _take(membership, key, taken)))
         bar = max(known["promised"], known["stamp"])
         if (known["record"] or NOTHING)["version"] > taken or bar < taken:
             return taken
         seen = seen or Seen(bar, own=nonce)
-    return (yield from reserve(roster, key, clock, nonce, seen))
+    return (yield from reserve(membership, key, clock, nonce, seen))
 
 
-def reaffirm(roster: Roster, key: str, version: str, reserved: str) -> Procedure[str]:
-    """Reserve a stamp by which `version` counts as saved again. Raises `Unseen`."""
+def reaffirm(membership: Membership, key: str, version: str, reserved: str) -> Procedure[str]:
+    """Reserve a commit ID by which `version` counts as saved again. Raises `Unseen`."""
     seen = Seen(version, [reserved] if reserved.endswith(_REAFFIRMED) else [], _REAFFIRMED)
-    return (yield from reserve(roster, key, 0, _REAFFIRMED, seen))
+    return (yield from reserve(membership, key, 0, _REAFFIRMED, seen))
 
 
 def _take(
-    roster: Roster, key: str, taken: str, seen: Seen | None = None
+    membership: Membership, key: str, taken: str, seen: Seen | None = None
 ) -> Procedure[list[Document]]:
     condition = [seen] if seen else []
-    replies = yield from ask(roster.members, "reserve", roster, key, taken, *condition)
-    _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    replies = yield from ask(membership.members, "reserve", membership, key, taken, *condition)
+    _need(len(replies), max(membership.to_read, membership.to_write), membership)
     if seen and any(map(seen.lacks, replies.values())):  # The others may be out of date.
         raise Unseen(list(replies.values()))
     return list(replies.values())
 
 
-def reserve_removal(roster: Roster, key: str, begun: Iterable[str]) -> Procedure[str]:
-    """The first stamp of the next counter above the record and the versions that have been `begun`.
+def reserve_removal(membership: Membership, key: str, begun: Iterable[str]) -> Procedure[str]:
+    """The first commit ID of the next counter above the record and the versions that have been
+    `begun`.
 
     So a save that has only reserved its place is not outranked, and keeps its order among others.
-    Two removals may take the same stamp, but they have no chunks to mix up.
+    Two removals may take the same commit ID, but they have no chunks to mix up.
     """
-    known = merged((yield from _read(roster, key)).values())
-    taken = stamp(counter_of(max(known["promised"], known["stamp"], *begun)) + 1, REMOVAL)
-    replies = yield from ask(roster.members, "reserve", roster, key, taken)
-    _need(len(replies), roster.to_write, roster)
+    known = merged((yield from _read(membership, key)).values())
+    taken = commit_id(counter_of(max(known["promised"], known["stamp"], *begun)) + 1, REMOVAL)
+    replies = yield from ask(membership.members, "reserve", membership, key, taken)
+    _need(len(replies), membership.to_write, membership)
     return taken
 
 
-def commit(roster: Roster, key: str, record: Document, copies: int = 1) -> Procedure[Found]:
+def commit(membership: Membership, key: str, record: Document, copies: int = 1) -> Procedure[Found]:
     """Settle `record`, or that of a save that began later and so replaces it.
 
     It must be on as many disks as its chunks have `copies`, which a majority of three is not.
     """
-    least = max(copies, roster.to_write)
-    current = yield from settle(roster, key, record["version"], record, least)
-    if current.is_barred and current.stamp == record["version"]:
+    least = max(copies, membership.to_write)
+    current = yield from settle(membership, key, record["version"], record, least)
+    if current.is_barred and current.commit_id == record["version"]:
         raise Barred("a repair has begun to give it up")
     if not current.settled:
-        raise NoQuorum(f"fewer than {least} of {_listed(roster)} took the commit")
+        raise NoQuorum(f"fewer than {least} of {_listed(membership)} took the commit")
     if current.record["version"] != record["version"] and not current.replaces(record["version"]):
         raise Overtaken
     return current
 
 
-def look_up(roster: Roster, key: str) -> Procedure[Found]:
+def look_up(membership: Membership, key: str) -> Procedure[Found]:
     """The current record. One that a crash left on few disks is spread, so that it stays."""
-    entries = yield from _read(roster, key)
+    entries = yield from _read(membership, key)
     newest = merged(entries.values())
     if any(entry["stamp"] < newest["stamp"] for entry in entries.values()):
         with contextlib.suppress(NoQuorum):  # a load needs no disk to be writable
-            return (yield from settle(roster, key, newest["stamp"], newest["record"]))
+            return (yield from settle(membership, key, newest["stamp"], newest["record"]))
     return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
 
 
-def mend(roster: Roster, key: str) -> Procedure[None]:
+def mend(membership: Membership, key: str) -> Procedure[None]:
     """Put the current record in the place of any damaged copies."""
-    newest = merged((yield from _read(roster, key)).values())
+    newest = merged((yield from _read(membership, key)).values())
     if newest["record"]:
-        yield from settle(roster, key, newest["stamp"], newest["record"])
+        yield from settle(membership, key, newest["stamp"], newest["record"])
 
 
 class Census(NamedTuple):
@@ -171,9 +172,9 @@ class Census(NamedTuple):
     heard: frozenset[str] = frozenset()  # the disks that answered
 
 
-def look_up_all(roster: Roster) -> Procedure[Census]:
-    replies = yield from ask(roster.members, "entries", roster)
-    yield from _check_read(roster, replies)
+def look_up_all(membership: Membership) -> Procedure[Census]:
+    replies = yield from ask(membership.members, "entries", membership)
+    yield from _check_read(membership, replies)
     tables = [reply["entries"] for reply in replies.values()]
     damaged = Counter(key for reply in replies.values() for key in reply["damaged"])
     entries = merged_by_key(tables)
@@ -184,73 +185,77 @@ def look_up_all(roster: Roster) -> Procedure[Census]:
         or any(x.get(key, {}).get("stamp", "") < entry["stamp"] for x in tables)
         or (entry["record"] and any("store" not in x.get(key, ()) for x in tables))
     }
-    doubtful = {key for key in entries if len(tables) - damaged[key] < roster.to_read}
+    doubtful = {key for key in entries if len(tables) - damaged[key] < membership.to_read}
     unread = {k: why for reply in replies.values() for k, why in reply.get("unread", {}).items()}
     ruined = damaged.keys() - entries.keys()
     return Census(entries, uneven, ruined, doubtful, unread, frozenset(replies))
 
 
-def entries_by_key(roster: Roster) -> Procedure[dict[str, list[Document]]]:
+def entries_by_key(membership: Membership) -> Procedure[dict[str, list[Document]]]:
     """Every name's entries, as each member that answers has them."""
-    replies = yield from ask(roster.members, "entries", roster)
-    yield from _check_read(roster, replies)
+    replies = yield from ask(membership.members, "entries", membership)
+    yield from _check_read(membership, replies)
     tables = [reply["entries"] for reply in replies.values()]
     return {key: [x[key] for x in tables if key in x] for key in set[str]().union(*tables)}
 
 
-def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
+def versions_by_member(membership: Membership, key: str) -> Procedure[dict[str, str]]:
     """The version that each member has for a name, if it can say. It changes nothing."""
-    replies = yield from ask(roster.members, "read", roster, key)
+    replies = yield from ask(membership.members, "read", membership, key)
     return {disk: (x["entry"]["record"] or NOTHING)["version"] for disk, x in replies.items()}
 
 
-def settle(roster: Roster, key: str, at: str, record: Document, least: int = 0) -> Procedure[Found]:
+def settle(
+    membership: Membership, key: str, at: str, record: Document, least: int = 0
+) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
-    least = max(least, roster.to_write)
+    least = max(least, membership.to_write)
     while True:
-        replies = yield from ask(roster.members, "accept", roster, key, at, record)
-        stamps = [entry["stamp"] for entry in replies.values()]
-        settled = stamps.count(at) >= least
-        if settled or max(stamps, default="") <= at:
+        replies = yield from ask(membership.members, "accept", membership, key, at, record)
+        commit_ids = [entry["stamp"] for entry in replies.values()]
+        settled = commit_ids.count(at) >= least
+        if settled or max(commit_ids, default="") <= at:
             return Found(at, record, settled, is_barred=not settled and len(replies) >= least)
         newest = merged(replies.values())
         at, record = newest["stamp"], newest["record"]
 
 
-def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Found]:
-    """Decide for good whether a silent save is current, by settling a record above its stamp.
+def abandon(membership: Membership, key: str, version: str, nonce: str) -> Procedure[Found]:
+    """Decide for good whether a silent save is current, by settling a record above its commit ID.
 
     Every member must promise, as a majority would leave no room for one that forgets.
     """
-    known = merged((yield from _read(roster, key)).values())
+    known = merged((yield from _read(membership, key)).values())
     ballot = just_above(max(version, known["promised"]), nonce)
     # Promises from only some would leave the save unable to commit, or to learn that it has not.
     # So all must first show that they can write, by a request that binds nobody.
     for request, taken in ("reserve", version), ("promise", ballot):
-        replies = yield from ask(roster.members, request, roster, key, taken)
-        _need(len(replies), len(roster.members), roster)
+        replies = yield from ask(membership.members, request, membership, key, taken)
+        _need(len(replies), len(membership.members), membership)
     newest = merged(replies.values())
     return (
-        yield from settle(roster, key, max(ballot, newest["stamp"]), newest["record"] or NOTHING)
+        yield from settle(
+            membership, key, max(ballot, newest["stamp"]), newest["record"] or NOTHING
+        )
     )
 
 
-def _read(roster: Roster, key: str) -> Procedure[dict[str, Document]]:
-    replies = yield from ask(roster.members, "read", roster, key)
-    yield from _check_read(roster, replies)
+def _read(membership: Membership, key: str) -> Procedure[dict[str, Document]]:
+    replies = yield from ask(membership.members, "read", membership, key)
+    yield from _check_read(membership, replies)
     return {disk: reply["entry"] for disk, reply in replies.items()}
 
 
-def _check_read(roster: Roster, replies: dict[str, Document]) -> Procedure[None]:
+def _check_read(membership: Membership, replies: dict[str, Document]) -> Procedure[None]:
     current = any(reply["current"] for reply in replies.values())
-    _need(len(replies) if current else 0, roster.to_read, roster)
-    yield from succession.check_replies(roster, replies)
+    _need(len(replies) if current else 0, membership.to_read, membership)
+    yield from handover.check_replies(membership, replies)
 
 
-def _need(count: int, least: int, roster: Roster) -> None:
+def _need(count: int, least: int, membership: Membership) -> None:
     if count < least:
-        raise NoQuorum(f"{least} of {_listed(roster)} must answer, and {count} did")
+        raise NoQuorum(f"{least} of {_listed(membership)} must answer, and {count} did")
 
 
-def _listed(roster: Roster) -> str:
-    return f"the store's {len(roster.members)} voting disks ({', '.join(roster.members)})"
+def _listed(membership: Membership) -> str:
+    return f"the store's {len(membership.members)} voting disks ({', '.join(membership.members)})"

@@ -23,7 +23,7 @@ class NoQuorum(Exception):
 
 
 class Busy(NoQuorum):
-    """Someone is changing the roster, so it is worth waiting."""
+    """Someone is changing the membership, so it is worth waiting."""
 
 
 class Unfounded(NoQuorum):
@@ -34,20 +34,20 @@ class Awaited(Unfounded):
     """The same, and that disk's machine has yet to join, so it is worth waiting."""
 
 
-# A salvage goes on to a later multiple of this many epochs, and so passes every lost roster.
+# A salvage goes on to a later multiple of this many epochs, and so passes every lost membership.
 GENERATION = 2**32
-MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
+MOVED = "moved"  # a disk's answer, if it knows of a later membership than the one that it was shown
 
 
 def ask(disks: Sequence[str], method: str, *arguments: Any) -> Procedure[dict[str, Any]]:
-    """One disk's word that the roster has moved on outweighs the rest, which may be stale."""
+    """One disk's word that the membership has moved on outweighs the rest, which may be stale."""
     replies = yield Round(disks, method, arguments)
     if MOVED in replies.values():
-        raise Busy("the roster is being changed")
+        raise Busy("the membership is being changed")
     return replies
 
 
-class Roster(NamedTuple):
+class Membership(NamedTuple):
     """The disks that vote. Any change to them, even an empty one's refilling, is a new epoch."""
 
     # The store's identity. If an earlier release made it by joining others, those follow, each
@@ -57,7 +57,7 @@ class Roster(NamedTuple):
     members: Sequence[str] = ()
 
     @classmethod
-    def of(cls, fields: Sequence[Any]) -> "Roster":
+    def of(cls, fields: Sequence[Any]) -> "Membership":
         store, epoch, members = fields
         return cls(store, epoch, tuple(members))
 
@@ -72,11 +72,11 @@ class Roster(NamedTuple):
 
     @property
     def label(self) -> list[Any]:
-        """What every entry says of its store, so that it outlasts the loss of all rosters."""
+        """What every entry says of its store, so that it outlasts the loss of all memberships."""
         return [self.store, self.generation]
 
-    def follows(self, other: "Roster") -> bool:
-        """Whether this is the other roster, or one that has taken over from it."""
+    def follows(self, other: "Membership") -> bool:
+        """Whether this is the other membership, or one that has taken over from it."""
         if not other.epoch or other.store == self.store:
             return other.epoch <= self.epoch
         name, ends = other.store.partition("+")[0], (x.partition(".") for x in self.ancestors)
@@ -99,22 +99,22 @@ class Roster(NamedTuple):
         return len(self.members) - max(self.to_read, self.to_write)
 
 
-def stamp(counter: int, nonce: str) -> str:
-    """Stamps order saves. They compare as text, and no two are equal."""
+def commit_id(counter: int, nonce: str) -> str:
+    """Commit IDs order saves. They compare as text, and no two are equal."""
     return f"{counter:016x}-{nonce}"
 
 
-def counter_of(stamp: str) -> int:
-    return int(stamp[:16] or "0", 16)
+def counter_of(commit_id: str) -> int:
+    return int(commit_id[:16] or "0", 16)
 
 
-def next_after(stamp: str) -> str | None:
-    """The lowest stamp that a save can take above this one, unless its counter has no more."""
-    counter, _, nonce = stamp.partition("-")
+def next_after(commit_id: str) -> str | None:
+    """The lowest commit ID that a save can take above this one, unless its counter has no more."""
+    counter, _, nonce = commit_id.partition("-")
     following = f"{int(nonce, 16) + 1:0{len(nonce)}x}"
     return f"{counter}-{following}" if len(following) == len(nonce) else None
 
 
-def just_above(stamp: str, nonce: str) -> str:
-    """A stamp that is above this one, but below that of every later save."""
-    return f"{stamp}-{nonce}"
+def just_above(commit_id: str, nonce: str) -> str:
+    """A commit ID that is above this one, but below that of every later save."""
+    return f"{commit_id}-{nonce}"

@@ -4,26 +4,26 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 from skerry.io.store.protocol.order import Seen
-from skerry.io.store.protocol.terms import MOVED, Document, Roster
+from skerry.io.store.protocol.terms import MOVED, Document, Membership
 
-SEAT = "roster"
-BLANK_SEAT: Document = {
-    "roster": Roster(),
+VOTER_STATE = "roster"
+BLANK_VOTER_STATE: Document = {
+    "roster": Membership(),
     "caught_up": False,  # it holds all that was committed before this epoch
-    "promised": "",  # no proposal for the next roster below this is accepted
+    "promised": "",  # no proposal for the next membership below this is accepted
     "ballot": "",
-    "next": None,  # once it has accepted a next roster, its records are frozen
-    "places": [],  # where this disk has been, with the latest last; see company.py
+    "next": None,  # once it has accepted a next membership, its records are frozen
+    "places": [],  # where this disk has been, with the latest last; see copy_detection.py
     "company": {},  # where each voter was, when this disk last worked with it
 }
 _MOST_PLACES = 16
 BLANK_ENTRY: Document = {
-    "reserved": "",  # the highest stamp that any save has taken
+    "reserved": "",  # the highest commit ID that any save has taken
     "promised": "",  # no record below this is accepted
     "stamp": "",
     "record": None,
 }
-# A seat keeps these through a change of roster.
+# A voter state keeps these through a change of membership.
 _ITS_OWN = {"places", "places_since", "company", "met_from", "met_in"}
 
 
@@ -68,19 +68,20 @@ class Voter:
             return MOVED
 
     def seat(self) -> Document:
-        """With no roster, "records_of" has the identity of the store that its entries are of."""
-        seat = self._intact(SEAT) or BLANK_SEAT
-        if not Roster.of(seat["roster"]).epoch:
+        """With no membership, "records_of" has the identity of the store that its entries are
+        of."""
+        voter_state = self._intact(VOTER_STATE) or BLANK_VOTER_STATE
+        if not Membership.of(voter_state["roster"]).epoch:
             for key in self._documents.names():
                 if label := (self._intact(key) or {}).get("store"):
-                    return seat | {"records_of": label[0]}
-        return seat
+                    return voter_state | {"records_of": label[0]}
+        return voter_state
 
-    def read(self, roster: Sequence[Any], key: str) -> Document:
-        return self._standing(roster) | {"entry": self._entry(key)}
+    def read(self, membership: Sequence[Any], key: str) -> Document:
+        return self._standing(membership) | {"entry": self._entry(key)}
 
-    def entries(self, roster: Sequence[Any]) -> Document:
-        reply: Document = self._standing(roster) | {"entries": {}, "damaged": []}
+    def entries(self, membership: Sequence[Any]) -> Document:
+        reply: Document = self._standing(membership) | {"entries": {}, "damaged": []}
         keys, unread = sorted(self._documents.names()), dict[str, str | None]()
 
         def read(key: str) -> Document | None:
@@ -98,41 +99,50 @@ class Voter:
         return reply | ({"unread": unread} if unread else {})
 
     def reserve(
-        self, roster: Sequence[Any], key: str, stamp: str, seen: Sequence[Any] = ()
+        self, membership: Sequence[Any], key: str, commit_id: str, seen: Sequence[Any] = ()
     ) -> Document:
         if seen and Seen(*seen).lacks(self._intact(key) or BLANK_ENTRY):
-            return self._merge(roster, key)
-        return self._merge(roster, key, reserved=stamp)
+            return self._merge(membership, key)
+        return self._merge(membership, key, reserved=commit_id)
 
-    def promise(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
+    def promise(self, membership: Sequence[Any], key: str, commit_id: str) -> Document:
         self._entry(key)  # a damaged entry cannot say what it has accepted
-        return self._merge(roster, key, promised=stamp)
+        return self._merge(membership, key, promised=commit_id)
 
-    def accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Document:
-        if stamp < (self._intact(key) or BLANK_ENTRY)["promised"]:
-            return self._merge(roster, key)
-        return self._merge(roster, key, stamp=stamp, record=record)
+    def accept(
+        self, membership: Sequence[Any], key: str, commit_id: str, record: Document
+    ) -> Document:
+        if commit_id < (self._intact(key) or BLANK_ENTRY)["promised"]:
+            return self._merge(membership, key)
+        return self._merge(membership, key, stamp=commit_id, record=record)
 
-    def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
-        seat, asked = self.seat(), Roster.of(roster)
-        if _epoch(seat, asked) < asked.epoch:
-            if seat["caught_up"]:  # It would pass for an empty disk, and too few might be left.
+    def prepare(self, membership: Sequence[Any], ballot: str) -> Document:
+        voter_state, asked = self.seat(), Membership.of(membership)
+        if _epoch(voter_state, asked) < asked.epoch:
+            if voter_state[
+                "caught_up"
+            ]:  # It would pass for an empty disk, and too few might be left.
                 raise Refused("this disk has not caught up")
-            seat = BLANK_SEAT | {"roster": asked}
-        return self._put(SEAT, seat | {"promised": max(ballot, seat["promised"])})
+            voter_state = BLANK_VOTER_STATE | {"roster": asked}
+        return self._put(
+            VOTER_STATE, voter_state | {"promised": max(ballot, voter_state["promised"])}
+        )
 
-    def propose(self, roster: Sequence[Any], ballot: str, successor: Sequence[Any]) -> Document:
-        seat, asked = self.seat(), Roster.of(roster)
-        if _epoch(seat, asked) < asked.epoch:
+    def propose(self, membership: Sequence[Any], ballot: str, successor: Sequence[Any]) -> Document:
+        voter_state, asked = self.seat(), Membership.of(membership)
+        if _epoch(voter_state, asked) < asked.epoch:
             raise Refused("this disk has forgotten the proposal")
-        if seat["promised"] > ballot:
+        if voter_state["promised"] > ballot:
             raise _Moved
-        self._put(SEAT, seat | {"promised": ballot, "ballot": ballot, "next": Roster.of(successor)})
-        return {"caught_up": seat["caught_up"], "entries": self._entries()}
+        self._put(
+            VOTER_STATE,
+            voter_state | {"promised": ballot, "ballot": ballot, "next": Membership.of(successor)},
+        )
+        return {"caught_up": voter_state["caught_up"], "entries": self._entries()}
 
-    def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
-        new = Roster.of(roster)
-        if _epoch(seat := self.seat(), new) < new.epoch:
+    def install(self, membership: Sequence[Any], entries: Mapping[str, Document]) -> bool:
+        new = Membership.of(membership)
+        if _epoch(voter_state := self.seat(), new) < new.epoch:
             changed = {}
             for key in sorted({*entries, *self._documents.names()}):
                 old = self._intact(key)
@@ -140,66 +150,75 @@ class Voter:
                 if known and (both := merged(known) | {"store": new.label}) != old:
                     changed[key] = both
             self._documents.put_all(changed)
-            kept = {field: seat[field] for field in seat.keys() & _ITS_OWN}
-            self._put(SEAT, BLANK_SEAT | kept | {"roster": new, "caught_up": True})
+            kept = {field: voter_state[field] for field in voter_state.keys() & _ITS_OWN}
+            self._put(VOTER_STATE, BLANK_VOTER_STATE | kept | {"roster": new, "caught_up": True})
         return True
 
     def note_place(self, place: str) -> bool:
         """A disk that was refilled has no places from before the epoch in "places_since"."""
-        seat = self.seat()
-        earlier = [x for x in seat.get("places", ()) if x != place]
-        first = {} if seat.get("places") else {"places_since": Roster.of(seat["roster"]).epoch}
+        voter_state = self.seat()
+        earlier = [x for x in voter_state.get("places", ()) if x != place]
+        first = (
+            {}
+            if voter_state.get("places")
+            else {"places_since": Membership.of(voter_state["roster"]).epoch}
+        )
         return self._note(places=[*earlier, place][-_MOST_PLACES:], **first)
 
     def note_company(self, places: Mapping[str, str]) -> bool:
         """In "met_from" goes where this disk itself was, when it last worked with each, and in
         "met_in" its epoch then."""
-        seat = self.seat()
-        here = {disk: place for disk in places for place in seat.get("places", [])[-1:]}
-        company, met_from = seat.get("company", {}) | places, seat.get("met_from", {}) | here
-        met_in = seat.get("met_in", {}) | dict.fromkeys(places, Roster.of(seat["roster"]).epoch)
+        voter_state = self.seat()
+        here = {disk: place for disk in places for place in voter_state.get("places", [])[-1:]}
+        company, met_from = (
+            voter_state.get("company", {}) | places,
+            voter_state.get("met_from", {}) | here,
+        )
+        met_in = voter_state.get("met_in", {}) | dict.fromkeys(
+            places, Membership.of(voter_state["roster"]).epoch
+        )
         return self._note(company=company, met_from=met_from, met_in=met_in)
 
     def _note(self, **fields: Any) -> bool:
-        if not (seat := self.seat())["caught_up"]:
+        if not (voter_state := self.seat())["caught_up"]:
             raise Refused("this disk has not caught up")
-        if seat | fields != seat:  # A save and a repair may both ask.
-            self._put(SEAT, seat | fields)
+        if voter_state | fields != voter_state:  # A save and a repair may both ask.
+            self._put(VOTER_STATE, voter_state | fields)
         return True
 
     def contents(self) -> Document:
         """Whatever is here, of whichever store; see salvaging.py."""
         return {"seat": self.seat(), "entries": self._entries()}
 
-    def resign(self, roster: Sequence[Any]) -> bool:
-        """Count as empty from now on, if it still has this roster. The records stay."""
-        if Roster.of(self.seat()["roster"]) == Roster.of(roster):
-            self._put(SEAT, BLANK_SEAT)
+    def resign(self, membership: Sequence[Any]) -> bool:
+        """Count as empty from now on, if it still has this membership. The records stay."""
+        if Membership.of(self.seat()["roster"]) == Membership.of(membership):
+            self._put(VOTER_STATE, BLANK_VOTER_STATE)
         return True
 
-    def _is_current(self, roster: Sequence[Any]) -> bool:
+    def _is_current(self, membership: Sequence[Any]) -> bool:
         """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
-        return bool(self._standing(roster)["current"])
+        return bool(self._standing(membership)["current"])
 
-    def _standing(self, roster: Sequence[Any]) -> Document:
-        """A reader must know of a next roster too; see succession.py."""
-        seat, asked = self.seat(), Roster.of(roster)
-        current = _epoch(seat, asked) == asked.epoch and seat["caught_up"]
-        if not (current or is_behind(seat, asked)):
+    def _standing(self, membership: Sequence[Any]) -> Document:
+        """A reader must know of a next membership too; see handover.py."""
+        voter_state, asked = self.seat(), Membership.of(membership)
+        current = _epoch(voter_state, asked) == asked.epoch and voter_state["caught_up"]
+        if not (current or is_behind(voter_state, asked)):
             raise Refused("this disk is empty, and has not caught up")
-        if is_from_before_salvage(seat, asked):
+        if is_from_before_salvage(voter_state, asked):
             raise Refused("this disk is from before a salvage, and has not caught up")
-        return {"current": current, "next": seat["next"]}
+        return {"current": current, "next": voter_state["next"]}
 
-    def _merge(self, roster: Sequence[Any], key: str, **changes: Any) -> Document:
-        if not self._is_current(roster):
+    def _merge(self, membership: Sequence[Any], key: str, **changes: Any) -> Document:
+        if not self._is_current(membership):
             raise Refused("this disk has not caught up")
         if self.seat()["next"]:
             raise _Moved
         # Written even if unchanged: whoever wrote it may have died before it was synced.
         old = self._intact(key) or BLANK_ENTRY
         entry = merged([old, BLANK_ENTRY | changes])
-        return self._put(key, entry | {"store": Roster.of(roster).label})
+        return self._put(key, entry | {"store": Membership.of(membership).label})
 
     def _entry(self, key: str) -> Document:
         return self._documents.get(key) or BLANK_ENTRY
@@ -218,37 +237,42 @@ class Voter:
         return document
 
 
-def _epoch(seat: Document, asked: Roster) -> int:
+def _epoch(voter_state: Document, asked: Membership) -> int:
     """This disk's epoch, which must be the one asked about or lead up to it."""
-    seated = Roster.of(seat["roster"])
-    is_anothers = seat.get("records_of", asked.store) != asked.store
-    if is_anothers or not asked.follows(seated) or is_sealed(seat, asked):
+    enrolled = Membership.of(voter_state["roster"])
+    is_anothers = voter_state.get("records_of", asked.store) != asked.store
+    if is_anothers or not asked.follows(enrolled) or is_sealed(voter_state, asked):
         raise _Moved
-    return seated.epoch
+    return enrolled.epoch
 
 
-def is_sealed(seat: Document, roster: Roster) -> bool:
+def is_sealed(voter_state: Document, membership: Membership) -> bool:
     """Whether an earlier release has stopped this store, to join it to another."""
-    return roster.store in seat.get("sealed", ())
+    return membership.store in voter_state.get("sealed", ())
 
 
-def has_records_of(seat: Document, roster: Roster) -> bool:
+def has_records_of(voter_state: Document, membership: Membership) -> bool:
     """They may be out of date. A disk that has been emptied since has none."""
-    return bool(seat["caught_up"]) and roster.follows(Roster.of(seat["roster"]))
+    return bool(voter_state["caught_up"]) and membership.follows(
+        Membership.of(voter_state["roster"])
+    )
 
 
-def is_blank(seat: Document) -> bool:
-    return not Roster.of(seat["roster"]).epoch and not seat["promised"]
+def is_blank(voter_state: Document) -> bool:
+    return not Membership.of(voter_state["roster"]).epoch and not voter_state["promised"]
 
 
-def is_behind(seat: Document, roster: Roster) -> bool:
-    seated = Roster.of(seat["roster"])
-    return not is_blank(seat) and seated.epoch < roster.epoch
+def is_behind(voter_state: Document, membership: Membership) -> bool:
+    enrolled = Membership.of(voter_state["roster"])
+    return not is_blank(voter_state) and enrolled.epoch < membership.epoch
 
 
-def is_from_before_salvage(seat: Document, roster: Roster) -> bool:
-    """No vote leads from its roster to this one, so its records may be of another history."""
-    return bool(seat["caught_up"]) and Roster.of(seat["roster"]).generation < roster.generation
+def is_from_before_salvage(voter_state: Document, membership: Membership) -> bool:
+    """No vote leads from its membership to this one, so its records may be of another history."""
+    return (
+        bool(voter_state["caught_up"])
+        and Membership.of(voter_state["roster"]).generation < membership.generation
+    )
 
 
 def merged(entries: Iterable[Document]) -> Document:

@@ -10,8 +10,10 @@ from skerry.shipping.checks.files.log import (
     ENTRIES,
     EXISTENCE,
     NEVER,
+    Entries,
     Log,
     State,
+    checksum_of,
     ctime_of,
 )
 from skerry.shipping.checks.files.moment import Moment, latest_meant_by, listing_of
@@ -32,9 +34,14 @@ class History:
         self._waits, self._sent = this_thread.waits, NEVER  # the first sending since a verdict
         # When the script was waiting for workers that were then lost with their logs.
         self._lost_in_waits = list[Span]()
+        self._entries: dict[str, Entries] = {}  # the oldest that workers have seen, by folder
 
     def note_sending(self) -> None:
         self._sent = min(self._sent, self._waits.mark())
+
+    def note_entries(self, entries: Entries) -> None:
+        folder = os.fsdecode(entries.folder)
+        self._entries[folder] = min(entries, self._entries.get(folder, entries))
 
     def note_workers(self, began: int) -> None:
         """Note when the newest of those that have run it began. It may have replaced another."""
@@ -51,7 +58,7 @@ class History:
         """
         logs, again = list(logs), Log()
         # A worker may still have one open from an earlier read.
-        again.look_again(x for x in self.log.needed if os.path.lexists(x[0]))
+        again.observe_again(x for x in self.log.needed if os.path.lexists(x[0]))
         self._claim_writes_through_maps(logs)
         logs.append((again, 0))
         for log, _ in logs:
@@ -153,7 +160,10 @@ class History:
             return since
         if (asked == EXISTENCE or not version) and self._has_made(path):
             return 0
-        own = list(changes.get(path if version else os.path.dirname(path), ()))
+        folder, name = os.path.split(path)
+        if not version and (then := self._entries.get(folder)) and then.since < mark:
+            return NEVER if checksum_of(name) in then.names else then.since
+        own = list(changes.get(path if version else folder, ()))
         while path := path.rpartition("/")[0]:  # It may have come in a folder that was moved there.
             own += (x for x in changes.get(path, ()) if not x[0])
         for before, after, base in sorted(own, key=lambda x: -x[0]):

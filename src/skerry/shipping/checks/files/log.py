@@ -7,8 +7,9 @@ import re
 import stat
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from skerry.shipping.pickling.owners import is_installed
 from skerry.system.file_calls import Use
@@ -29,6 +30,15 @@ _SYSTEMS = "/proc/", "/sys/", "/etc/"
 _KINDS = stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK
 # Python's and Numba's compiled code, and SQLite's index of its log, which even readers write to.
 _DERIVED = re.compile(r"/__pycache__|/__init__\.|\.pyc$|\.nb[ic](\.tmp\.\w+)?$|-shm$")
+
+
+class Entries(NamedTuple):
+    """A folder as a block found it, just before changing it. This goes to the driver at once."""
+
+    application: int
+    folder: bytes
+    since: int  # its ctime
+    names: list[int]  # the checksum of each
 
 
 @dataclass
@@ -58,10 +68,10 @@ class Log:
         self.has_connected |= other.has_connected
         self.is_blind |= other.is_blind
 
-    def look_again(self, states: Iterable[State]) -> None:
+    def observe_again(self, states: Iterable[State]) -> None:
         """Add the files' present versions, as one can change while it is open or mapped."""
         for path in {path for path, asked, version in states if asked == CONTENTS and version}:
-            state, since = look(path, CONTENTS, status_of(path))
+            state, since = observe(path, CONTENTS, status_of(path))
             self.note(state, since)
             self.needed.add(state)
 
@@ -77,23 +87,27 @@ def ctime_of(path: str) -> int:
     return status.st_ctime_ns if (status := status_of(path)) else 0
 
 
-def look(path: str, asked: str, status: os.stat_result | None) -> tuple[State, int]:
+def observe(path: str, asked: str, status: os.stat_result | None) -> tuple[State, int]:
     """Return a path's state, and the ctime from which that has held, which nobody can set back."""
     if not status:
         return (path, asked, 0), ctime_of(os.path.dirname(path)) or NEVER
     since = status.st_ctime_ns
     if not stat.S_ISDIR(status.st_mode):
-        stamp = status.st_ino, status.st_size, status.st_mtime_ns, since
+        file_version = status.st_ino, status.st_size, status.st_mtime_ns, since
         if stat.S_ISLNK(status.st_mode):
             return (path, asked, _version_of_link(path)), since
         if asked == CONTENTS and stat.S_ISREG(status.st_mode):
-            return (path, asked, _version_of_file(path, *stamp)), since
+            return (path, asked, _version_of_file(path, *file_version)), since
         return (path, asked, 1 + status.st_size), since
     if asked == ENTRIES:
         return (path, asked, _version_of_folder(path, status.st_ino, since)), since
     # A change of entries sets both times, and a move only one. A move changes the folder above too.
     moved = _birth_of(path, status.st_ino, since) if since == status.st_mtime_ns else since
     return (path, EXISTENCE, 1 + status.st_ino), moved
+
+
+def checksum_of(name: str) -> int:
+    return zlib.crc32(os.fsencode(name))
 
 
 def version_of_names(names: Iterable[str]) -> int:
@@ -121,14 +135,14 @@ def _version_of_link(path: str) -> int:
 
 
 @functools.lru_cache(maxsize=4096)
-def _version_of_folder(path: str, *stamp: int) -> int:
+def _version_of_folder(path: str, *file_version: int) -> int:
     with contextlib.suppress(OSError):
         return version_of_names(os.listdir(path))
     return 1
 
 
 @functools.lru_cache(maxsize=4096)
-def _birth_of(path: str, *stamp: int) -> int:
+def _birth_of(path: str, *file_version: int) -> int:
     return birth_of(path)
 
 
@@ -169,9 +183,10 @@ def _names_from_last(path: str) -> list[str]:
 
 
 class Block:
-    """The log of a block that is running."""
+    """The log of a block that is running. It tells `before_changing` of each folder."""
 
-    def __init__(self) -> None:
+    def __init__(self, before_changing: Callable[[str], object] = bool) -> None:
+        self._before_changing = before_changing
         self._log, self._read, self._answers = Log(), set[State](), set[State]()
         self._tested, self._updated = dict[str, State](), dict[str, State]()  # the last of each
         self._before: dict[str, tuple[int, int]] = {}  # what it has changed: a `Change` but its end
@@ -200,18 +215,18 @@ class Block:
         elif self._is_its_own(path):
             pass
         elif use is Use.TOUCH:  # The version is not used, but shows later that only a time changed.
-            self._look(path, EXISTENCE, status)
-            self._look(path, CONTENTS, status)
+            self._observe(path, EXISTENCE, status)
+            self._observe(path, CONTENTS, status)
         elif use is Use.UPDATE:
-            self._updated[path] = self._look(path, CONTENTS, status)
+            self._updated[path] = self._observe(path, CONTENTS, status)
             if status:
                 self._opened.setdefault(path, (status.st_ctime_ns, time.time_ns()))
         elif use in (Use.TEST, Use.OPEN):
             if path in self._tested:
                 self._polled.add(path)
-            self._tested[path] = self._look(path, EXISTENCE, status)
+            self._tested[path] = self._observe(path, EXISTENCE, status)
         else:
-            self._read.add(self._look(path, ENTRIES if use is Use.LIST else CONTENTS, status))
+            self._read.add(self._observe(path, ENTRIES if use is Use.LIST else CONTENTS, status))
 
     def note_blindness(self) -> None:
         self._log.is_blind = True
@@ -219,7 +234,7 @@ class Block:
     def end_call(self) -> None:
         """A call that waits for a file to come or to go depends only on its last test of that."""
         for path in self._polled:  # The answer may have changed just after it was noted.
-            self._tested[path] = self._look(path, EXISTENCE, status_of(path))
+            self._tested[path] = self._observe(path, EXISTENCE, status_of(path))
         self._answers.update(self._tested.values())
         self._tested, self._polled = {}, set()
 
@@ -244,7 +259,7 @@ class Block:
         ways = {x for x in log.needed if x[1] == EXISTENCE and x[0] in above}
         to_inputs = _folders_above(x[0] for x in log.needed - ways)
         log.needed -= {x for x in ways if x[0] not in to_inputs}
-        log.look_again([x for x in log.needed if x[0] not in self._replaced])
+        log.observe_again([x for x in log.needed if x[0] not in self._replaced])
         return log
 
     def _note_changes(self, log: Log) -> None:
@@ -261,10 +276,10 @@ class Block:
     def _note_way(self, way: Iterable[tuple[str, os.stat_result | None]]) -> None:
         for place, status in way:
             if not (f"{place}/".startswith(_SYSTEMS) or self._is_its_own(place)):
-                self._read.add(self._look(place, CONTENTS, status))
+                self._read.add(self._observe(place, CONTENTS, status))
 
-    def _look(self, path: str, asked: str, status: os.stat_result | None) -> State:
-        state, since = look(path, asked, status)
+    def _observe(self, path: str, asked: str, status: os.stat_result | None) -> State:
+        state, since = observe(path, asked, status)
         if status and state[1] == EXISTENCE and stat.S_ISDIR(status.st_mode):
             if state in self._log.since:
                 return state
@@ -279,6 +294,7 @@ class Block:
             self._replaced.add(path)
             if (folder := os.path.dirname(path)) not in self._before:
                 self._before[folder] = (ctime_of(folder),) * 2
+                self._before_changing(folder)
 
     def _is_its_own(self, path: str) -> bool:
         """Whether this block has made it anew, or a folder that it is in."""

@@ -7,29 +7,29 @@ import os
 import tempfile
 import time
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.shipping.checks.files.log import version_of_names
+from skerry.shipping.checks.files.log import checksum_of, version_of_names
 from skerry.system import syscalls
 from skerry.system.linux import flush_shared_maps, is_local
 
 SECOND = 10**9
 _LONGEST_TICK = 0.05  # seconds, of a clock that counts fractions of them
-_MOST_ENTRIES, _MOST_FOLDERS = 10**5, 64
+_MOST_ENTRIES, _MOST_SENT, _MOST_FOLDERS = 10**5, 500, 64
 
 
 class Listing(NamedTuple):
     """A folder's entries, in little memory."""
 
     version: int
-    names: np.ndarray  # the hash of each
+    names: np.ndarray  # the checksum of each
     inodes: np.ndarray
 
     def inode_of(self, name: str) -> int:
         """0 if it has no such entry."""
-        return int(self.inodes[self.names == hash(name)].max(initial=0))
+        return int(self.inodes[self.names == checksum_of(name)].max(initial=0))
 
 
 _latest: dict[str, tuple[tuple[int, int], Listing]] = {}
@@ -38,18 +38,20 @@ _latest: dict[str, tuple[tuple[int, int], Listing]] = {}
 def listing_of(folder: str, mark: int = 0) -> Listing | None:
     """It is kept for later calls if the folder has not changed since `mark`."""
     with contextlib.suppress(OSError):
-        stamp = (status := os.stat(folder)).st_ino, status.st_ctime_ns
-        if folder in _latest and _latest[folder][0] == stamp:
+        file_version = (status := os.stat(folder)).st_ino, status.st_ctime_ns
+        if folder in _latest and _latest[folder][0] == file_version:
             return _latest[folder][1]
         with os.scandir(folder) as entries:
             found = {x.name: x.inode() or 1 for x in itertools.islice(entries, _MOST_ENTRIES)}
         if len(found) < _MOST_ENTRIES:
-            arrays = np.fromiter(map(hash, found), np.int64), np.fromiter(found.values(), np.uint64)
-            listing = Listing(version_of_names(found), *arrays)
+            names = np.fromiter(map(checksum_of, found), np.uint32)
+            listing = Listing(
+                version_of_names(found), names, np.fromiter(found.values(), np.uint64)
+            )
             if latest_meant_by(status.st_ctime_ns) < mark:
                 if len(_latest) >= _MOST_FOLDERS:
                     _latest.clear()
-                _latest[folder] = stamp, listing
+                _latest[folder] = file_version, listing
             return listing
     return None
 
@@ -77,6 +79,11 @@ class Moment:
             self._read_clock_of(folder)
         folders.append(os.path.realpath(os.path.expanduser("~")))
         self.listings = {x: listing_of(x, self.mark_of(x)) for x in folders}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Another process has other numbers for devices, and is sent only the short listings."""
+        short = {k: x for k, x in self.listings.items() if x and x.names.size <= _MOST_SENT}
+        return {"mark": self.mark, "_marks": {}, "listings": short}
 
     def mark_of(self, path: str, skew: int = 0) -> int:
         """`skew` is how far the clock of the machine that has the path is ahead of ours."""

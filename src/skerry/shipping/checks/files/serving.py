@@ -1,19 +1,23 @@
 """The watcher's own process, which notes each held call of a worker's and then lets it through."""
 
 import contextlib
+import functools
+import itertools
 import mmap
 import os
 import pickle
 import select
 import signal
 import socket
+import time
 from enum import IntEnum
 
-from skerry.shipping.checks.files.log import Block, forget_checksums
+from skerry.shipping.checks.files.log import Block, Entries, checksum_of, ctime_of, forget_checksums
 from skerry.system import file_calls, seccomp
 from skerry.system.file_calls import Use
 
 BOARD_SIZE = 2**16  # bytes
+_MOST_ENTRIES = 10_000
 
 
 class Slot(IntEnum):
@@ -35,16 +39,22 @@ def main() -> None:
     os.chdir("/")
     link = socket.socket(fileno=0)
     with contextlib.suppress(ConnectionError, ValueError):  # The worker has ended.
-        memory, _ = socket.recv_fds(link, 1, 2)[1]
+        memory, _, agent = socket.recv_fds(link, 1, 3)[1]
         board = memoryview(mmap.mmap(memory, BOARD_SIZE)).cast("q")
         link.sendall(b".")
         (listener,) = socket.recv_fds(link, 1, 1)[1]
-        _Server(listener, board).serve(link)
+        _Server(listener, board, socket.socket(fileno=agent)).serve(link)
+
+
+@functools.lru_cache(maxsize=1024)
+def _first_change_by(application: int) -> int:
+    return time.time_ns()
 
 
 class _Server:
-    def __init__(self, listener: int, board: memoryview) -> None:
-        self._listener, self._board, self._block, self._application = listener, board, Block(), 0
+    def __init__(self, listener: int, board: memoryview, agent: socket.socket) -> None:
+        self._listener, self._board, self._agent = listener, board, agent
+        self._block, self._application = Block(self._report), 0
         self._listing_code, self._calls = set[int](), 0  # The first are threads.
 
     def serve(self, link: socket.socket) -> None:
@@ -59,7 +69,8 @@ class _Server:
                 elif descriptor == self._listener or not link.recv(1):
                     return
                 else:
-                    ended, self._block, self._board[Slot.HAS_NEWS] = self._block, Block(), 0
+                    ended, self._block = self._block, Block(self._report)
+                    self._board[Slot.HAS_NEWS] = 0
                     link.sendall(pickle.dumps(ended.end()))
 
     def _answer(self) -> None:
@@ -81,6 +92,19 @@ class _Server:
                 except OSError:  # The caller has gone, or its call is about to fail.
                     pass
             seccomp.let_through(self._listener, notice)
+
+    def _report(self, folder: str) -> None:
+        """Tell the driver what a folder has, before a function first changes it. Only its ctime
+        dates an absence, and the log that explains the next one would be lost with the worker."""
+        from skerry.net.wire import frame
+
+        if (since := ctime_of(folder)) < _first_change_by(application := self._application - 1):
+            with contextlib.suppress(OSError), os.scandir(folder) as entries:
+                names = [checksum_of(x.name) for x in itertools.islice(entries, _MOST_ENTRIES)]
+                if len(names) < _MOST_ENTRIES and ctime_of(folder) == since:
+                    self._agent.sendall(
+                        frame(Entries(application, os.fsencode(folder), since, names))
+                    )
 
     def _note(self, notice: seccomp.Notice) -> None:
         thread = notice.thread

@@ -41,7 +41,7 @@ class Watcher:
             (ours, lifeline), command = os.pipe(), python_command(serving.__name__)
             with theirs, open(lifeline, "wb"):
                 subprocess.run(command, stdin=theirs.fileno(), check=False)
-                socket.send_fds(self._link, [b"."], [memory.fileno(), lifeline])
+                socket.send_fds(self._link, [b"."], [memory.fileno(), lifeline, *_to_agent])
         if not self._link.recv(1):
             raise OSError("the watcher of a function's files could not start")
         self._replies = self._link.makefile("rb")
@@ -56,7 +56,8 @@ class Watcher:
     def begin(self, application: int) -> None:
         self._board[Slot.END_OF_OURS], self._board[Slot.LISTS_CODE] = Slot.OURS, 0
         for thread in threading.enumerate():
-            if thread.name.startswith("skerry") and thread.native_id:
+            is_ours = thread.name.startswith("skerry") or thread is threading.main_thread()
+            if is_ours and thread.native_id and thread is not threading.current_thread():
                 self._pass_over(thread.native_id)
         self._board[Slot.APPLICATION] = application + 1
 
@@ -95,14 +96,16 @@ class Watcher:
 
 
 _started: list[Watcher | None] = []
+_to_agent: list[int] = []
 
 
-def prepare() -> bool:
-    """Return whether this new worker can have a watcher.
+def prepare(to_agent: socket.socket) -> bool:
+    """Return whether this new worker can have a watcher, which may use its link during a block.
 
     A local mesh gives MPI's threads a filter of their own, so that no other can be given to all.
     The watcher then starts now, while this is the only thread that a function could use.
     """
+    _to_agent[:] = [to_agent.fileno()]
     if not seccomp.can_hold():
         _started.append(None)
         return False

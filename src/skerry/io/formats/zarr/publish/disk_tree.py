@@ -8,34 +8,20 @@ import secrets
 import shutil
 import stat
 from collections import defaultdict
-from collections.abc import (
-    Collection,
-    Iterable,
-    Iterator,
-    Mapping,
-)
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import PurePosixPath
 from typing import Any, BinaryIO
 
-from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.writing.folders import (
-    DRAFT,
-    NEW,
-    OURS,
-    UNTOUCHED,
-    closing,
-)
+from skerry.io.formats.publishing import folders, publish_steps
+from skerry.io.formats.publishing.folders import NEW, OURS, STAGED_WRITE, UNTOUCHED
 from skerry.io.formats.zarr import stores
-from skerry.io.formats.zarr.publish.tree import (
-    Tree,
-    buffer_of,
-    chain_to,
-    in_threads,
-    is_ours,
-    join,
-)
-from skerry.system import nfs, rights
-from skerry.system.linux import is_local
+from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, in_threads, is_ours, join
+from skerry.system import beneath, nfs, rights
+from skerry.system.beneath import closing
+from skerry.system.linux import is_local, start_writing_back
+from skerry.units import KiB
+
+_WORTH_STARTING = 256 * KiB  # The disk writes smaller files faster if it is given many together.
 
 
 class Disk(Tree):
@@ -58,7 +44,8 @@ class Disk(Tree):
 
     @contextlib.contextmanager
     def entry(self, key: str) -> Iterator[tuple[Any, str, int]]:
-        """A store and a key by which a file of a draft is written, and the folder that it is in.
+        """A store and a key by which a file of a staged write is written, and the folder that it is
+        in.
 
         Zarr's own store is pointed at the open folder, where nobody can lead it astray. Any other
         must be given the whole key, so its way is only checked beforehand.
@@ -86,8 +73,8 @@ class Disk(Tree):
                 folders.sync_path(posixpath.basename(key), folder)
 
     def write_unsynced(self, files: Mapping[str, Any]) -> None:
-        """Within one draft. Each takes its name once it is whole, since a worker that was given up
-        may be writing the same one."""
+        """Within one staged write. Each takes its name once it is whole, since a worker that was
+        given up may be writing the same one."""
         common = posixpath.commonpath(list(map(posixpath.dirname, files)))
 
         def write(key: str) -> None:
@@ -96,7 +83,8 @@ class Disk(Tree):
                 _opened_within(top, above, make=True, follows=False) as folder,
                 named_when_whole(folder, name) as file,
             ):
-                file.write(files[key])
+                if file.write(files[key]) >= _WORTH_STARTING:
+                    start_writing_back(file.fileno())
 
         with self.opened(common, make=True) as top:
             if not is_local(top):
@@ -127,11 +115,11 @@ class Disk(Tree):
     def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
         if not (by_folder := _by_folder(keys)):
             return
-        with self.opened(source) as drafts, self.opened(target, make=True) as places:
+        with self.opened(source) as staged_writes, self.opened(target, make=True) as places:
 
             def move(folder: str) -> None:
                 with (
-                    _opened_within(drafts, folder, follows=False) as old,
+                    _opened_within(staged_writes, folder, follows=False) as old,
                     _opened_within(places, folder, True) as new,
                 ):
                     for name in by_folder[folder]:
@@ -144,11 +132,11 @@ class Disk(Tree):
         within = {above for folder in _by_folder(keys) for above in chain_to(folder)}
         if len(tops := {key.partition("/")[0] for key in keys}) != 1:
             return False
-        with self.opened(source) as drafts, self.opened(target, make=True) as places:
+        with self.opened(source) as staged_writes, self.opened(target, make=True) as places:
             if (name := tops.pop()) in os.listdir(places):
                 return False
             try:
-                _move(name, drafts, places)
+                _move(name, staged_writes, places)
             except OSError:  # A bucket that is mounted as a folder may rename only files.
                 return False
             sync_folders(places, within)
@@ -204,10 +192,10 @@ class Disk(Tree):
                     yield
                     return
 
-    def kept(self, draft: str) -> str:
-        above, name = posixpath.split(draft)
+    def kept(self, staged_write: str) -> str:
+        above, name = posixpath.split(staged_write)
         with self.opened(above) as top:
-            os.rename(name, kept := name.replace(DRAFT, NEW), src_dir_fd=top, dst_dir_fd=top)
+            os.rename(name, kept := name.replace(STAGED_WRITE, NEW), src_dir_fd=top, dst_dir_fd=top)
             folders.sync(top)
         return join(above, kept)
 
@@ -217,15 +205,15 @@ class Disk(Tree):
             return os.path.islink(path) and folders.is_planted(os.lstat(path), path, os.R_OK)
         return False
 
-    def _draft_name(self, may_be_kept: bool) -> str:
-        return DRAFT
+    def _staged_write_name(self, may_be_kept: bool) -> str:
+        return STAGED_WRITE
 
-    def _make(self, draft: str) -> None:
+    def _make(self, staged_write: str) -> None:
         """Another writer that gives up removes a folder above, if it finds that empty."""
         try:
-            opened = self.opened(draft, make=True)
+            opened = self.opened(staged_write, make=True)
         except FileNotFoundError:
-            opened = self.opened(draft, make=True)
+            opened = self.opened(staged_write, make=True)
         with opened as folder, contextlib.suppress(OSError):  # it is as closed as the chunks are
             chunks = os.stat("../c", dir_fd=folder).st_mode
             if stat.S_ISDIR(chunks):
@@ -238,8 +226,8 @@ def walk(top: int, prefix: str = "") -> Iterator[tuple[str, bool]]:
         entries = [(entry.name, entry.is_dir(follow_symlinks=False)) for entry in listing]
     for name, is_folder in entries:
         yield join(prefix, name), is_folder
-        if is_folder and (prefix or not is_ours(name)):  # other writers' drafts come and go
-            with closing(os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=top)) as inner:
+        if is_folder and (prefix or not is_ours(name)):  # other writers' staged writes come and go
+            with beneath.opened(top, name) as inner:
                 yield from walk(inner, join(prefix, name))
 
 
@@ -248,7 +236,7 @@ def closed_folder_in(top: int) -> str | None:
     for name in (name for name, is_folder in walk(top) if is_folder):
         with (
             _opened_within(top, name, follows=False) as inner,
-            closing(os.open("..", os.O_PATH, dir_fd=inner)) as outer,
+            beneath.opened(inner, "..", os.O_PATH) as outer,
         ):
             if ~os.fstat(inner).st_mode & 0o005 and not rights.could_be_made_in(inner, outer):
                 return name

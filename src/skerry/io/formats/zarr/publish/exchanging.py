@@ -1,9 +1,9 @@
-"""Exchanging a folder for its draft in one step, on a file system that can.
+"""Exchanging a folder for its staged write in one step, on a file system that can.
 
-A folder cannot be exchanged with one within it. So the draft first moves to a *lobby*, a closed
-folder beside its place, where the old folder then takes its turn. The place is whole at every
-moment, so either of those two is litter there. A lobby's name ends in their inodes, since somebody
-may put a third folder in the place just before the exchange.
+A folder cannot be exchanged with one within it. So the staged write first moves to a *lobby*, a
+closed folder beside its place, where the old folder then takes its turn. The place is whole at
+every moment, so either of those two is litter there. A lobby's name ends in their inodes, since
+somebody may put a third folder in the place just before the exchange.
 """
 
 import contextlib
@@ -12,11 +12,12 @@ import secrets
 import stat
 import zlib
 
-from skerry.io.formats.writing import folders
-from skerry.io.formats.writing.folders import OURS, UNTOUCHED, closing
+from skerry.io.formats.publishing import folders
+from skerry.io.formats.publishing.folders import OURS, UNTOUCHED
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.tree import Tree
-from skerry.system import linux
+from skerry.system import beneath, linux
+from skerry.system.beneath import closing
 
 _LOBBY, _GUEST = f"{OURS}swap-", f"{OURS}node"
 _FOLDER = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
@@ -39,8 +40,9 @@ class Lobby:
         self._folder = os.open(self._name, _FOLDER, dir_fd=parent)
         self._pair: tuple[os.stat_result, ...] = ()  # what is in the place, and what is here
 
-    def admit(self, top: int, draft: str, new: int) -> bool:
-        """Move the draft, which is open as `new`, here from `top`, if it can take its place."""
+    def admit(self, top: int, staged_write: str, new: int) -> bool:
+        """Move the staged write, which is open as `new`, here from `top`, if it can take its
+        place."""
         try:
             if not _is_private(self._folder):
                 return False
@@ -48,16 +50,16 @@ class Lobby:
             self._try_exchanging()
             _make_like(top, new)
             self._pair = os.fstat(top), os.fstat(new)
-            os.rename(draft, _GUEST, src_dir_fd=top, dst_dir_fd=self._folder)
+            os.rename(staged_write, _GUEST, src_dir_fd=top, dst_dir_fd=self._folder)
         except OSError:  # as when the place is a mount point, or has a quota of its own
             return False
         os.unlink(UNTOUCHED, dir_fd=new)
         folders.sync(new)
         return True
 
-    def dismiss(self, top: int, draft: str, new: int) -> None:
+    def dismiss(self, top: int, staged_write: str, new: int) -> None:
         os.close(os.open(UNTOUCHED, os.O_CREAT | os.O_EXCL, 0o666, dir_fd=new))
-        os.rename(_GUEST, draft, src_dir_fd=self._folder, dst_dir_fd=top)
+        os.rename(_GUEST, staged_write, src_dir_fd=self._folder, dst_dir_fd=top)
 
     def _try_exchanging(self) -> None:
         with contextlib.ExitStack() as stack:
@@ -94,7 +96,7 @@ class Lobby:
                 self._turn_away_stranger(self._folder, self._name)
             for name in self._name, *(self._earlier if has_replaced else ()):
                 with contextlib.suppress(OSError):
-                    with closing(os.open(name, _FOLDER, dir_fd=parent)) as lobby:
+                    with beneath.opened(parent, name) as lobby:
                         if _is_private(lobby):
                             self._turn_away_stranger(lobby, name)
                         if _is_private(lobby) and _GUEST in os.listdir(lobby):
@@ -106,16 +108,16 @@ def _number_of(folder: os.stat_result) -> str:
     return f"i{folder.st_ino:x}"
 
 
-def lobby_beside(top: int, draft: str) -> Lobby | None:
+def lobby_beside(top: int, staged_write: str) -> Lobby | None:
     """None if the folder had better stay: we work in it, or could not give a new one its owner."""
     status = os.fstat(top)
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         if os.geteuid() not in (0, status.st_uid) or os.path.samestat(status, os.stat(".")):
             return None
-        parent = stack.enter_context(closing(os.open("..", _FOLDER, dir_fd=top)))
+        parent = stack.enter_context(beneath.opened(top, ".."))
         name = os.path.basename(os.readlink(f"/proc/self/fd/{top}"))
         if os.fstat(parent).st_dev == status.st_dev:
-            lobby = Lobby(parent, name, status, os.lstat(draft, dir_fd=top))
+            lobby = Lobby(parent, name, status, os.lstat(staged_write, dir_fd=top))
             stack.pop_all()
             return lobby
     return None

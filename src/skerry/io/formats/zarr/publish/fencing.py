@@ -15,7 +15,7 @@ from datetime import timedelta
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats.writing.folders import PATIENCE
+from skerry.io.formats.publishing.folders import PATIENCE
 from skerry.io.formats.zarr import stores
 
 _PAUSES = 0.1, 0.5  # seconds between attempts
@@ -28,7 +28,7 @@ async def is_enforced(store: Any, probe: str) -> bool:
     """Whether a store of zarr's obeys both conditions. Some that imitate S3 ignore them in silence,
     so they are tried on the unused key `probe`."""
     makers = (type(wrapper).__module__ for wrapper in stores.wrappers_of(store))
-    client = getattr(stores.Stamps(store).store, "store", None)
+    client = getattr(stores.FileVersions(store).store, "store", None)
     if client is None or type(client).__name__ != "S3Store":
         return False
     if not all(x.startswith(("skerry.", "zarr.")) for x in makers):  # Others may not store JSON.
@@ -51,7 +51,7 @@ async def salt(client: Any, key: str) -> str | None:
     """Give the object a new salt, and return its ETag, or None if there is no such object."""
     from obstore.exceptions import GenericError, PreconditionError
 
-    # If a request were repeated, its late twin could bring back the salt that a deletion awaits.
+    # If a request were repeated, its late clone could bring back the salt that a deletion awaits.
     once = stores.client_like(client, retry_config={"max_retries": 0})
 
     async def attempt() -> str | None:

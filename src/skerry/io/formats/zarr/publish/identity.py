@@ -1,8 +1,9 @@
 """Telling the Zarr array that a delayed write was meant for from one that has taken its place.
 
 The two may have the same metadata. But the other is in a new folder. Where that cannot be told, it
-lacks the *mark*, an empty draft that we leave in the array until it is filled or the script ends.
-The coordinates are compared too, as they may be changed in place. An append changes none of these.
+lacks the *mark*, an empty staged write that we leave in the array until it is filled or the script
+ends. The coordinates are compared too, as they may be changed in place. An append changes none of
+these.
 """
 
 import atexit
@@ -22,8 +23,8 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.io.formats.base import span
+from skerry.io.formats.publishing.folders import PATIENCE, UNTOUCHED
 from skerry.io.formats.reading import packing
-from skerry.io.formats.writing.folders import PATIENCE, UNTOUCHED
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.tree import Tree, chain_to, join
@@ -40,7 +41,7 @@ def mark(tree: Tree, folders: Iterable[str]) -> list[str]:
     """It gives the keys of the marks that were needed."""
     keys = []
     for folder in (x for x in folders if _folder_at(tree, x) is None):
-        keys.append(key := tree.begin_draft(folder, may_be_kept=False))
+        keys.append(key := tree.begin_staged_write(folder, may_be_kept=False))
         _marks[key] = tree
         _sweeper(os.getpid())
     return keys

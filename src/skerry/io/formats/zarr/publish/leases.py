@@ -4,7 +4,8 @@ Each writer leaves a file of its own, a *lease*, and goes on only if it then see
 still being renewed. A writer that was only paused may still have requests on their way when its
 lease is taken over. So before it sends any, its lease says what they are:
 
-- A copy is harmless once its source has gone, so the next writer first takes that draft away.
+- A copy is harmless once its source has gone, so the next writer first takes that staged write
+away.
 - So is a deletion of metadata once it has been fenced, where the store allows that; see `fencing`.
 - A deletion of a chunk cannot be made harmless. So the lease names the chunks, and nobody may write
   those while it is there. A lease that is taken over stays, under another name, until its writer
@@ -28,13 +29,20 @@ from posixpath import join
 from typing import Any
 
 from skerry.errors import StoreError
-from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.writing.folders import CLAIM, DRAFT, NEW, PATIENCE, UNTOUCHED, WHOLE
+from skerry.io.formats.publishing import folders, publish_steps
+from skerry.io.formats.publishing.folders import (
+    CLAIM,
+    NEW,
+    PATIENCE,
+    STAGED_WRITE,
+    UNTOUCHED,
+    WHOLE,
+)
 from skerry.io.formats.zarr import stores
 from skerry.system import linux
 
 LEASES = f"{CLAIM}s"  # the folder that they are in
-_KEPT = "-kept"  # ends the name of a draft that has been taken from its writer
+_KEPT = "-kept"  # ends the name of a staged write that has been taken from its writer
 _LATE = "-late"  # ends the name of a lease that was taken from a writer who may wake
 _held = ContextVar[tuple["Lease", ...]]("leases", default=())
 _in_use = set[str]()  # the names of those that this process holds or waits for
@@ -51,7 +59,8 @@ class Lease:
         self._names = [secrets.token_hex(8)]  # all that it has had, and last its present one
         self._writing = threading.RLock()
         self._renewed: float | None = None  # when it last was, while we hold it
-        self._drafts: frozenset[str] = frozenset()  # that we copy from, relative to its folder
+        # Those that we copy from, relative to its folder.
+        self._staged_writes: frozenset[str] = frozenset()
         self._is_final = False  # we may have sent what cannot be made harmless
         self._deleted: list[str] = []  # the chunks that we may be deleting, relative to its folder
         self._fenced: list[str] = []  # likewise, the metadata whose deletion can be fenced
@@ -128,7 +137,7 @@ class Lease:
         """See to it that nothing which a silent writer has sent can land."""
         try:
             told = json.loads(sign)
-            drafts = [posixpath.normpath(join(self._folder, x)) for x in told["drafts"]]
+            staged_writes = [posixpath.normpath(join(self._folder, x)) for x in told["drafts"]]
             fenced = [posixpath.normpath(join(self._folder, x)) for x in told.get("fenced", ())]
             is_final, process, deleted = told["is_final"], told["process"], told.get("deleted")
         except (ValueError, KeyError, TypeError):  # an earlier version's says nothing
@@ -137,21 +146,25 @@ class Lease:
             _long_dead.append(json.dumps(process).encode())
         elif process == _process() and (name := posixpath.basename(key)) not in _in_use:
             has_ended, is_final = True, name in _left_final  # We could not withdraw it.
-        if is_final or any(x.startswith("../") for x in (*drafts, *fenced)):
+        if is_final or any(x.startswith("../") for x in (*staged_writes, *fenced)):
             raise _stopped(self._tree.name_of(key))
         try:
             for metadata in stores.metadata_in_order(fenced):
                 self._tree.salt(metadata)
         except NotImplementedError:  # We reach the store through another client than it did.
             raise _stopped(self._tree.name_of(key)) from None
-        for draft in drafts:
-            if posixpath.basename(draft).startswith((DRAFT, NEW)):
-                _take_away(self._tree, draft)
+        for staged_write in staged_writes:
+            if posixpath.basename(staged_write).startswith((STAGED_WRITE, NEW)):
+                _take_away(self._tree, staged_write)
         if deleted or not has_ended:
             self._tree.write(key + _LATE, sign)
 
     def _write(self) -> None:
-        told = {"drafts": sorted(self._drafts), "is_final": self._is_final, "process": _process()}
+        told = {
+            "drafts": sorted(self._staged_writes),
+            "is_final": self._is_final,
+            "process": _process(),
+        }
         told |= {"deleted": self._deleted, "fenced": self._fenced}
         try:
             self._tree.write(self._key, json.dumps(told | {"sign": secrets.token_hex(8)}).encode())
@@ -210,22 +223,22 @@ class Lease:
             for name in self._names if may_be_taken else ():
                 self._delete(join(self._folder, LEASES, name + _LATE))
 
-    def announce(self, draft: str, deleted: Sequence[str]) -> None:
-        """We are about to copy from the draft at this location, or to delete the chunks at these,
-        or else to do what is final."""
+    def announce(self, staged_write: str, deleted: Sequence[str]) -> None:
+        """We are about to copy from the staged write at this location, or to delete the chunks at
+        these, or else to do what is final."""
         with self._writing:
-            before = self._drafts, self._is_final, self._deleted
-            if draft:
-                self._drafts |= {self._relative(draft)}
+            before = self._staged_writes, self._is_final, self._deleted
+            if staged_write:
+                self._staged_writes |= {self._relative(staged_write)}
             elif deleted:
                 self._deleted = [*self._deleted, *map(self._relative, deleted)]
             else:
                 self._is_final = True
             try:
-                if (self._drafts, self._is_final, self._deleted) != before:
+                if (self._staged_writes, self._is_final, self._deleted) != before:
                     self._renew()
             except BaseException:
-                self._drafts, self._is_final, self._deleted = before
+                self._staged_writes, self._is_final, self._deleted = before
                 raise
 
     def announce_fenced(self, metadata: Sequence[str]) -> None:
@@ -275,18 +288,18 @@ def _stopped(lease: str) -> StoreError:
     )
 
 
-def _take_away(tree: Any, draft: str) -> None:
+def _take_away(tree: Any, staged_write: str) -> None:
     """One that may be the only copy is kept under another name. Several writers may do this at
-    once. What says that a draft is whole arrives last, and leaves first."""
-    keys = tree.keys(draft)
+    once. What says that a staged write is whole arrives last, and leaves first."""
+    keys = tree.keys(staged_write)
     marks = [*stores.metadata_in_order(keys), *({UNTOUCHED, WHOLE} & set(keys))]
     batches = [set(keys) - set(marks), *([key] for key in marks)]
-    if posixpath.basename(draft).startswith(NEW) and set(marks) - {UNTOUCHED}:
+    if posixpath.basename(staged_write).startswith(NEW) and set(marks) - {UNTOUCHED}:
         with contextlib.suppress(FileNotFoundError):  # it is being deleted, so it is not needed
             for batch in batches:
-                tree.publish(draft, draft + _KEPT, batch)
+                tree.publish(staged_write, staged_write + _KEPT, batch)
     for batch in reversed(batches):
-        tree.delete(draft, batch)
+        tree.delete(staged_write, batch)
 
 
 def _process(pid: int | None = None) -> list[Any]:

@@ -4,32 +4,16 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import (
-    AsyncIterator,
-    Callable,
-    Iterable,
-    Sequence,
-)
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
-from skerry.io.formats.writing import folders
-from skerry.io.formats.writing.folders import (
-    DRAFT,
-    NEW,
-    PATIENCE,
-    UNDO,
-    UNTOUCHED,
-)
+from skerry.io.formats.publishing import folders
+from skerry.io.formats.publishing.folders import NEW, PATIENCE, STAGED_WRITE, UNDO, UNTOUCHED
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish import fencing, leases
-from skerry.io.formats.zarr.publish.tree import (
-    AT_ONCE,
-    Tree,
-    is_ours,
-    join,
-)
+from skerry.io.formats.zarr.publish.tree import AT_ONCE, Tree, is_ours, join
 from skerry.io.formats.zarr.stores import answered
 from skerry.units import GiB, MiB
 
@@ -58,8 +42,11 @@ class Objects(Tree):
 
     def __init__(self, store: Any) -> None:
         super().__init__(store)
-        self._stamps = stores.Stamps(store)
-        self._inner, self._is_fsspec = self._stamps.store, self._stamps.kind == "FsspecStore"
+        self._file_versions = stores.FileVersions(store)
+        self._inner, self._is_fsspec = (
+            self._file_versions.store,
+            self._file_versions.kind == "FsspecStore",
+        )
         self._sizes: dict[str, int] = {}  # of the files that have been listed
         self._can_fence: bool | None = None  # until it has been tried
         self._salted: dict[str, str | None] = {}  # the ETags of metadata that is to be deleted
@@ -139,10 +126,10 @@ class Objects(Tree):
         when = next((str(entry[name]) for name in _TIMES if entry.get(name)), "")
         return [when, *(str(entry.get(name)) for name in ("size", "e_tag", "ETag", "etag"))]
 
-    def outwait(self, versions: Iterable[Any], draft: str) -> None:
+    def outwait(self, versions: Iterable[Any], staged_write: str) -> None:
         """Content that is put back has its old ETag, so only the time tells that it was away."""
         if latest := max((version[0] for version in versions if version), default=""):
-            begun: Any = self.version(join(draft, UNTOUCHED))
+            begun: Any = self.version(join(staged_write, UNTOUCHED))
             if begun and latest >= begun[0]:
                 time.sleep(_TICK)
 
@@ -280,14 +267,21 @@ class Objects(Tree):
             raise errors[0]
 
     def _announce(
-        self, folder: str, keys: Sequence[str], draft: str = "", are_chunks_deleted: bool = False
+        self,
+        folder: str,
+        keys: Sequence[str],
+        staged_write: str = "",
+        are_chunks_deleted: bool = False,
     ) -> None:
-        """Say in our leases that we are about to change these keys, from `draft` if it is given."""
+        """Say in our leases that we are about to change these keys, from `staged_write` if it is
+        given."""
         seen = _visible(folder, keys)
-        seen += [UNDO] if draft and UNDO in keys else []
+        seen += [UNDO] if staged_write and UNDO in keys else []
         for lease in leases.held():
             if own := lease.covered(self.location_of(folder), seen):
-                lease.announce(draft and self.location_of(draft), own * are_chunks_deleted)
+                lease.announce(
+                    staged_write and self.location_of(staged_write), own * are_chunks_deleted
+                )
 
     def over(self, store: Any) -> Tree:
         return Objects(store)
@@ -298,14 +292,14 @@ class Objects(Tree):
     def claimed(self, folder: str) -> contextlib.AbstractContextManager[None]:
         return leases.Lease(self, folder).held()
 
-    def kept(self, draft: str) -> str:
-        return draft
+    def kept(self, staged_write: str) -> str:
+        return staged_write
 
-    def _draft_name(self, may_be_kept: bool) -> str:
+    def _staged_write_name(self, may_be_kept: bool) -> str:
         """Nothing can be renamed here."""
-        return NEW if may_be_kept else DRAFT
+        return NEW if may_be_kept else STAGED_WRITE
 
 
 def _visible(folder: str, keys: Iterable[str]) -> list[str]:
-    """Those that are in no draft or other folder of ours."""
+    """Those that are in no staged write or other folder of ours."""
     return [key for key in keys if not any(map(is_ours, join(folder, key).split("/")))]

@@ -1,7 +1,8 @@
 """Putting a whole Zarr array or group in its place, so that the old or the new is always whole.
 
-The new one is written as a *draft* in a folder within the old one, where the workers are sure to be
-able to write. The driver then swaps them, under a claim, in the best way that the store allows:
+The new one is written as a *staged write* in a folder within the old one, where the workers are
+sure to be able to write. The driver then swaps them, under a claim, in the best way that the store
+allows:
 
 - Most local file systems can exchange two folders in one step, so the place always opens.
 - On others, such as NFS and Lustre, the old members move aside and the new ones in. A folder's
@@ -24,14 +25,15 @@ import zarr
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.writing.folders import CLAIM, DRAFT, NEW, OLD, OLD_FILE, UNTOUCHED, closing
+from skerry.io.formats.publishing import folders, publish_steps
+from skerry.io.formats.publishing.folders import CLAIM, NEW, OLD, OLD_FILE, STAGED_WRITE, UNTOUCHED
 from skerry.io.formats.zarr import groups, stores
 from skerry.io.formats.zarr.publish import exchanging, transaction, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk, closed_folder_in, sync_folders, walk
 from skerry.io.formats.zarr.publish.leases import LEASES
 from skerry.io.formats.zarr.publish.tree import Tree, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import metadata_in_order
+from skerry.system import beneath
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _OF_AN_ARRAY = ".zarray", "zarr.json"  # without which it cannot be opened
@@ -48,17 +50,17 @@ def is_vacant(place: Any) -> bool:
 
 
 class Replacement:
-    """`draft` is where to write the new node. `parents` are the places of the groups above the old
-    one, nearest first, which may have copies of its metadata."""
+    """`staged_write` is where to write the new node. `parents` are the places of the groups above
+    the old one, nearest first, which may have copies of its metadata."""
 
-    def __init__(self, tree: Tree, place: Any, parents: Sequence[Any], draft: str) -> None:
+    def __init__(self, tree: Tree, place: Any, parents: Sequence[Any], staged_write: str) -> None:
         self.tree, self.place, self.parents = tree, place, parents
-        self.draft = StorePath(place.store, draft)
+        self.staged_write = StorePath(place.store, staged_write)
         self.held: int | None = None  # the place's folder, on a file system
-        self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
+        self.litter = [posixpath.basename(staged_write)]  # what to remove from the place afterwards
         self.has_replaced = False
         self.lobby: exchanging.Lobby | None = None
-        # Whether workers that were given up may still have the draft's folders open.
+        # Whether workers that were given up may still have the staged write's folders open.
         self.has_strays: Callable[[], bool] = lambda: False
 
     def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
@@ -67,16 +69,16 @@ class Replacement:
 
     def _swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
         tree, place = self.tree, self.place
-        tree.check_is_untouched(self.draft.path)
+        tree.check_is_untouched(self.staged_write.path)
         if isinstance(tree, Disk) and self.has_strays():
             self._move_to_new_folders()
         outer = [group for group in self.parents if group.store is not place.store]
         with trees.claimed(tree, [place.path], outer or groups.outside(place.store)):
-            tree.check_is_untouched(self.draft.path)
+            tree.check_is_untouched(self.staged_write.path)
             check()
             if isinstance(tree, Disk):
-                names = set(_METADATA).intersection(tree.names(self.draft.path))
-                files = [join(tree.root, self.draft.path, name) for name in names]
+                names = set(_METADATA).intersection(tree.names(self.staged_write.path))
+                files = [join(tree.root, self.staged_write.path, name) for name in names]
                 groups.refuse_to_disclose(place, self.parents, files)
             self._refresh()  # if it cannot be done, this is the time to find out
             publish_steps.begin_publishing()
@@ -87,17 +89,19 @@ class Replacement:
             self.has_replaced = True
 
     def _move_to_new_folders(self) -> None:
-        """The draft's folders are to become the node's, so a worker that woke with one of them open
-        would put its chunk over whatever had been written there since."""
-        tree, old = self.tree, self.draft.path
+        """The staged write's folders are to become the node's, so a worker that woke with one of
+        them open would put its chunk over whatever had been written there since."""
+        tree, old = self.tree, self.staged_write.path
         assert isinstance(tree, Disk)
         with tree.opened(old) as top:
             if closed := closed_folder_in(top):  # its files would come out into open ones
-                raise self._failure(PermissionError(f"{closed} was moved into its draft"))
-        self.draft = StorePath(self.place.store, tree.begin_draft(self.place.path, True))
-        self.litter.append(posixpath.basename(self.draft.path))
+                raise self._failure(PermissionError(f"{closed} was moved into its staged write"))
+        self.staged_write = StorePath(
+            self.place.store, tree.begin_staged_write(self.place.path, True)
+        )
+        self.litter.append(posixpath.basename(self.staged_write.path))
         whole = [key for key in tree.keys(old) if not (is_ours(key) or key.endswith(".partial"))]
-        tree.publish(old, self.draft.path, whole)
+        tree.publish(old, self.staged_write.path, whole)
         tree.check_is_untouched(old)
         tree.remove(old)
 
@@ -115,9 +119,11 @@ class Replacement:
         _refresh(self.parents, self.place, is_absent)
 
     def _copy_in(self, finish: Callable[[], None]) -> None:
-        tree, folder, draft = self.tree, self.place.path, self.draft.path
-        if UNTOUCHED not in (new := set(tree.keys(draft))) or not groups.has_metadata(new):
-            raise StoreError(f"{self.draft} could not be listed in full, so nothing was written")
+        tree, folder, staged_write = self.tree, self.place.path, self.staged_write.path
+        if UNTOUCHED not in (new := set(tree.keys(staged_write))) or not groups.has_metadata(new):
+            raise StoreError(
+                f"{self.staged_write} could not be listed in full, so nothing was written"
+            )
         new.remove(UNTOUCHED)
         tree.check_may_publish(folder, new)
         old = [key for key in tree.keys(folder) if not (is_ours(key) or f"/{LEASES}/" in key)]
@@ -129,16 +135,16 @@ class Replacement:
                 tree.delete(folder, [key])
             self._refresh()
             tree.delete(folder, set(old) - set(metadata_in_order(old)) - new)
-            tree.publish(draft, folder, new - set(metadata_in_order(new)))
+            tree.publish(staged_write, folder, new - set(metadata_in_order(new)))
             for key in metadata_in_order(new):
-                tree.publish(draft, folder, [key])
+                tree.publish(staged_write, folder, [key])
             finish()
             self._refresh()
         except Exception as error:
             raise StoreError(
                 f"{self.place} could not be replaced: {error!r}. "
                 f"If another writer has taken over, it has added -kept to the name that follows. "
-                f"The new one is whole at {self.draft}"
+                f"The new one is whole at {self.staged_write}"
             ) from None
         self.litter = others
         for key in *(join(name, UNTOUCHED) for name in others), *others:  # some are only files
@@ -153,27 +159,27 @@ class Replacement:
                     f"{self.place} was moved by another program meanwhile; write again"
                 )
         _put_back_if_cut_off(top)
-        draft = posixpath.basename(self.draft.path)
+        staged_write = posixpath.basename(self.staged_write.path)
         try:
-            with _opened(top, draft) as inner:
+            with beneath.opened(top, staged_write) as inner:
                 within = [name for name, is_folder in walk(inner) if is_folder]
                 sync_folders(inner, ["", *within])
         except OSError as error:
             raise self._failure(error) from None
-        if not (groups.has_metadata(os.listdir(top)) and self._exchange(top, draft, finish)):
-            self._move_in(top, draft, finish)
+        if not (groups.has_metadata(os.listdir(top)) and self._exchange(top, staged_write, finish)):
+            self._move_in(top, staged_write, finish)
 
-    def _exchange(self, top: int, draft: str, finish: Callable[[], None]) -> bool:
+    def _exchange(self, top: int, staged_write: str, finish: Callable[[], None]) -> bool:
         """Whether the file system could. The groups above do not list the node meanwhile, as they
         would describe the new chunks with the old metadata."""
-        if (lobby := exchanging.lobby_beside(top, draft)) is None:
+        if (lobby := exchanging.lobby_beside(top, staged_write)) is None:
             return False
         self.lobby, is_in_place = lobby, False
         with contextlib.ExitStack() as stack:
             try:
-                new = stack.enter_context(_opened(top, draft))
+                new = stack.enter_context(beneath.opened(top, staged_write))
                 stack.enter_context(folders.claimed(new))  # the claim is in the old folder
-                if not lobby.admit(top, draft, new):
+                if not lobby.admit(top, staged_write, new):
                     return False
                 self._refresh(is_absent=True)
                 try:
@@ -181,7 +187,7 @@ class Replacement:
                 except OSError as error:  # a folder of a container's image cannot be moved, for one
                     if error.errno not in (errno.EXDEV, errno.EBUSY, errno.EPERM, errno.EACCES):
                         raise
-                    lobby.dismiss(top, draft, new)
+                    lobby.dismiss(top, staged_write, new)
                     return False
                 is_in_place = True
                 lobby.sync()
@@ -191,9 +197,8 @@ class Replacement:
                 outcome = _AS_IT_WAS
                 try:
                     if is_in_place:
-                        with contextlib.suppress(
-                            Exception
-                        ):  # the old node must come back all the same
+                        # The old node must come back all the same.
+                        with contextlib.suppress(Exception):
                             self._refresh(is_absent=True)
                         lobby.exchange()
                         lobby.sync()
@@ -203,16 +208,16 @@ class Replacement:
                 raise self._failure(error, outcome) from None
         return True
 
-    def _move_in(self, top: int, draft: str, finish: Callable[[], None]) -> None:
-        token = draft.removeprefix(DRAFT)
+    def _move_in(self, top: int, staged_write: str, finish: Callable[[], None]) -> None:
+        token = staged_write.removeprefix(STAGED_WRITE)
         new, old = NEW + token, OLD + token
         try:
-            _rename(top, draft, new)
+            _rename(top, staged_write, new)
             os.mkdir(old + _LEAVING, 0o700, dir_fd=top)
-            with _opened(top, old + _LEAVING) as aside:
+            with beneath.opened(top, old + _LEAVING) as aside:
                 _move_node(top, aside, aside, self._refresh)
             _rename(top, old + _LEAVING, old)
-            with _opened(top, new) as inner:
+            with beneath.opened(top, new) as inner:
                 os.lstat(UNTOUCHED, dir_fd=inner)  # or a colleague has put another in its place
                 _move_node(inner, top, inner)
             finish()
@@ -241,10 +246,11 @@ class Replacement:
 
 
 @contextlib.contextmanager
-def draft_for(
+def staged_write_for(
     place: Any, parents: Sequence[Any], meshes: Collection[Any] = ()
 ) -> Iterator[Replacement]:
-    """The block makes a whole array or group in the draft, from `meshes`, and then swaps it in."""
+    """The block makes a whole array or group in the staged write, from `meshes`, and then swaps it
+    in."""
     turnover = [mesh._turnover for mesh in meshes]
     tree = trees.tree_of(place.store)
     place.store._check_writable()
@@ -256,11 +262,11 @@ def draft_for(
         if isinstance(tree, Disk):
             held = made.enter_context(tree.opened(place.path, make=True))
             _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
-        replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
+        replacement = Replacement(tree, place, parents, tree.begin_staged_write(place.path, True))
         replacement.held = held
         replacement.has_strays = lambda: turnover != [mesh._turnover for mesh in meshes]
         made.callback(replacement.remove_litter)
-        tree.refuse_a_cache(replacement.draft.path)
+        tree.refuse_a_cache(replacement.staged_write.path)
         return replacement
 
     try:
@@ -305,9 +311,10 @@ def _recover(tree: Tree, place: Any, parents: Sequence[Any]) -> None:
 
 
 def _may_be_unlisted(tree: Tree, folder: str) -> bool:
-    """A node that is copied from its draft opens before the groups above it list it again."""
-    drafts = [x for x in tree.names(folder) if x.startswith(NEW)]
-    are_whole = (groups.has_metadata(tree.names(join(folder, x))) for x in drafts)
+    """A node that is copied from its staged write opens before the groups above it list it
+    again."""
+    staged_writes = [x for x in tree.names(folder) if x.startswith(NEW)]
+    are_whole = (groups.has_metadata(tree.names(join(folder, x))) for x in staged_writes)
     return any(are_whole) and groups.has_metadata(tree.names(folder))
 
 
@@ -324,7 +331,7 @@ def check_is_one_array(place: Any) -> None:
             zarr.open_array(place, mode="r")
         except (FileNotFoundError, ValueError):
             raise FileExistsError(f"{place} holds something other than one Zarr array") from None
-    # An interrupted write may leave chunks, no metadata, and a draft or a mark of ours.
+    # An interrupted write may leave chunks, no metadata, and a staged write or a mark of ours.
     elif keys and not any(map(is_ours, tree.names(place.path))):
         raise FileExistsError(f"{place} holds something other than one Zarr array")
 
@@ -352,10 +359,6 @@ def _refuse_a_link_to_other_files(path: str, folder: int) -> None:
 def _refresh(parents: Sequence[Any], written: Any = None, is_absent: bool = False) -> None:
     for group in parents:
         transaction.consolidate(group, written, is_absent=is_absent)
-
-
-def _opened(top: int, name: str) -> closing:
-    return closing(os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=top))
 
 
 def _rename(top: int, name: str, new: str) -> None:
@@ -391,15 +394,15 @@ def _put_back(top: int, token: str, before_the_rest: Callable[[], None] = lambda
     """Undo a swap from wherever it had got to. This too may be cut off, and begun again."""
     new, old, names = NEW + token, OLD + token, os.listdir(top)
     if old in names:
-        with _opened(top, new) as inner:
+        with beneath.opened(top, new) as inner:
             _move_node(top, inner, inner, before_the_rest)
         _rename(top, old, old + _LEAVING)
     if old in names or old + _LEAVING in names:
-        with _opened(top, old + _LEAVING) as aside:
+        with beneath.opened(top, old + _LEAVING) as aside:
             _move_node(aside, top, aside)
         os.rmdir(old + _LEAVING, dir_fd=top)
     if new in names:
-        _rename(top, new, DRAFT + token)
+        _rename(top, new, STAGED_WRITE + token)
 
 
 def _tokens_of_swaps(names: Sequence[str]) -> list[str]:
@@ -416,26 +419,26 @@ def _put_back_if_cut_off(top: int) -> list[str]:
         if not groups.has_metadata(names):
             if new in names or old not in names:
                 _put_back(top, token)
-                return [DRAFT + token]
+                return [STAGED_WRITE + token]
         elif old not in names:
             with contextlib.suppress(OSError):  # it is empty if nothing had been moved yet
                 os.rmdir(old + _LEAVING, dir_fd=top)
                 litter.append(_as_litter(top, new))
         elif new not in names or not _has_members(top, new):
             if new in names:
-                with _opened(top, new) as inner:
+                with beneath.opened(top, new) as inner:
                     _move_node(inner, top, inner)  # an earlier version moved .zmetadata last
             litter += [_as_litter(top, name) for name in (old, new) if name in names]
     return litter
 
 
 def _has_members(top: int, name: str) -> bool:
-    with _opened(top, name) as inner:
+    with beneath.opened(top, name) as inner:
         return any(not is_ours(x) and x != ".zmetadata" for x in os.listdir(inner))
 
 
 def _is_left_over(name: str) -> bool:
-    """Other writers' drafts count, since they were begun in the old node."""
+    """Other writers' staged writes count, since they were begun in the old node."""
     return is_ours(name) and name != CLAIM
 
 

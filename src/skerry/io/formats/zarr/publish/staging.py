@@ -1,7 +1,7 @@
-"""New chunks of one Zarr array, which wait in a *draft* until the driver publishes them.
+"""New chunks of one Zarr array, which wait in a *staged write* until the driver publishes them.
 
-The draft is a folder within the array's, with a name that no other write has. Workers write only
-there, so one that is slow, or wakes after it was given up, can spoil nothing.
+The staged write is a folder within the array's, with a name that no other write has. Workers write
+only there, so one that is slow, or wakes after it was given up, can spoil nothing.
 """
 
 import asyncio
@@ -22,8 +22,8 @@ from zarr.storage import LocalStore, MemoryStore, StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import span
-from skerry.io.formats.writing import folders, publish_steps
-from skerry.io.formats.writing.folders import NEW, UNTOUCHED, WHOLE
+from skerry.io.formats.publishing import folders, publish_steps
+from skerry.io.formats.publishing.folders import NEW, RECEIPTS, STAGED_WRITE, UNTOUCHED, WHOLE
 from skerry.io.formats.zarr import filters, stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk, named_when_whole
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, in_threads, join
@@ -34,7 +34,7 @@ from skerry.units import MiB
 Region = tuple[range, ...]
 Index = tuple[int, ...]
 
-# In a draft: its chunks, and an empty file for each chunk that is to be deleted.
+# In a staged write: its chunks, and an empty file for each chunk that is to be deleted.
 _CHUNKS, _ABSENT = "chunks", "absent"
 _MOST_COMPARED = 128 * MiB  # The driver reads it twice, while other writers wait.
 
@@ -42,12 +42,13 @@ _MOST_COMPARED = 128 * MiB  # The driver reads it twice, while other writers wai
 class SyncedStore(RevalidatingStore):
     """Each file is synced by the process that wrote it, as no other machine could do that.
 
-    It is for writing within a `draft`. A process that can see the draft shares the driver's store.
+    It is for writing within a `staged_write`. A process that can see the staged write shares the
+    driver's store.
     """
 
-    def __init__(self, store: Any, draft: str) -> None:
+    def __init__(self, store: Any, staged_write: str) -> None:
         super().__init__(stores.portable_store(store))
-        self.probe, self._root = join(draft, UNTOUCHED), stores.local_root(store)
+        self.probe, self._root = join(staged_write, UNTOUCHED), stores.local_root(store)
         self._is_abandoned, self._writing = False, 0
         self._unsynced, self._is_in_batches = deque[str](), False
 
@@ -146,14 +147,14 @@ class SyncedStore(RevalidatingStore):
 class StagedStore(SyncedStore):
     """Whoever writes an array's chunks through it sees them in place. Nobody else does."""
 
-    def __init__(self, store: Any, folder: str, draft: str, is_new: bool) -> None:
-        super().__init__(store, draft)
-        self._skip, self._draft, self._is_new = len(join(folder, "")), draft, is_new
+    def __init__(self, store: Any, folder: str, staged_write: str, is_new: bool) -> None:
+        super().__init__(store, staged_write)
+        self._skip, self._staged_write, self._is_new = len(join(folder, "")), staged_write, is_new
         # Old chunks that the driver found absent. It could not tell that one had come and gone.
         self.taken_for_absent: set[str] = set()
 
     def _staged(self, part: str, key: str) -> str:
-        return join(self._draft, part, key[self._skip :])
+        return join(self._staged_write, part, key[self._skip :])
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         """What a new array's folder may hold was left by a write that failed."""
@@ -179,13 +180,15 @@ class StagedStore(SyncedStore):
         await super().delete(self._staged(_CHUNKS, key))
 
 
-class ChunkDraft:
-    """The driver's side of one array's draft. `old_shape` is None if the array is new."""
+class ChunkStagedWrite:
+    """The driver's side of one array's staged write. `old_shape` is None if the array is new."""
 
-    def __init__(self, tree: Tree, array: Any, old_shape: Sequence[int] | None) -> None:
+    def __init__(
+        self, tree: Tree, array: Any, old_shape: Sequence[int] | None, run: str = ""
+    ) -> None:
         self._tree, self._folder, self._old_shape = tree, array.path, old_shape
         self._grain = tuple(array.shards or array.chunks)
-        self.key = tree.begin_draft(array.path, may_be_kept=old_shape is not None)
+        self.key = tree.begin_staged_write(array.path, old_shape is not None, run)
         tree.refuse_a_cache(self.key)
         self._store = StagedStore(tree.store, array.path, self.key, old_shape is None)
         self.array = stores.placed_at(array, StorePath(self._store, array.path))
@@ -305,7 +308,8 @@ class ChunkDraft:
         return False
 
     def keep(self) -> None:
-        """From now on the draft may have the only copy of values that came from the array."""
+        """From now on the staged write may have the only copy of values that came from the
+        array."""
         if self.overwrites:
             self._tree.write(join(self.key, WHOLE), b"")
             self.key = self._tree.kept(self.key)
@@ -314,16 +318,19 @@ class ChunkDraft:
         self._is_only_copy = self.overwrites
 
     def check_is_whole(self) -> None:
-        """A listing may be short, or somebody may have begun to delete the draft as litter. And
-        what is not a chunk may be a file that a colleague has moved there, to have it published."""
+        """A listing may be short, or somebody may have begun to delete the staged write as litter.
+        And what is not a chunk may be a file that a colleague has moved there, to have it
+        published."""
         listed = [set(self._tree.keys(join(self.key, part))) for part in (_CHUNKS, _ABSENT)]
         wanted = set[str]()
         for region in self.regions:
             for index in itertools.product(*map(_chunks_of, region, self._grain)):
                 wanted.add(key := self.array.metadata.encode_chunk_key(index))
                 if not any(key in keys for keys in listed):
-                    draft = self._tree.name_of(self.key)
-                    raise StoreError(f"{key} is missing from {draft}, so nothing was written")
+                    staged_write = self._tree.name_of(self.key)
+                    raise StoreError(
+                        f"{key} is missing from {staged_write}, so nothing was written"
+                    )
         self._chunks, self._absent = (
             {key for key in keys if key in wanted or self._index_of(key) is not None}
             for keys in listed
@@ -362,6 +369,20 @@ class ChunkDraft:
         """Where the chunks are that have yet to be published, if others have been."""
         return self._tree.name_of(join(self.key, _CHUNKS)) if self._is_only_copy else None
 
+    def remove_earlier_runs(self, run: str) -> None:
+        """Remove the staged writes that this job's earlier runs left in the array. It must be
+        called under the claim, so that a run which was only paused cannot be publishing one.
+
+        Those with receipts stay in an older array, as they may serve a write of another region.
+        """
+        tree, job = self._tree, run.partition(" ")[0]
+        for name in (x for x in tree.names(self._folder) if x.startswith(STAGED_WRITE)):
+            with contextlib.suppress(OSError):  # It may be a colleague's.
+                mark = tree.read(join(key := join(self._folder, name), UNTOUCHED)) or b""
+                may_serve = self._old_shape is not None and tree.names(join(key, RECEIPTS))
+                if mark.startswith(f"{job} ".encode()) and mark < run.encode() and not may_serve:
+                    tree.remove(key)
+
     def discard(self) -> None:
         self._store.abandon()
         if not self._is_only_copy:
@@ -375,17 +396,17 @@ def refuse_if_half_published(tree: Tree, folder: str) -> None:
     """For a write whose values come from the array. It must be called under the claim."""
     for name in tree.names(folder):
         if name.startswith(NEW) and tree.version(join(folder, name, WHOLE)) is not None:
-            draft = tree.name_of(join(folder, name))
+            staged_write = tree.name_of(join(folder, name))
             raise StoreError(
                 f"an earlier write to {tree.name_of(folder)} was cut off, so some chunks are old "
                 f"and some new. Unless they have been written again since, finish it: copy the "
-                f"files in {draft}/{_CHUNKS} over the array's, and delete those that "
-                f"{draft}/{_ABSENT} names. In either case, then delete {draft}"
+                f"files in {staged_write}/{_CHUNKS} over the array's, and delete those that "
+                f"{staged_write}/{_ABSENT} names. In either case, then delete {staged_write}"
             )
 
 
 def _sync_if_there(path: str) -> None:
-    """A draft that has been taken away is noticed by the driver, which says so."""
+    """A staged write that has been taken away is noticed by the driver, which says so."""
     with contextlib.suppress(FileNotFoundError):
         folders.sync_path(path)
 

@@ -2,8 +2,9 @@
 
 xarray creates or lengthens every array first and fills it afterwards, so a write that failed would
 open as if it were whole. Through this store, metadata is held in the driver's memory, and chunks go
-to a draft for each array. To commit, the driver takes a *claim*, which keeps other writers out. It
-checks what they have done meanwhile, moves the chunks into place, and writes the metadata last.
+to a staged write for each array. To commit, the driver takes a *claim*, which keeps other writers
+out. It checks what they have done meanwhile, moves the chunks into place, and writes the metadata
+last.
 """
 
 import contextlib
@@ -21,13 +22,13 @@ from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath
 
 from skerry.errors import StoreError
-from skerry.io.formats.base import span
-from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.writing.folders import UNDO, planted_link
+from skerry.io.formats.base import Run, span
+from skerry.io.formats.publishing import publish_steps
+from skerry.io.formats.publishing.folders import UNDO, planted_link
 from skerry.io.formats.zarr import groups, listing, metadata_access, stores
 from skerry.io.formats.zarr.publish import identity, leases, staging, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk
-from skerry.io.formats.zarr.publish.staging import ChunkDraft, Region, SyncedStore
+from skerry.io.formats.zarr.publish.staging import ChunkStagedWrite, Region, SyncedStore
 from skerry.io.formats.zarr.publish.tree import Tree, buffer_of, chain_to, is_ours, join
 from skerry.io.formats.zarr.stores import METADATA, metadata_in_order
 from skerry.io.formats.zarr.wrapper import Holding
@@ -41,25 +42,27 @@ Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, 
 class MetadataLast(Holding):
     """Jobs that add different variables may all write the `shared` ones, if they write them alike.
 
-    Once it has been committed, it is only another name for the store within it.
+    Once it has been committed, it is only another name for the store within it. `run` is that of
+    a job with `resume=`, and marks its staged writes, so that a later run can remove them.
     """
 
-    def __init__(self, store: Any, shared: Container[str] = ()) -> None:
+    def __init__(self, store: Any, shared: Container[str] = (), run: Run | None = None) -> None:
         super().__init__(store)
-        self.tree, self._shared = trees.tree_of(store), shared
+        self.tree, self._shared, self._run = trees.tree_of(store), shared, run
         self.is_holding = True
         self.coordinates: Container[str] = ()  # the names of arrays that label others' values too
         self.is_template = False  # the values of chunked arrays come after the commit
         self.reads_itself = False  # some of the values come from the arrays that are written
         self.own_node: str | None = None  # one that we have written by other means
         self.absent: str | None = None  # the location of a node that no listing is to show
+        self.vacant: str | None = None  # a folder that counts as empty, though it has litter
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
         self._seen_chunks: dict[tuple[str, str], Any] = {}  # likewise, by key and range of bytes
         self._labels: list[tuple[Any, range, object]] = []  # by which a region was found
         self._members: dict[str, Container[str]] = {}  # of each group, when we first listed it
         self._is_publishing = False
-        self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
+        self._staged_writes: dict[str, ChunkStagedWrite] = {}  # by their arrays' folders
         self.awaits_dask = False  # which is to fill more of a template, after our workers
         self.unfilled: list[tuple[Any, Region]] = []  # what a template leaves for later
         self._identities: list[list[object]] = []  # of those, once it has been committed
@@ -70,33 +73,34 @@ class MetadataLast(Holding):
     def with_read_only(self, read_only: bool = False) -> Any:
         return self if self.is_holding else self._store.with_read_only(read_only)
 
-    def write_within(self, draft: str) -> None:
-        """All will be written in the draft of a whole node, which needs no other drafts within it.
-        The old node is hidden from us, as zarr makes nothing in an array."""
-        folder = posixpath.dirname(draft)
-        self._replacement = draft, folder, SyncedStore(self._store, draft)
+    def write_within(self, staged_write: str) -> None:
+        """All will be written in the staged write of a whole node, which needs no other staged
+        writes within it. The old node is hidden from us, as zarr makes nothing in an array."""
+        folder = posixpath.dirname(staged_write)
+        self._replacement = staged_write, folder, SyncedStore(self._store, staged_write)
         self._held |= {join(folder, name): None for name in METADATA}
 
     def stage(self, array: Any, region: Region) -> Any:
         """An array through which any process may write this region of `array`."""
         if self._replacement:
             return stores.placed_at(array, StorePath(self._replacement[2], array.path))
-        if array.path not in self._drafts:
+        if array.path not in self._staged_writes:
             listing.finish(array)
             key = _key_of(array)
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
                 _check_is_current(self.tree, array, self._seen[key])
-            begin = partial(ChunkDraft, self.tree, array, _shape(key, self._seen[key]))
-            self.tree.attend(lambda: self._drafts.setdefault(array.path, begin()))
+            shape, mark = _shape(key, self._seen[key]), self._run.mark if self._run else ""
+            begin = partial(ChunkStagedWrite, self.tree, array, shape, mark)
+            self.tree.attend(lambda: self._staged_writes.setdefault(array.path, begin()))
             if array.basename in self.coordinates and region == tuple(map(range, array.shape)):
-                self.tree.attend(self._drafts[array.path].rely_on_all)
-        return self._drafts[array.path].stage(array, region)
+                self.tree.attend(self._staged_writes[array.path].rely_on_all)
+        return self._staged_writes[array.path].stage(array, region)
 
     def note_finished(self, array: Any) -> None:
         """Every process that was given a region of this staged array has stopped writing it."""
-        if draft := self._drafts.get(array.path):
-            draft.finished += 1
+        if staged_write := self._staged_writes.get(array.path):
+            staged_write.finished += 1
 
     def rely_on_labels(self, group: Any, region: dict[str, slice]) -> None:
         """Where xarray has read a coordinate of `group` to find the region, nothing is published
@@ -120,8 +124,10 @@ class MetadataLast(Holding):
 
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
-        drafts = (x for x in self._drafts.values() if x.overwrites and not _is_coordinate(x.array))
-        return [stores.location(x.array.store_path) for x in drafts if x.has_other_values()]
+        staged_writes = (
+            x for x in self._staged_writes.values() if x.overwrites and not _is_coordinate(x.array)
+        )
+        return [stores.location(x.array.store_path) for x in staged_writes if x.has_other_values()]
 
     def hold_metadata_of(self, array: Any) -> None:
         """Only the array's own, where zarr would also make a group of every folder above it."""
@@ -132,8 +138,8 @@ class MetadataLast(Holding):
         """Where an array that was made through this store is, once that has been committed."""
         path = array.path
         if self._replacement:
-            draft, folder, _ = self._replacement
-            path = join(folder, path.removeprefix(draft).lstrip("/"))
+            staged_write, folder, _ = self._replacement
+            path = join(folder, path.removeprefix(staged_write).lstrip("/"))
         return stores.placed_at(array, StorePath(self._store, path))
 
     def note_template(self) -> None:
@@ -195,6 +201,9 @@ class MetadataLast(Holding):
             return await self.get(key, default_buffer_prototype()) is not None
         return bool(await self._answer(self.tree.reader.exists(key)))
 
+    async def is_empty(self, prefix: str) -> bool:
+        return prefix.strip("/") == self.vacant or await super().is_empty(prefix)
+
     async def set(self, key: str, value: Any) -> None:
         if not self.is_holding:
             return await super().set(key, value)
@@ -221,6 +230,8 @@ class MetadataLast(Holding):
         copy into the consolidated metadata, for the link's owner to read."""
 
         async def stored() -> list[str]:
+            if prefix.strip("/") == self.vacant and not self._is_publishing:
+                return []
             return [name async for name in self.tree.reader.list_dir(prefix)]
 
         depth = len(prefix.strip("/").split("/")) if prefix else 0
@@ -237,31 +248,37 @@ class MetadataLast(Holding):
         return {key: x for key, x in held if x is not None and key.startswith(join(prefix, ""))}
 
     def commit(self, prefix: str = "") -> None:
-        """Publish all. Given the draft of a whole node, it only completes that draft."""
+        """Publish all. Given the staged write of a whole node, it only completes that staged
+        write."""
         self.tree.attend(partial(self._commit, prefix))
         self._held.clear()
         self._seen_chunks.clear()
         self.is_holding = False
-        self._discard_drafts()
+        self._discard_staged_writes()
 
     def _commit(self, prefix: str) -> None:
         if prefix:
             held = self._held_under(prefix)
             for key in metadata_in_order(held):
                 self.tree.write(key, self._discreet(key, None, held[key]))
-        elif nodes := [*self._drafts, *map(posixpath.dirname, self._held)]:
-            for draft in self._drafts.values():  # the claim would make its folder again
-                self.tree.check_is_untouched(draft.key)
+        elif nodes := [*self._staged_writes, *map(posixpath.dirname, self._held)]:
+            # The claim would make a missing one's folder again.
+            for staged_write in self._staged_writes.values():
+                self.tree.check_is_untouched(staged_write.key)
             # Down to the arrays' own group, which another job may have as the root of its store.
             # That suffices in an object store, where a lease on a group above would block more.
             outer = groups.outside(self._store) if isinstance(self.tree, Disk) else []
-            with trees.claimed(self.tree, [*self._drafts] or nodes, outer):
+            with trees.claimed(self.tree, [*self._staged_writes] or nodes, outer):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
                 for template in self.fills:  # a replacement may have been under way until now
                     template.check_template()
                 self._check_labels()
                 self._publish()
                 self.note_template()
+                if (run := self._run) and run.is_rerun:
+                    for staged_write in self._staged_writes.values():
+                        with contextlib.suppress(OSError):  # All has been published.
+                            staged_write.remove_earlier_runs(run.mark)
         else:  # as for a region of a template, which changes nothing yet
             self.note_template()
             try:  # With no claim, only this order shows that we have noted the right template.
@@ -272,50 +289,57 @@ class MetadataLast(Holding):
 
     def _publish(self) -> None:
         self._is_publishing = True
-        for folder, draft in self._drafts.items():
-            self.tree.check_is_untouched(draft.key)
+        for folder, staged_write in self._staged_writes.items():
+            self.tree.check_is_untouched(staged_write.key)
             if self.reads_itself:
                 staging.refuse_if_half_published(self.tree, folder)
         grown = self._catch_up()
         if self._held and (root := groups.group_at(StorePath(self))) is not None:
             _consolidate_if_it_was(root)  # again, since other jobs may have added arrays
         changes = self._changes()
-        for folder in grown.keys() - self._drafts.keys():  # the arrays of a template
-            self._drafts[folder] = self._blanking(folder, grown[folder])
-        drafts = list(self._drafts.values())
+        for folder in grown.keys() - self._staged_writes.keys():  # the arrays of a template
+            self._staged_writes[folder] = self._blanking(folder, grown[folder])
+        staged_writes = list(self._staged_writes.values())
         is_append = any(x is not None for x in grown.values())
         with _prepared(self.tree, changes, is_append) as write:
-            for draft in drafts:
-                draft.check_is_whole()
+            for staged_write in staged_writes:
+                staged_write.check_is_whole()
             if is_append:  # xarray writes the other arrays again, which would fail their readers.
-                drafts = [x for x in drafts if x.array.path in grown or not x.changes_nothing()]
+                staged_writes = [
+                    x for x in staged_writes if x.array.path in grown or not x.changes_nothing()
+                ]
             publish_steps.begin_publishing()
-            self._move_in(drafts, write, grown)
+            self._move_in(staged_writes, write, grown)
 
     def _move_in(
-        self, drafts: list[ChunkDraft], write_metadata: Callable[[], None], grown: dict[str, Any]
+        self,
+        staged_writes: list[ChunkStagedWrite],
+        write_metadata: Callable[[], None],
+        grown: dict[str, Any],
     ) -> None:
-        for draft in drafts:
-            draft.keep()
-        for draft in drafts:
-            draft.begin_overwriting()
+        for staged_write in staged_writes:
+            staged_write.keep()
+        for staged_write in staged_writes:
+            staged_write.begin_overwriting()
         try:
-            for draft in drafts:
-                draft.publish()
+            for staged_write in staged_writes:
+                staged_write.publish()
             write_metadata()
         except Exception as error:
             self._take_back(grown)
             message = f"{self} cannot be written: {error!r}"
-            if rest := [draft.only_copy for draft in drafts if draft.only_copy]:
+            if rest := [
+                staged_write.only_copy for staged_write in staged_writes if staged_write.only_copy
+            ]:
                 message += f". The chunks that are not yet in place are in {', '.join(rest)}"
             raise StoreError(message) from None
 
-    def _blanking(self, folder: str, old_shape: Sequence[int] | None) -> ChunkDraft:
-        draft = ChunkDraft(
+    def _blanking(self, folder: str, old_shape: Sequence[int] | None) -> ChunkStagedWrite:
+        staged_write = ChunkStagedWrite(
             self.tree, zarr.open_array(StorePath(self, folder), mode="r+"), old_shape
         )
-        draft.blank_beyond(old_shape)
-        return draft
+        staged_write.blank_beyond(old_shape)
+        return staged_write
 
     def _take_back(self, grown: dict[str, Any]) -> None:
         """Chunks beyond the end would become data if another program lengthened the array."""
@@ -323,14 +347,14 @@ class MetadataLast(Holding):
             return
         for folder, old_shape in grown.items():
             with contextlib.suppress(Exception):
-                key = _key_of(self._drafts[folder].array)
+                key = _key_of(self._staged_writes[folder].array)
                 if _shape(key, self.tree.read(key)) == old_shape:
-                    draft = self._blanking(folder, old_shape)
+                    staged_write = self._blanking(folder, old_shape)
                     try:
-                        draft.check_is_whole()
-                        draft.publish()
+                        staged_write.check_is_whole()
+                        staged_write.publish()
                     finally:
-                        draft.discard()
+                        staged_write.discard()
 
     def _catch_up(self) -> dict[str, Any]:
         """Take in what others have published since we began, or raise if it cannot stand beside
@@ -348,20 +372,24 @@ class MetadataLast(Holding):
             if now != before and name != ".zmetadata":
                 self._held[key] = self._merged(key, before, now, ours)
                 have_both_added = _shape(key, now) != _shape(key, before)  # or both made it
-                draft = self._drafts.get(folder)
-                if have_both_added and draft and draft.has_other_values():
+                staged_write = self._staged_writes.get(folder)
+                if have_both_added and staged_write and staged_write.has_other_values():
                     raise _overtaken(self.tree, folder)
-        for folder, draft in self._drafts.items():
-            key = _key_of(draft.array)
+        for folder, staged_write in self._staged_writes.items():
+            key = _key_of(staged_write.array)
             now = self._held.get(key) or self.tree.read(key)
             if key not in self._held and not _has_only_grown(self._seen[key], now):
                 raise _overtaken(self.tree, folder)
-            if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
+            if (
+                grown
+                and key not in self._held
+                and _shape(key, now) != list(staged_write.array.shape)
+            ):
                 raise _overtaken(self.tree, folder)  # our new arrays would be too short
-            if draft.would_undo_a_change():
+            if staged_write.would_undo_a_change():
                 raise _overtaken(self.tree, folder)
-            self._check_is_decoded_alike(draft.array)
-            draft.merge(_shape(key, now))
+            self._check_is_decoded_alike(staged_write.array)
+            staged_write.merge(_shape(key, now))
         self._check_lengths(grown)
         return grown
 
@@ -475,16 +503,16 @@ class MetadataLast(Holding):
         try:
             yield
         except BaseException:
-            self._discard_drafts()
+            self._discard_staged_writes()
             raise
 
-    def _discard_drafts(self) -> None:
+    def _discard_staged_writes(self) -> None:
         def discard() -> None:
-            drafts, self._drafts = self._drafts, {}
+            staged_writes, self._staged_writes = self._staged_writes, {}
             if self._replacement:
                 self._replacement[2].abandon()
-            for draft in drafts.values():
-                draft.discard()
+            for staged_write in staged_writes.values():
+                staged_write.discard()
 
         self.tree.clear_up(discard)
 
@@ -529,8 +557,9 @@ def _consolidate_if_it_was(group: Any) -> None:
 def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator[Any]:
     """It gives a function that makes all the changes, or none.
 
-    They are first written to a draft, so that a full disk stops them before any is made. The arrays
-    of an append must keep one length, so it also leaves a record by which the next can undo it.
+    They are first written to a staged write, so that a full disk stops them before any is made. The
+    arrays of an append must keep one length, so it also leaves a record by which the next can undo
+    it.
     """
     if not changes:
         yield lambda: None
@@ -538,21 +567,21 @@ def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator
     top = posixpath.commonpath([posixpath.dirname(key) for key in changes])
     within = {key[len(join(top, "")) :]: versions for key, versions in changes.items()}
     record = {key: [old.decode(), new.decode()] for key, (old, new) in within.items() if old}
-    draft = tree.begin_draft(top, may_be_kept=False)
+    staged_write = tree.begin_staged_write(top, may_be_kept=False)
 
     def write() -> None:
         begun = []
         try:
-            tree.publish(draft, top, [UNDO] if is_append else [])
+            tree.publish(staged_write, top, [UNDO] if is_append else [])
             for key in metadata_in_order(within):
                 begun.append(key)
-                tree.publish(join(draft, "new"), top, [key])
+                tree.publish(join(staged_write, "new"), top, [key])
         except Exception:
             for key in reversed(begun):
                 if within[key][0] is None:
                     tree.delete(top, [key])
                 else:
-                    tree.publish(join(draft, "old"), top, [key])
+                    tree.publish(join(staged_write, "old"), top, [key])
             tree.delete(top, [UNDO])
             raise
         with contextlib.suppress(OSError):  # the record of a finished append undoes nothing
@@ -561,16 +590,16 @@ def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator
     try:
         try:
             for key, (old, new) in within.items():
-                tree.write(join(draft, "new", key), new)
+                tree.write(join(staged_write, "new", key), new)
                 if old is not None:
-                    tree.write(join(draft, "old", key), old)
+                    tree.write(join(staged_write, "old", key), old)
             if is_append:
-                tree.write(join(draft, UNDO), json.dumps(record).encode())
+                tree.write(join(staged_write, UNDO), json.dumps(record).encode())
         except OSError as error:
             raise StoreError(f"{tree.name_of(top)} cannot be written: {error!r}") from None
         yield write
     finally:
-        tree.clear_up(lambda: tree.remove(draft))
+        tree.clear_up(lambda: tree.remove(staged_write))
 
 
 def has_cut_off_append(tree: Tree, folder: str) -> bool:

@@ -9,28 +9,17 @@ import contextvars
 import posixpath
 import secrets
 import sys
-import threading
 from abc import ABC, abstractmethod
-from collections.abc import (
-    Callable,
-    Collection,
-    Iterable,
-)
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import PurePosixPath
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
-from skerry.io.formats.writing import publish_steps
-from skerry.io.formats.writing.folders import (
-    NEW,
-    OLD,
-    OURS,
-    PATIENCE,
-    UNDO,
-    UNTOUCHED,
-)
+from skerry.io.formats.publishing import publish_steps
+from skerry.io.formats.publishing.folders import NEW, OLD, OURS, PATIENCE, UNDO, UNTOUCHED
 from skerry.io.formats.zarr import stores
+from skerry.system.threads import in_background
 
 AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
@@ -60,7 +49,7 @@ class Tree(ABC):
 
         self.store, self._progress, self._is_silent = store, 0, False
         self.reader = RevalidatingStore(store)
-        self._errand: publish_steps.Errand | None = None  # the latest
+        self._deferred_task: publish_steps.DeferredTask | None = None  # the latest
 
     @abstractmethod
     def over(self, store: Any) -> "Tree":
@@ -72,11 +61,11 @@ class Tree(ABC):
         return StorePath(self.store, folder)
 
     def attend(self, step: Callable[[], _T]) -> _T:
-        """Take a step that changes the store, as an errand."""
+        """Take a step that changes the store, as a deferred task."""
         if publish_steps.is_under_way():
             return step()
-        self._errand = publish_steps.Errand(stores.local_root(self.store))
-        return self._errand.run(step)
+        self._deferred_task = publish_steps.DeferredTask(stores.local_root(self.store))
+        return self._deferred_task.run(step)
 
     def name_of(self, key: str) -> str:
         return join(str(self.store).removeprefix("file://"), key).rstrip("/")
@@ -91,27 +80,29 @@ class Tree(ABC):
         """For a key that no reader looks at."""
         self.wait(self.store.set(key, buffer_of(content)))
 
-    def begin_draft(self, folder: str, may_be_kept: bool) -> str:
-        """Make a folder of a new name within `folder`, and give its key."""
+    def begin_staged_write(self, folder: str, may_be_kept: bool, run: str = "") -> str:
+        """Make a folder of a new name within `folder`, and give its key. It is marked with the
+        `run` of a resumable job, if one is given."""
         self.store._check_writable()
-        draft = join(folder, self._draft_name(may_be_kept) + secrets.token_hex(4))
+        staged_write = join(folder, self._staged_write_name(may_be_kept) + secrets.token_hex(4))
         try:
-            self._make(draft)
-            self.write(join(draft, UNTOUCHED), b"")
+            self._make(staged_write)
+            self.write(join(staged_write, UNTOUCHED), run.encode())
         except StoreError:
             raise
         except OSError as error:
-            self.clear_up(lambda: self.remove(draft))
+            self.clear_up(lambda: self.remove(staged_write))
             raise StoreError(f"{self.name_of(folder)} cannot be written: {error!r}") from None
-        return draft
+        return staged_write
 
-    def refuse_a_cache(self, draft: str) -> None:
+    def refuse_a_cache(self, staged_write: str) -> None:
         """A wrapper that remembers what it has read would never hear of what we publish, and the
-        next write would build on the old version. A new store has none. `draft` is just begun."""
-        folder = posixpath.dirname(draft)
+        next write would build on the old version. A new store has none. `staged_write` is just
+        begun."""
+        folder = posixpath.dirname(staged_write)
         nodes = (join(above, name) for above in chain_to(folder) for name in stores.METADATA)
-        if self._remembers(join(draft, "probe")) and any(map(self.version, nodes)):
-            self.remove(draft)
+        if self._remembers(join(staged_write, "probe")) and any(map(self.version, nodes)):
+            self.remove(staged_write)
             self.remove_if_empty(folder)
             raise StoreError(
                 f"{self.name_of(folder)} is behind a cache that Skerry cannot keep up to date, so "
@@ -123,7 +114,7 @@ class Tree(ABC):
         makers = (type(wrapper).__module__ for wrapper in stores.wrappers_of(self.store))
         if all(maker.startswith(("skerry.", "zarr.storage.")) for maker in makers):
             return False
-        beneath = self.over(stores.Stamps(self.store).store)
+        beneath = self.over(stores.FileVersions(self.store).store)
         keys = [join(folder, name) for name in ("c/0", ".zarray", "zarr.json")]
 
         def is_read(key: str) -> bool:
@@ -137,26 +128,27 @@ class Tree(ABC):
         beneath.remove(folder, wholly=True)
         return any(map(is_read, read))
 
-    def check_is_untouched(self, draft: str) -> None:
-        if self.version(join(draft, UNTOUCHED)) is None:
+    def check_is_untouched(self, staged_write: str) -> None:
+        if self.version(join(staged_write, UNTOUCHED)) is None:
             raise StoreError(
-                f"{self.name_of(posixpath.dirname(draft))} was replaced by another program "
-                f"meanwhile, or our draft there was deleted; write it again"
+                f"{self.name_of(posixpath.dirname(staged_write))} was replaced by another program "
+                f"meanwhile, or our staged write there was deleted; write it again"
             )
 
     def clear_up(self, work: Callable[[], None]) -> None:
         """Wait for `work` only while it makes progress. It must touch only names of our own.
-        It begins only once our errand has ended, which may be publishing what it would remove."""
-        errand = None if publish_steps.is_under_way() else self._errand
-        self._is_silent |= bool(errand and errand.is_silent)
+        It begins only once our deferred task has ended, which may be publishing what it would
+        remove."""
+        deferred_task = None if publish_steps.is_under_way() else self._deferred_task
+        self._is_silent |= bool(deferred_task and deferred_task.is_silent)
 
         def quietly() -> None:
-            if errand:
-                errand.outlast()
+            if deferred_task:
+                deferred_task.outlast()
             with contextlib.suppress(Exception):
                 work()
 
-        (thread := threading.Thread(target=quietly, name="skerry-clear-up", daemon=True)).start()
+        thread = in_background(quietly)
         seen, patience = -1, _AFTER_AN_ERROR if sys.exception() else PATIENCE
         while thread.is_alive() and seen != self._progress and not self._is_silent:
             seen = self._progress
@@ -194,20 +186,21 @@ class Tree(ABC):
         """Only one writer at a time is in the block. Raises `PermissionError` if we cannot be."""
 
     @abstractmethod
-    def kept(self, draft: str) -> str:
-        """Give a whole draft a name that is not litter's, and return its new key."""
+    def kept(self, staged_write: str) -> str:
+        """Give a whole staged write a name that is not litter's, and return its new key."""
 
     @abstractmethod
-    def _draft_name(self, may_be_kept: bool) -> str: ...
+    def _staged_write_name(self, may_be_kept: bool) -> str: ...
 
-    def _make(self, draft: str) -> None:  # noqa: B027
+    def _make(self, staged_write: str) -> None:  # noqa: B027
         """Make its folder, if this kind of store has folders."""
 
     def remove_if_empty(self, folder: str) -> None:  # noqa: B027
         """Zarr warns of a folder in a group that is not a member."""
 
-    def outwait(self, versions: Iterable[Any], draft: str) -> None:  # noqa: B027
-        """Return once no new file can have one of these versions. `draft` has just been begun."""
+    def outwait(self, versions: Iterable[Any], staged_write: str) -> None:  # noqa: B027
+        """Return once no new file can have one of these versions. `staged_write` has just been
+        begun."""
 
     def has_planted_link(self, key: str) -> bool:
         return False

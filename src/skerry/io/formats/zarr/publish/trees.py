@@ -3,20 +3,14 @@
 import contextlib
 import errno
 import posixpath
-from collections.abc import (
-    Iterator,
-    Sequence,
-)
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats.zarr import stores
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.object_tree import Objects
-from skerry.io.formats.zarr.publish.tree import (
-    Tree,
-    chain_to,
-)
+from skerry.io.formats.zarr.publish.tree import Tree, chain_to
 
 
 def tree_of(store: Any) -> Tree:
