@@ -2,6 +2,7 @@ import gc
 import logging
 import os
 import signal
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -16,7 +17,7 @@ os.environ.setdefault("XDG_STATE_HOME", str(Path(__file__).parents[1] / "build/s
 
 import skerry as sk
 from skerry.driver.passes import schedule
-from tests.support import collecting, isolation, verifier
+from tests.support import collecting, hung, isolation, verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -87,6 +88,21 @@ def pytest_runtest_protocol() -> Iterator[None]:
         return (yield)
     finally:
         logger.setLevel(level)
+
+
+@pytest.hookimpl(wrapper=True, optionalhook=True)
+def pytest_timeout_set_timer() -> Iterator[None]:
+    """Describe a test's processes when its time runs out, before its failure ends them."""
+    result = yield
+    fail, spent = signal.getsignal(signal.SIGALRM), hung.spent()
+
+    def describe_and_fail(*arguments: object) -> None:
+        print(hung.describe(os.getpid(), spent), file=sys.stderr)
+        fail(*arguments)
+
+    if callable(fail):
+        signal.signal(signal.SIGALRM, describe_and_fail)
+    return result
 
 
 @pytest.fixture(scope="session")

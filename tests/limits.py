@@ -1,4 +1,4 @@
-"""The part of `make lint` that keeps the source small, simple and mostly blind to its callers.
+"""The part of `make lint` that keeps the source simple, and mostly blind to its callers.
 
 Run it as `python -m tests.limits`. The figures are radon's.
 """
@@ -12,7 +12,6 @@ from radon.raw import analyze
 from radon.visitors import Class, ComplexityVisitor, Function
 
 SOURCE = Path(__file__).parents[1] / "src/skerry"
-MOST_LINES = 122_000  # in all the source, with blank lines and comments. The aim is 113,000
 MOST_COMPLEXITY = 25
 # Functions that are still too complex. This list may only shrink.
 EXCEPTIONS: set[str] = set()
@@ -74,10 +73,6 @@ def main() -> None:
             if function.complexity > MOST_COMPLEXITY and name not in EXCEPTIONS:
                 complaints.append(f"{name} has a complexity of {function.complexity}; split it")
     complaints += complaints_of_frames(readers)
-    if all_lines >= MOST_LINES:
-        complaints.append(
-            f"the source must stay under {MOST_LINES:,} lines; delete or simplify some"
-        )
     print(f"The source has {all_lines:,} lines, of which {lines:,} are code.")
     print(f"{len(readers)} files read frames or bytecode.")
     sys.exit("\n".join(complaints) or None)

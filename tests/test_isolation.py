@@ -1,5 +1,6 @@
 """`pytest --isolate` loses no failure, and lets nothing else onto a reserved core."""
 
+import contextlib
 import os
 import random
 import subprocess
@@ -8,11 +9,12 @@ import textwrap
 from collections import Counter
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests import admit
-from tests.support import cores
-from tests.support.isolation import Cores, Job
+from tests.support import cores, hung
+from tests.support.isolation import Cores, Crowd, Job
 
 ROOT = Path(__file__).parents[1]
 CONFTEST = f"""
@@ -116,7 +118,8 @@ def test_an_idle_core_takes_over_part_of_a_slow_file(run):
 
 @pytest.mark.parametrize("count", [1, 2, 3, 8, 16, 32])
 def test_no_other_job_may_use_a_reserved_core(count):
-    rng, machine, running = random.Random(count), Cores(set(range(count)), 2**40), []
+    rng, running = random.Random(count), []
+    machine = Cores(set(range(count)), 2**40, crowd=lambda on: rng.randrange(3 * len(on)))
     for _ in range(2000):
         job = Job("", rng.choice([0, 0, 2, 4]), [])
         if on := machine.find(job, running, are_wanted=bool(job.own_cores) or rng.random() < 0.5):
@@ -128,6 +131,47 @@ def test_no_other_job_may_use_a_reserved_core(count):
             running.pop(rng.randrange(len(running)))
         else:
             assert not job.own_cores and machine.find(job, [], are_wanted=False)
+
+
+@pytest.mark.parametrize(("processes", "may_start"), [(15, True), (16, False)])
+def test_no_job_joins_a_crowd_of_processes(processes, may_start):
+    machine, first = Cores(set(range(8)), 2**40, crowd=lambda on: processes), Job("", 0, [])
+    first.cores = machine.find(first, [], are_wanted=False)
+    assert first.cores  # or another program could stop the run for good
+    assert bool(machine.find(Job("", 0, []), [first], are_wanted=False)) == may_start
+
+
+def test_processes_that_wait_for_a_core_are_counted():
+    core = min(os.sched_getaffinity(0))
+    command = ["taskset", "-c", str(core), "sh", "-c", "echo; while :; do :; done"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            loop = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            stack.callback(loop.kill)
+            loop.stdout.readline()
+        assert Crowd()({core}) >= 3
+
+
+def test_what_a_job_leaves_running_ends_with_it(run):
+    text = """
+        def test_it():
+            os.system("setsid sh -c 'echo $$ > pid; exec sleep 600' & until [ -s pid ]; do :; done")
+    """
+    assert run(test_a=text)[0] == 0
+    assert not psutil.pid_exists(int(Path("pid").read_text()))
+    assert Path("build/tests/files.tsv").read_text().endswith("test_a.py\tsleep\n")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="others may not be allowed to read a process")
+def test_a_timeout_shows_the_stacks_of_every_python_child():
+    inner = "def innermost(): print(flush=True); input()\ninnermost()"
+    outer = f"import subprocess, sys; subprocess.run([sys.executable, '-c', {inner!r}])"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", outer], **pipes) as child:
+        child.stdout.readline()
+        said = hung.describe(child.pid, hung.spent())
+        child.communicate(b"\n")
+    assert "innermost (<string>:1)" in said and "run (subprocess.py" in said and "'steal'" in said
 
 
 def test_every_rule_for_cores_names_a_file():

@@ -18,9 +18,7 @@ pytest collects them without importing their file; see `tests.support.collecting
 """
 
 import ctypes
-import faulthandler
 import os
-import signal
 import subprocess
 import sys
 from collections.abc import Callable
@@ -28,7 +26,6 @@ from pathlib import Path
 
 KINDS = ("lost", "wrong", "security", "hang", "crash", "promise")  # The worst comes first.
 SKIPPED = "skipped: "
-SHOW_STACKS = signal.SIGRTMAX  # It is sent to a case whose time has run out.
 TRIGGER = not os.environ.get("CONTROL")
 _CASES: dict[str, Callable[[], None]] = {}
 
@@ -76,7 +73,6 @@ def own_network(*commands):
 def main() -> None:
     """Run the case that the command line names, and write its outcome to the file named next."""
     name, verdict = sys.argv[1:3]
-    faulthandler.register(SHOW_STACKS)
     try:
         _CASES[name]()
         outcome = "ok"

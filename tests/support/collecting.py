@@ -107,7 +107,7 @@ class CaseItem(pytest.Item):
         environment["PYTHONPATH"] = str(ROOT)
         # A case sees the library as a user does. Poison would also touch the pages that it counts.
         del environment["SKERRY_POISON"]
-        stalls = hung.stalls()
+        spent = hung.spent()
         with (folder / "output").open("ab") as output:
             child = subprocess.Popen(
                 [sys.executable, self.path, self.name, verdict],
@@ -121,7 +121,7 @@ class CaseItem(pytest.Item):
         try:
             child.wait(self.case.seconds)
         except subprocess.TimeoutExpired:
-            return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, stalls)}"
+            return f"no end in {self.case.seconds} s\n{hung.describe(child.pid, spent)}"
         finally:
             if child.returncode is None:  # It is not yet reaped, so its number is still its own.
                 with contextlib.suppress(ProcessLookupError):

@@ -1,7 +1,7 @@
 """How many cores each test has to itself under `pytest --isolate`. See `tests.support.isolation`.
 
-A test of faults or of time has its own, so that no neighbour can make it miss a deadline. Every
-other test shares the rest. A test declares its cores with `@pytest.mark.cores(n)`, or
+A test of faults or of time has its own, so that no neighbour can make it miss a deadline. So has
+every case, since each has a time limit. Other tests share the rest. A test declares its cores with `@pytest.mark.cores(n)`, or
 `@case(..., cores=n)`. Most need not, as the rules here cover them.
 """
 
@@ -38,11 +38,12 @@ BY_PATH = {
     "api/test_signals.py": FAULTS,
     "fuzzing/test_cluster.py": FAULTS,
     "fuzzing/test_control.py": FAULTS,
-    "io/cases_disks.py": FAULTS,
     "io/formats/test_crossed_writes.py": FAULTS,
     "io/formats/test_failed_writes.py": FAULTS,
     "io/formats/test_hung_files.py": FAULTS,
     "io/formats/test_killed_reader.py": FAULTS,
+    "io/formats/test_persist.py": FAULTS,
+    "io/formats/test_stale.py": FAULTS,
     "io/formats/test_sweep.py": FAULTS,
     "io/formats/test_turns.py": FAULTS,
     "test_processes.py": FAULTS,
@@ -56,4 +57,4 @@ def declared_by(item: pytest.Item) -> int:
     by_path = next((n for pattern, n in BY_PATH.items() if fnmatch(path, pattern)), SHARED)
     if item.get_closest_marker("measured"):
         return max(by_path, MEASURED)
-    return max(by_path, FAULTS if "hang" in item.extra_keyword_matches else SHARED)
+    return max(by_path, FAULTS if hasattr(item, "case") else SHARED)

@@ -5,17 +5,21 @@ that runs one file's tests in order (`tests.support.job`), or one of the targets
 
 Tests that declare cores (`tests.support.cores`) start first, each job on cores that no other may
 use. The rest share a quarter of a large machine meanwhile, and then every core that has come free.
+None of those starts while the shared cores are crowded with processes, whoever's they are.
 When nothing waits to start, a second process takes over half of what a slow file has left.
+Whatever a job leaves running is ended with it (`tests.support.reaper`).
 
 As the run goes, it writes every duration and every failure to the folder that `--records` names.
 """
 
+import math
 import os
 import subprocess
 import sys
 import time
 import warnings
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection, Pipe, wait
 from pathlib import Path
@@ -26,6 +30,7 @@ import pytest
 from tests.support import cores
 
 JOBS_PER_SHARED_CORE = 0.85  # Every test starts processes of its own.
+MOST_PROCESSES_PER_SHARED_CORE = 2  # that want to run, when another job starts
 MEMORY_PER_JOB = 4 * 2**30
 SHARED_FROM_THE_START = 0.25  # of the cores, if there are 16 or more
 MAKE_COUNTS_AS = 2  # jobs
@@ -33,7 +38,9 @@ CASES_PER_JOB = 5
 WORTH_SPLITTING = 40  # seconds that a file is expected to need still
 
 _TIME_TO_JUDGE = 20  # seconds
+_TIME_BETWEEN_COUNTS = 1  # second
 _ROOT = Path(__file__).parents[2]
+_REAPER = Path(__file__).with_name("reaper.py")
 # As under xdist, the main module has no file, and the current folder is not on the path.
 _START = (
     f"import sys; sys.path[0] = {str(_ROOT)!r}; from tests.support.job import main;"
@@ -75,10 +82,16 @@ class Job:
         with theirs, output.open("wb") as file:
             given = [] if self.is_make else [theirs.fileno()]
             words = ["taskset", "-c", ",".join(map(str, on))]
+            words += [sys.executable, "-P", _REAPER, output.with_suffix(".left")]
             words += [] if self.is_make else [sys.executable, "-c", _START, str(*given)]
             streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
             env = psutil.Process().environ()  # as it was before any import could change it
             self.process = subprocess.Popen([*words, *command], pass_fds=given, env=env, **streams)
+
+    def leftovers(self) -> str:
+        """The names of the processes that outlived it."""
+        note = self.output.with_suffix(".left")
+        return note.read_text() if note.exists() else ""
 
     def seconds_left(self) -> float:
         """For the tests that another process could take, going by those that it has run."""
@@ -97,10 +110,25 @@ class Job:
         return sum(x.user + x.nice + x.system for k, x in enumerate(times) if k in self.cores)
 
 
+class Crowd:
+    """Counts the processes that are running on each core, or waiting for it."""
+
+    def __init__(self) -> None:
+        self._counts, self._counted_at = Counter[int](), -math.inf
+
+    def __call__(self, on: set[int]) -> int:
+        if time.monotonic() > self._counted_at + _TIME_BETWEEN_COUNTS:
+            states = (x.info for x in psutil.process_iter(["status", "cpu_num"]))
+            self._counts = Counter(x["cpu_num"] for x in states if x["status"] == "running")
+            self._counted_at = time.monotonic()
+        return sum(self._counts[core] for core in on)
+
+
 class Cores:
     """Decides where a job may start. No core is ever both reserved and in another job's use."""
 
-    def __init__(self, usable: set[int], memory: int) -> None:
+    def __init__(self, usable: set[int], memory: int, crowd: Callable[[set[int]], int]) -> None:
+        self._crowd = crowd
         self.usable, self._most_jobs = usable, max(2, memory // MEMORY_PER_JOB)
         count = int(SHARED_FROM_THE_START * len(usable)) if len(usable) >= 16 else 0
         self.always_shared = set(sorted(usable)[:count])
@@ -117,7 +145,10 @@ class Cores:
         unreserved = self.usable.difference(*(x.cores for x in running if x.own_cores))
         shared = self.always_shared if are_wanted else unreserved
         load = sum(MAKE_COUNTS_AS if x.is_make else 1 for x in running if not x.own_cores)
-        return shared if load < round(JOBS_PER_SHARED_CORE * len(shared)) else None
+        if load >= round(JOBS_PER_SHARED_CORE * len(shared)):
+            return None
+        is_crowded = load and self._crowd(shared) >= MOST_PROCESSES_PER_SHARED_CORE * len(shared)
+        return None if is_crowded else shared
 
 
 class Isolation:
@@ -125,7 +156,7 @@ class Isolation:
         if config.getoption("numprocesses", None):
             raise pytest.UsageError("--isolate uses every core; narrow it with taskset, and not -n")
         self._config, self._started = config, 0
-        self._cores = Cores(os.sched_getaffinity(0), psutil.virtual_memory().total)
+        self._cores = Cores(os.sched_getaffinity(0), psutil.virtual_memory().total, Crowd())
         self._waiting: list[Job] = []
         self._running: list[Job] = []
         self._tests: dict[tuple[Job, str], list[pytest.TestReport]] = defaultdict(list)
@@ -141,7 +172,7 @@ class Isolation:
         self._records.mkdir(parents=True, exist_ok=True)
         (self._records / "failures.txt").write_text("")
         (self._records / "tests.tsv").write_text("seconds\toutcome\ttest\n")
-        (self._records / "files.tsv").write_text("seconds\tbegan\tcores\tbusy\ttests\tfile\n")
+        (self._records / "files.tsv").write_text("seconds\tbegan\tcores\tbusy\ttests\tfile\tleft\n")
         if self._cores.always_shared:
             os.sched_setaffinity(0, self._cores.always_shared)
         try:
@@ -152,7 +183,7 @@ class Isolation:
                     raise session.Failed(session.shouldfail)
         finally:
             for job in self._running:
-                job.process.kill()
+                job.process.terminate()
                 job.process.wait()
         return True
 
@@ -261,7 +292,7 @@ class Isolation:
             self._report_whole(job, name, failure)
         busy = f"{job.busy_share():.2f}" if job.own_cores else ""
         figures = f"{seconds:.1f}", f"{job.began - self._began:.0f}", job.own_cores, busy
-        self._record("files.tsv", *figures, job.finished, name)
+        self._record("files.tsv", *figures, job.finished, name, job.leftovers())
 
     def _report_whole(self, job: Job, name: str, failure: str | None, seconds: float = 0) -> None:
         place, outcome = (name.partition("::")[0], None, name), "failed" if failure else "passed"
