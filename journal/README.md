@@ -209,7 +209,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Earlier runs on many machines](earlier-scaling.md)
 - [Earlier measurements](earlier-measurements.md)
 - [Starting the agent beside the driver's imports](starting-early.md)
-- [Keeping schedules on disk](plans-on-disk.md)
+- [Keeping schedules on disk](plans-on-disk.md). **Since deleted.**
 - [Between the main job's two stages, on one machine](hiding-the-driver.md)
 - [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
 - [Where the main job's time goes](where-the-time-goes.md)

@@ -11,8 +11,6 @@ import pytest
 
 # Before Skerry is imported, here and in every process that a test starts. See `worker.memory`.
 os.environ.setdefault("SKERRY_POISON", "1")
-# Many tests change the passes' thresholds, which no kept plan's key holds. See test_plan_cache.py.
-os.environ.setdefault("SKERRY_PLAN_CACHE", "0")
 os.environ.setdefault("XDG_STATE_HOME", str(Path(__file__).parents[1] / "build/state"))
 
 import skerry as sk

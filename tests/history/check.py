@@ -143,8 +143,8 @@ def right_values(history):
             promise = call.get("promise") or promises.get(call["op"], "P1")
             yield promise, call, "a value that is not NumPy's"
     first = {}
-    for call in history.where("rounding", "ok") + history.where("planned", "ok"):
-        if call["op"] == "rounding" and not call["off"] <= TOLERANCE:
+    for call in history.where("rounding", "ok"):
+        if not call["off"] <= TOLERANCE:
             yield "P1", call, "outside the tolerance"
         if first.setdefault((call["seed"], *call["shape"]), call["bits"]) != call["bits"]:
             yield "P2", call, "other bits than before on this mesh shape"

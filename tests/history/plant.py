@@ -548,17 +548,6 @@ def a_dataset_with_another_versions_labels(f):
     f.call("load", name="labelled/n", number=31, got="0")
 
 
-@plants("P246")
-def another_programs_plan(f):
-    f.call("planned", want=["1"], got="0", promise="P246", seed="plain", shape=[9], bits="1")
-
-
-@plants("P2")
-def a_kept_plan_that_rounds_otherwise(f):
-    for bits in "12":
-        f.call("planned", seed="plain", shape=[9], bits=bits)
-
-
 @plants("P247")
 def a_read_that_mixes_two_versions_of_an_archive(f):
     f.call("read_archive", want=["1"], got="0", promise="P247", may_raise=["StoreError"])

@@ -1,4 +1,4 @@
-"""Scripts whose next run uses what the last one left: a function's result, chunks, or a plan.
+"""Scripts whose next run uses what the last one left: a function's result, or chunks.
 
 As in `resumer.py`, most runs first change one thing, which nothing that is left may hide.
 """
@@ -8,7 +8,6 @@ import json
 import sys
 import threading
 import time
-from pathlib import Path
 
 import numpy as np
 import zarr
@@ -109,65 +108,6 @@ class Writer(Resumer):
             self.fail() if done is None else self.close()
 
 
-class Planner(Resumer):
-    """It runs a few programs that differ in one thing each, and that earlier runs have planned."""
-
-    variants = "plain", "scalar", "dtype", "side", "axis", "kept", "placements", "ufunc"
-
-    def program(self, xp, variant):
-        side, axis = 120 + (variant == "side"), int(variant == "axis")
-        x = xp.reshape(xp.arange(side**2, dtype="f4" if variant == "dtype" else "f8"), (side, -1))
-        if xp is sk:
-            x = x.redistribute((sk.Shard(0), sk.Shard(int(variant == "placements"))))
-        kept, choose = [], xp.minimum if variant == "ufunc" else xp.maximum
-        for k in range(12):
-            x = (xp.roll(x, k + 1, axis) * (3 + (variant == "scalar")) + x.T) % 1009
-            kept += [x] * (variant == "kept" and k == 5)
-            x = choose(x, x[::-1]) + x.sum(axis=0) % 7
-        return (x / 7).sum(axis=0), x, *kept
-
-    def harm_the_cache(self):
-        files = sorted(self.cache.glob("*"))
-        for one, other in zip(files[::3], files[1::3]):
-            data = one.read_bytes()
-            one.write_bytes(self.rng.choice([data[: len(data) // 2], other.read_bytes()]))
-
-    def note_opening(self, event, arguments):
-        """The cache's files are opened by their bare names."""
-        if event == "open" and isinstance(name := arguments[0], str) and len(name) >= 64:
-            self.opened.append(name)
-
-    def run(self):
-        def work():
-            before = {x.name for x in self.cache.glob("*")}
-            self.opened = []
-            results = self.program(sk, variant)
-            self.mesh.wait()
-            rounded, *exact = (x.to_numpy() for x in results)
-            written = {x[:64] for x in self.opened if x[64:]}
-            if before & {*self.opened} - written:
-                self.record.add("path", name="kept plan")
-            return {"got": jobs.digest(*exact), "bits": jobs.digest(rounded)}
-
-        def start():
-            self.mesh = sk.Mesh(self.shape, **self.settings["mesh"])
-
-        self.cache, self.opened = Path.home() / ".cache/skerry/plans", []
-        sys.addaudithook(self.note_opening)
-        if self.rng.random() < 0.25:
-            self.harm_the_cache()
-        self.shape = self.rng.choice(self.settings["shapes"][:2])
-        self.call("open", start, shape=self.shape)
-        for variant in self.rng.sample(self.variants, 5) if self.mesh else ():
-            want = [jobs.digest(*self.program(np, variant)[1:])]
-            fields = {"want": want, "promise": "P246", "seed": variant, "shape": self.shape}
-            if self.call("planned", work, **fields) is None:
-                break
-        if self.mesh:
-            self.close()
-        time.sleep(3)  # The other scripts share these cores.
-
-
 if __name__ == "__main__":
-    kinds = {"pure_resumer": PureResumer, "writer": Writer, "planner": Planner}
+    kinds = {"pure_resumer": PureResumer, "writer": Writer}
     kinds[(settings := json.loads(sys.argv.pop()))["role"]](settings).main()

@@ -38,12 +38,11 @@ ROLES = {
     "librarian": {"on_failure": "recover"},
     "pure_resumer": {"on_failure": "raise", "pure": True},
     "writer": {"on_failure": "recover", "pure": True, "memory_limit": "60 MiB"},
-    "planner": {"on_failure": "recover", "memory_limit": "256 MiB"},
 }
 PROGRAMS = dict.fromkeys(("analyst", "recovering_analyst"), "analyst")  # The rest are clients.
 PROGRAMS |= dict.fromkeys(("modeller", "sharer", "borrower"), "modeller")
 PROGRAMS |= dict.fromkeys(("resumer", "recovering_resumer"), "resumer")
-PROGRAMS |= dict.fromkeys(("pure_resumer", "writer", "planner"), "scripts")
+PROGRAMS |= dict.fromkeys(("pure_resumer", "writer"), "scripts")
 PROGRAMS |= {"tenant": "tenant", "purist": "tenant", "librarian": "librarian"}
 NODES_WANTED = "nodes-wanted"  # A file that is there from a tenant's wish until its nodes are back.
 SLURM = """\
@@ -541,8 +540,8 @@ class Reruns(Servers):
 class Scripts(StandIns):
     """Its drivers use what their last run left."""
 
-    roles, shapes = ("pure_resumer", "writer", "planner"), [[2, 2], [1, 2]]
-    paths = "reused a pure function", "resumed write", "kept plan"
+    roles, shapes = ("pure_resumer", "writer"), [[2, 2], [1, 2]]
+    paths = "reused a pure function", "resumed write"
 
     def __init__(self, folder, seed):
         super().__init__(folder, seed)

@@ -49,12 +49,12 @@ class _Fused(NamedTuple):
 
 def schedule(batch: Batch) -> Schedule:
     if (planned := known.pop(batch, None)) is None:
-        remember(batch, planned := _planned(batch))
+        _remember(batch, planned := _planned(batch))
     known[batch] = planned
     return planned
 
 
-def remember(batch: Batch, planned: Schedule) -> None:
+def _remember(batch: Batch, planned: Schedule) -> None:
     excess = sum(len(other.calls) + _OVERHEAD for other in [*known, batch]) - MOST_CALLS
     for oldest in list(known):
         if excess > 0:

@@ -30,7 +30,6 @@ from skerry.driver.program.graph import (
     quietest_split,
 )
 from skerry.driver.program.halo_cache import HaloCache
-from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.program.windows import SMALL_WORK
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
@@ -107,7 +106,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
+        self.graph, self.halos = Graph(), HaloCache()
         self.session: Workers | None = None  # a dry run has none
         # The mesh gives it these, which belong to the layers above. A replay's program has none.
         self.supervisor: Supervisor | None = None  # which is then its session too
@@ -622,8 +621,6 @@ class Program:
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            if self.session:  # A dry run writes nothing.
-                self._plans.recall(first)
             fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
@@ -637,7 +634,6 @@ class Program:
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
-        self._plans.keep()
         if everything:
             self._report_unfit(nodes, first, batch)
 

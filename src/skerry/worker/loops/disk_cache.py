@@ -1,8 +1,8 @@
-"""Compiled code or plans, kept from one run to the next in the user's own cache folder.
+"""Compiled code, kept from one run to the next in the user's own cache folder.
 
 Whoever can write there can run code as the user. So a file is used only if it and its folder belong
 to the user, nobody else may write to either, and it has the digest of its name and its contents.
-The cache only saves time: if anything is wrong with it, they are made again.
+The cache only saves time: if anything is wrong with it, the code is compiled again.
 """
 
 import contextlib
@@ -22,12 +22,12 @@ _OURS = re.compile(rf"[0-9a-f]{{{2 * _DIGEST}}}(\.[0-9a-f]+)?")  # a loop, or a 
 class DiskCache:
     """`target` must tell apart any two compilers or processors that could need different code."""
 
-    def __init__(self, target: str, name: str = "loops", most_files: int | None = None) -> None:
-        self._target, self._most_files = target, most_files or _MOST_FILES
+    def __init__(self, target: str) -> None:
+        self._target = target
         self._folder: int | None = None
         with contextlib.suppress(OSError, RuntimeError):  # the second, if the user has no home
             home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-            (path := home / "skerry" / name).mkdir(0o700, parents=True, exist_ok=True)
+            (path := home / "skerry/loops").mkdir(0o700, parents=True, exist_ok=True)
             # All else goes through this descriptor, so the folder cannot be swapped once checked.
             folder = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
             if _is_private(os.fstat(folder)):
@@ -63,7 +63,7 @@ class DiskCache:
     def _prune(self) -> None:
         """When there are too many, the older half goes."""
         names = list(filter(_OURS.fullmatch, os.listdir(self._folder)))
-        if len(names) > self._most_files:
+        if len(names) > _MOST_FILES:
             poll = partial(os.stat, dir_fd=self._folder, follow_symlinks=False)
             for name in sorted(names, key=lambda name: poll(name).st_mtime)[: len(names) // 2]:
                 os.unlink(name, dir_fd=self._folder)

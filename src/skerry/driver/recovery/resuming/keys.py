@@ -19,7 +19,6 @@ from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from skerry.cluster import numerics
-from skerry.driver.program.plan_cache import without_cached_properties
 from skerry.driver.verdicts import Application
 from skerry.io.formats.reading.archives import Watched
 from skerry.io.store import reading
@@ -104,7 +103,29 @@ class _Pickler(pickle.Pickler):
         if kind is Watched:
             self.has_file = True
             return _as(kind, vars(x) | {"_pickled": _of_file(x)})
-        return without_cached_properties(x)
+        return _without_cached_properties(x)
+
+
+def _without_cached_properties(x: Any) -> Any:
+    """Reduce an object for pickling, as if none of its cached properties had been asked for.
+
+    Returns `NotImplemented` if its ordinary pickle will do.
+    """
+    kind: type = type(x)
+    if cached := _cached_properties(kind).intersection(getattr(x, "__dict__", ())):
+        reduced = x.__reduce_ex__(5)
+        if len(reduced) > 2 and type(reduced[2]) is dict:
+            state = {name: own for name, own in reduced[2].items() if name not in cached}
+            return *reduced[:2], state or None, *reduced[3:]
+    return NotImplemented
+
+
+@functools.cache
+def _cached_properties(kind: type) -> frozenset[str]:
+    """Return those of our own classes, which follow from their fields."""
+    ours = (base for base in kind.__mro__ if base.__module__.startswith("skerry."))
+    members = (item for base in ours for item in vars(base).items())
+    return frozenset(name for name, x in members if isinstance(x, functools.cached_property))
 
 
 def _as(*parts: object) -> Any:
