@@ -47,6 +47,7 @@ class Analysis(NamedTuple):
     archive: str = "maps"
     sampled: str = "lat"  # a dimension along which each position depends on no other
     by_series: bool = False  # Dask must be given whole time series.
+    by_blocks: bool = False  # So must Skerry, since a function of the user's gets its chunks.
     memory: float | None = None  # that Skerry may use, as a share of the archive
 
 
@@ -97,7 +98,7 @@ ANALYSES = {
     "group_quantiles": Analysis(
         lambda x: x.groupby("time.month").quantile(0.9), {}, by_series=True
     ),
-    "apply_ufunc": Analysis(detrended_spread, {}, by_series=True),
+    "apply_ufunc": Analysis(detrended_spread, {}, by_series=True, by_blocks=True),
     "regrid": Analysis(regrid, BY_DAYS, sampled="time"),
     "beyond_memory": Analysis(anomaly, BY_DAYS, memory=0.25),
 }
@@ -167,8 +168,13 @@ def with_skerry(name, source, target, cores, gib):
     with sk.Mesh(cores, memory_limit=limit and max(limit, 2**27)):
         start = time.perf_counter()
         ds = opened(source, chunks={}, chunked_array_type="skerry")
+        ds = as_series(ds, cores) if analysis.by_blocks else ds
         write(analysis.work(ds), analysis.chunks, target)
         return time.perf_counter() - start
+
+
+def as_series(ds, cores):
+    return ds.chunk(time=-1, lat=max(1, ds.sizes["lat"] // (4 * cores)))
 
 
 def use_zarrs():
@@ -190,8 +196,7 @@ def with_dask(name, source, target, cores, threads, days, with_flox):
             stack.enter_context(client).run(use_zarrs)
         start = time.perf_counter()
         ds = opened(source, chunks={"time": days, "lat": -1, "lon": -1})
-        if analysis.by_series:
-            ds = ds.chunk(time=-1, lat=max(1, ds.sizes["lat"] // (4 * cores)))
+        ds = as_series(ds, cores) if analysis.by_series else ds
         write(analysis.work(ds), analysis.chunks, target)
         return time.perf_counter() - start
 

@@ -1,6 +1,7 @@
 """The kinds of call in xclim's documentation."""
 
 import numpy as np
+import pytest
 import xarray as xr
 import xclim
 from xclim import atmos, ensembles
@@ -82,3 +83,21 @@ def test_daily_percentiles_of_thirty_years_move_no_window(tmp_path):
         sk.to_zarr(percentile_doy(sst, window=11, per=90).data, tmp_path / "threshold")
         cost = mesh.stats()
     assert cost.bytes_moved < 1.3 * x.nbytes and not cost.bytes_spilled
+
+
+@pytest.mark.parametrize(
+    ("name", "chunks"),
+    [
+        ("fire_season", {"lat": 2}),  # whose template has floats
+        ("growing_season_start", {"time": 30}),
+        *(
+            pytest.param(name, {"time": 30}, marks=pytest.mark.long)
+            for name in ("growing_season_end", "freshet_start", "frost_free_season_start")
+        ),
+    ],
+)
+def test_seasons_have_numpys_values_and_dtypes(mesh, downloads, name, chunks):
+    def season(on):
+        return getattr(atmos, name)(ds=weather(lambda ds, **_: on(ds, **chunks)))
+
+    check(season, downloads, most=8)

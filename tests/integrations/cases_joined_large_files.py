@@ -1,6 +1,9 @@
 """Functions over joined files of over 64 MiB that have no chunks."""
 
+import re
+
 import numpy as np
+import pytest
 import xarray as xr
 
 import skerry as sk
@@ -27,9 +30,13 @@ def difference(block):
 
 @case("promise", seconds=240)
 def stencil_over_joined_files_is_streamed():
-    wanted = abs(difference(years())).sum()
+    """A file is too large a block, so it takes the chunks that the refusal names."""
+    wanted, how = abs(difference(years())).sum(), {"depth": {2: 1}, "boundary": "periodic"}
     with sk.Mesh(3, memory_limit="300M"):
-        y = sk.map_overlap(difference, opened(), depth={2: 1}, boundary="periodic", dtype=float)
+        with pytest.raises(sk.PlanError) as refusal:
+            sk.map_overlap(difference, opened(), dtype=float, **how)
+        advice = eval(re.search(r"\.rechunk\((\{.*\})\)", str(refusal.value))[1])
+        y = sk.map_overlap(difference, opened().rechunk(advice), dtype=float, **how)
         assert np.isclose(float(abs(y).sum()), wanted)
 
 

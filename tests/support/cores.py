@@ -1,8 +1,8 @@
 """How many cores each test has to itself under `pytest --isolate`. See `tests.support.isolation`.
 
 A test of faults or of time has its own, so that no neighbour can make it miss a deadline. So has
-every case, since each has a time limit. Other tests share the rest. A test declares its cores with `@pytest.mark.cores(n)`, or
-`@case(..., cores=n)`. Most need not, as the rules here cover them.
+every case, since each has a time limit. Other tests share the rest. A test declares its cores with
+`@pytest.mark.cores(n)`, or `@case(..., cores=n)`. Most need not, as the rules here cover them.
 """
 
 from fnmatch import fnmatch

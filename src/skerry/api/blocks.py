@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import math
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -16,18 +17,39 @@ from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
 from skerry.api.functions.applying import apply_gufunc, captured_for, trial
 from skerry.api.functions.creation import arange, asarray
-from skerry.api.functions.manipulation import concat, permute_dims, reshape
+from skerry.api.functions.manipulation import concat, permute_dims, reshape, stack
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.driver import operations
 from skerry.driver.data import transfers
+from skerry.driver.passes.spilling import SLACK
 from skerry.errors import PlanError
 from skerry.layout import Shard
-from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
+from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result, unless_different
 from skerry.shipping.capture import WithConstants, name_of
+from skerry.units import format_bytes
 
 _LONGEST_INDEX = 2**20  # that is made on the driver
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
+_COPIES_OF_A_BLOCK = 2  # and of its results, that `ops.blockwise` plans for while the function runs
+
+
+class LargeBlockError(PlanError):
+    """One block of a function does not fit a worker. `cuts` are chunks that would."""
+
+    def __init__(self, problem: str, cuts: Mapping[Hashable, int]) -> None:
+        self._problem, self._cuts = problem, cuts
+        self.name(None)
+
+    def name(self, dims: Sequence[Hashable] | None) -> None:
+        """Advise in xarray's terms. Dimensions that are known by their numbers have these names."""
+        cuts = {dims[d] if dims and type(d) is int else d: n for d, n in self._cuts.items()}
+        method = "rechunk" if all(type(d) is int for d in cuts) else "chunk"
+        advice = f"If it treats each place along {list(cuts)} alone, call .{method}({cuts}) first"
+        self.args = (f"{self._problem}. {advice}. Otherwise raise memory_limit",)
+
+    def __reduce__(self) -> Any:
+        return PlanError, self.args
 
 
 @operation
@@ -206,7 +228,7 @@ def per_block(
     """Call `function(position, *blocks)` for each block of `grid`.
 
     It returns a block of each result. `position` gives the block's number along each dimension.
-    A result that lacks one of the grid's dimensions is taken from the first block along it.
+    A result that lacks one of the grid's dimensions must be the same for all blocks along it.
     """
     for name, lengths in result_grid.items():
         if len(lengths) != (count := len(grid.get(name, (1,)))):
@@ -217,15 +239,43 @@ def per_block(
     spans = {name: range(len(lengths)) for name, lengths in grid.items() if len(lengths) > 1}
     spans = spans or {_SINGLE: range(1)}
     grid = {_SINGLE: (1,), **grid}
-    found = _over(
-        Blocks(function, [d for _, d in operands], grid, results, result_grid, "same values"),
-        [x for x, _ in operands],
-        spans,
-    )
+    call = Blocks(function, [d for _, d in operands], grid, results, result_grid, "same kind")
+    arrays = [x for x, _ in operands]
+    _refuse_large_blocks(call, arrays)
+    found = _over(call, arrays, spans)
     return [
         rechunk(x, [result_grid[name] for name in result.dims])
         for x, result in zip(found, results, strict=True)
     ]
+
+
+def _refuse_large_blocks(call: Blocks, arrays: Sequence[Array]) -> None:
+    """Raise if no plan could hold one block, and smaller ones would help. The advice cuts what the
+    user has made whole only if nothing else can be cut."""
+    parts = [(x.dtype, dims, call.grid) for x, dims in zip(arrays, call.dims, strict=True)]
+    parts += [(dtype, dims, call.result_grid) for dims, dtype in call.results]
+
+    def size(cuts: Mapping[Hashable, int]) -> int:
+        sides = ([x.itemsize, *(cuts.get(d, max(own[d])) for d in dims)] for x, dims, own in parts)
+        return sum(map(math.prod, sides))
+
+    limit, cuts = arrays[0]._program.ledger.granted, dict[Hashable, int]()
+    if not limit or _COPIES_OF_A_BLOCK * size({}) <= limit + SLACK:
+        return
+    kept = {d for own in call.results for d in own.dims if call.grid.get(d) == call.result_grid[d]}
+    free = [d for d in call.grid if d in kept and any(d in dims for dims in call.dims)]
+    room = min(labels.AUTO_BYTES, limit // (6 * _COPIES_OF_A_BLOCK))
+    for d in sorted(free, key=lambda d: labels.is_chosen(call.grid[d]) and len(call.grid[d]) == 1):
+        if size(cuts) > room and max(call.grid[d]) > 1:
+            cuts[d] = max(1, max(call.grid[d]) * room // size(cuts))
+    if not cuts or _COPIES_OF_A_BLOCK * size(cuts) > limit:
+        return
+    raise LargeBlockError(
+        f"{call.__name__} would get blocks that take {format_bytes(size({}))} with their results, "
+        f"as its operands' chunks say, and that is too much for a memory_limit of "
+        f"{format_bytes(limit)}",
+        cuts,
+    )
 
 
 def _over(call: Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -> list[Array]:
@@ -277,7 +327,21 @@ def _over(call: Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -
         placed = (x.redistribute(spread) if x.shape[along] == count else x for x in args)
         found = run(*placed)
     found = found if len(outputs) > 1 else [found]
+    found = [
+        _agreed(x, {k: d for k, d in enumerate(cut) if d not in own})
+        for x, own in zip(found, outputs, strict=True)
+    ]
     return [_rejoined(x, own, cut) for x, own in zip(found, outputs, strict=True)]
+
+
+def _agreed(x: Array, along: Mapping[int, Hashable]) -> Array:
+    """The first of `x` along these axes, which raises when it is read unless all are the same."""
+    if not (along := {k: d for k, d in along.items() if x.shape[k] > 1}):
+        return x
+    first = x[tuple(slice(1 if k in along else None) for k in range(x.ndim))]
+    are_same = ((x == first) | ((x != x) & (first != first))).all(tuple(along), keepdims=True)
+    check = functools.partial(unless_different, dims=list(along.values()))
+    return apply_gufunc(check, "(),()->()", first, are_same, output_dtypes=x.dtype, is_ours=True)
 
 
 def _in_halves(
@@ -290,7 +354,9 @@ def _in_halves(
         keys = [tuple(side if d == name else slice(None) for d in dims) for dims in call.dims]
         halves.append(_over(call, [x[key] for x, key in zip(arrays, keys)], spans | {name: own}))
     return [
-        concat(pair, axis=dims.index(name)) if name in dims else pair[0]
+        concat(pair, axis=dims.index(name))
+        if name in dims
+        else _agreed(stack(pair), {0: name})[0, ...]
         for pair, (dims, _) in zip(zip(*halves), call.results, strict=True)
     ]
 
@@ -340,4 +406,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["blockwise", "per_block", "shared_chunks", "take_runs"])
+publish(globals(), but=["LargeBlockError", "blockwise", "per_block", "shared_chunks", "take_runs"])

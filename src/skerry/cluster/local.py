@@ -21,7 +21,7 @@ from skerry.system.threads import in_background
 from skerry.units import KiB, MiB
 
 _LEAST_SHARE = 8
-_STEPS = 64  # Free memory is counted in coarse steps, so that the next run finds its plans kept.
+_STEPS = 64  # Free memory is counted in coarse steps, so that the next run makes the same plans.
 GRACE = 3.0  # seconds for an agent to end its workers
 # The stand-ins that share a lost one's ranks. On one computer more than one gains nothing, so only
 # tests raise it, to do as real spares do: see journal/successors.md.

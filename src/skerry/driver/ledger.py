@@ -37,6 +37,11 @@ class Ledger(MemoryPlan):
         self._granted = granted
 
     @property
+    def granted(self) -> int | None:
+        """The limit, unless it has been lowered."""
+        return self._granted
+
+    @property
     def high_water(self) -> int:
         return min(self.peak, self.limit or self.peak)
 

@@ -118,5 +118,14 @@ class Blocks:
         return tuple(outs) if len(outs) > 1 else outs[0]
 
 
+def unless_different(values: np.ndarray, are_same: np.ndarray, dims: list[Hashable]) -> np.ndarray:
+    if not are_same.all():
+        raise ValueError(
+            f"the function's blocks along {dims} give different values for a variable that lacks "
+            f"those dimensions. Make them whole first, as in .chunk({dict.fromkeys(dims, -1)})"
+        )
+    return values
+
+
 def _corner(shape: Sequence[int]) -> Any:
     return (*map(slice, shape), ...)

@@ -29,7 +29,9 @@ from skerry.system.catching import chain_of
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
 # dtype that the user "stated". One that a trial suggested must keep the "same values", as integers
 # always must. "safe" goes by the dtypes alone.
-Casting = Literal["stated", "same values", "safe"]
+# Unless it is vectorized, a function must also give the "same kind" of number, since booleans add,
+# and integers overflow, unlike floats of the same values.
+Casting = Literal["stated", "same values", "same kind", "safe"]
 Kind = Literal["user's", "ufunc in C", "ours"]
 
 
@@ -282,7 +284,7 @@ class Guarded:
                 raise TypeError(
                     f"{self.function.name} returned {result.dtype} where {dtype} was expected; "
                     f"state {result.dtype} as its dtype, output_dtypes or template, or have it "
-                    f"round its own result with astype. If a package stated the dtype, convert "
+                    f"convert its own result with astype. If a package stated the dtype, convert "
                     f"the input with astype"
                 )
             result = result.astype(dtype)
@@ -292,6 +294,9 @@ class Guarded:
 def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:
     is_time = dtype.kind in "mM"
     if is_time != (result.dtype.kind in "mM") or not np.can_cast(result.dtype, dtype, "same_kind"):
+        return False
+    kinds = {result.dtype.kind, dtype.kind}
+    if casting == "same kind" and len(kinds) > 1 and kinds != {"i", "u"}:
         return False
     if not is_time and np.can_cast(result.dtype, dtype):
         if casting == "same values" and result.dtype.kind in "iu" and dtype.kind in "fc":

@@ -1,5 +1,7 @@
 """Chunks that were asked for outlast a join, even if each file is only one of them."""
 
+import re
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -133,6 +135,10 @@ def _summed(x):
     return xr.apply_ufunc(lambda b: b.cumsum(-1), x, output_dtypes=["f4"], **ALONG_TIME)
 
 
+def _sorted(x):
+    return xr.apply_ufunc(np.sort, x, output_dtypes=["f4"], **ALONG_TIME)
+
+
 def _archive(path, shape, chunks):
     zarr.create_array(
         path, name="v", shape=shape, chunks=chunks, dtype="f4", dimension_names=["time", "y", "x"]
@@ -146,14 +152,20 @@ def _archive(path, shape, chunks):
         lambda path: xr.open_zarr(path, consolidated=False, **SKERRY).v,
         lambda path: xr.open_zarr(path, consolidated=False, **SKERRY).v.chunk(time=-1) + 1,
         lambda path: xr.open_zarr(path, consolidated=False, chunks={"time": 30}, **SKERRY).v[9:],
-        lambda path: _summed(xr.open_zarr(path, consolidated=False, **SKERRY).v.chunk(time=-1)),
+        lambda path: _sorted(xr.open_zarr(path, consolidated=False, **SKERRY).v.chunk(time=-1)),
     ],
 )
-def test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks(tmp_path, opened, stored):
+def test_only_a_listed_function_along_time_may_cut_the_maps(tmp_path, opened, stored):
     _archive(tmp_path, (7300, 2700, 3600), stored)
     with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="30 GiB") as mesh:
         x = opened(tmp_path)
-        _summed(x).persist()
+        _sorted(x).persist()
+        assert mesh.stats().peak_bytes < x.nbytes / 16
+    with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="30 GiB") as mesh:
+        x = opened(tmp_path)
+        with pytest.raises(sk.PlanError, match="too much for a memory_limit") as refusal:
+            _summed(x)
+        _summed(x.chunk(eval(re.search(r"\.chunk\((\{.*\})\)", str(refusal.value))[1]))).persist()
         assert mesh.stats().peak_bytes < x.nbytes / 16
 
 
@@ -166,7 +178,7 @@ def test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks(tmp_path, op
         lambda path: xr.open_zarr(path, consolidated=False, chunks=None).chunk(y=600, **SKERRY),
     ],
 )
-def test_but_it_gets_whole_maps_if_the_user_asked_for_them(tmp_path, opened):
+def test_a_function_gets_whole_maps_if_the_user_asked_for_them(tmp_path, opened):
     _archive(tmp_path, (60, 600, 600), (1, 600, 600))
 
     def size(block):

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from skerry.api import line_functions
 from skerry.api.array import Array
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of, refuse_guesses
@@ -19,12 +20,17 @@ from skerry.driver import foreign
 from skerry.errors import MeshError
 from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
+from skerry.integrations.xarray.ufuncs import is_installed
 from skerry.ops.arguments import own_copy
 from skerry.ops.per_block import Grid, Result
+from skerry.shipping.capture import name_of
+
+Operands = Sequence[tuple[Array, Any]]  # each with the names of its dimensions
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
 _MOST_REPEATED = 2**20  # elements of a coordinate, counting each block's copy
+_COMPARED = 2  # blocks, along a dimension that such a coordinate lacks, if it is not run for all
 as_one_block = ContextVar("as_one_block", default=False)
 
 
@@ -47,6 +53,8 @@ def _map_blocks(
     parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
     operands = [pair for k in places for pair in parts[k].take_arrays()]
     grid = _grid(labelled, operands)
+    if not line_functions.treats_lines_alone(func, kwargs, 0):
+        refuse_guesses("map_blocks", grid.items())
     if _is_large_without_chunks([x for x, _ in operands]):
         return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
 
@@ -54,19 +62,43 @@ def _map_blocks(
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
+    for d in _reduced(model, labelled, grid):
+        grid, sizes = ({k: (sum(n),) if k == d else n for k, n in x.items()} for x in (grid, sizes))
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
-    _fill(model, call, operands, grid, sizes)
+    _fill(model, call, operands, grid, sizes, template is not None and is_installed(func))
     return model.assembled(model.variables, model.indexes)
+
+
+def _reduced(model: "_Parts", labelled: Sequence[Any], grid: Grid) -> list[Hashable]:
+    """The dimensions that the function takes away from some data. It gets those whole, since no
+    block's answer would be that of all. A variable that came without one is only passed along."""
+    given = [
+        (name, v.dims)
+        for x in labelled
+        for name, v in (x.variables if isinstance(x, xr.Dataset) else x.coords).items()
+    ]
+    data = {name: v for name, v in model.variables.items() if name not in model.coords}
+    return [
+        d
+        for d, lengths in grid.items()
+        for name, v in data.items()
+        if len(lengths) > 1 and d not in v.dims
+        if not any(own == name and d not in dims for own, dims in given)
+    ]
 
 
 def _fill(
     model: "_Parts",
     one_block: Callable[..., "_OneBlock"],
-    operands: Sequence[tuple[Array, Any]],
+    operands: Operands,
     grid: Grid,
     sizes: Grid,
+    is_packages: bool,
 ) -> None:
-    """Replace the model's variables with what the blocks give. `sizes` are the result's chunks."""
+    """Replace the model's variables with what the blocks give. `sizes` are the result's chunks.
+
+    Users cannot mend the dtypes in a package's template, so those are taken from its first block.
+    """
     # Indexes and names must stay on the driver. Each block's must agree with the template's.
     expected = {
         name: v
@@ -74,15 +106,34 @@ def _fill(
         if name in model.indexes or (name in model.coords and v.dtype.kind not in "biufcmM")
     }
     computed = {name: v for name, v in model.variables.items() if name not in expected}
-    for once, names in _passes(computed, model.coords, sizes, grid, [x for x, _ in operands]):
-        wanted = {name: computed[name].dims for name in names}
-        call = one_block(wanted, set(model.variables), expected)
-        results = [Result(computed[name].dims, computed[name].dtype) for name in names]
-        some = [(_first_blocks(x, dims, grid, once), dims) for x, dims in operands]
-        cut, made = ({d: n[:1] if d in once else n for d, n in g.items()} for g in (grid, sizes))
+    dims = {name: v.dims for name, v in computed.items()}
+    dtypes = {name: v.dtype for name, v in computed.items()}
+    if is_packages and computed and not operands[0][0].mesh.dry_run:
+        call = one_block(dims, set(model.variables), expected)
+        dtypes |= _first_dtypes(call, operands, grid, dtypes)
+    for lacking, names in _passes(computed, model.coords, sizes, grid, [x for x, _ in operands]):
+        call = one_block({name: dims[name] for name in names}, set(model.variables), expected)
+        results = [Result(dims[name], dtypes[name]) for name in names]
+        some, cut = _first_blocks(operands, grid, lacking, _COMPARED)
+        made = {d: n[:_COMPARED] if d in lacking else n for d, n in sizes.items()}
         for name, x in zip(names, per_block(call, some, cut, results, made), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+
+
+def _first_dtypes(
+    call: "_OneBlock", operands: Operands, grid: Grid, stated: Mapping[Hashable, np.dtype]
+) -> dict[Hashable, np.dtype]:
+    """Those of the numbers that the first block gives. This waits for that block."""
+    some, cut = _first_blocks(operands, grid, grid.keys(), 1)
+    result, sizes = Result((_UNNAMED,), np.dtype("u1")), {_UNNAMED: (len(stated),)}
+    (codes,) = per_block(_Dtypes(call), some, cut, [result], sizes)
+    found = dict(zip(stated, codes.to_numpy().tobytes().decode(), strict=True))
+    return {
+        name: np.dtype(code)
+        for name, code in found.items()
+        if {np.dtype(code).kind, stated[name].kind} <= set("biufc")
+    }
 
 
 def _passes(
@@ -92,8 +143,8 @@ def _passes(
     grid: Grid,
     arrays: Sequence[Array],
 ) -> list[tuple[frozenset[Hashable], list[Hashable]]]:
-    """For each pass over the blocks: the dimensions along which it runs only the first, and the
-    variables that it gives. Mostly there is one. But a map of latitudes should not be stored again
+    """For each pass over the blocks: the dimensions along which it runs only the first few, and
+    the variables it gives. Mostly there is one. But a map of latitudes should not be stored again
     for every block of days, and only a pass with one result can stream a large file."""
     counts = {name: math.prod(sum(sizes[d]) for d in v.dims) for name, v in variables.items()}
     data = [counts[name] * v.dtype.itemsize for name, v in variables.items() if name not in coords]
@@ -108,10 +159,13 @@ def _passes(
     return list(passes.values())
 
 
-def _first_blocks(x: Array, dims: Sequence[Hashable], grid: Grid, along: Any) -> Array:
-    return (
-        x[tuple(slice(grid[d][0] if d in along else None) for d in dims)] if along & {*dims} else x
-    )
+def _first_blocks(
+    operands: Operands, grid: Grid, along: Container[Hashable], count: int
+) -> tuple[Operands, Grid]:
+    cut = {d: n[:count] if d in along else n for d, n in grid.items()}
+    keys = ([slice(sum(cut[d]) if cut[d] != grid[d] else None) for d in own] for _, own in operands)
+    some = [x[*key] if any(k.stop for k in key) else x for (x, _), key in zip(operands, keys)]
+    return list(zip(some, (dims for _, dims in operands))), cut
 
 
 def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
@@ -119,10 +173,9 @@ def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
     return not has_chunks and sum(x.nbytes for x in arrays) > AUTO_BYTES
 
 
-def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Grid:
+def _grid(labelled: Sequence[Any], operands: Operands) -> Grid:
     grid: dict[Hashable, Any] = {name: (n,) for x in labelled for name, n in x.sizes.items()}
     grid |= shared_chunks(operands)
-    refuse_guesses("map_blocks", grid.items())
     for x, dims in operands:
         for name, chunks in zip(dims, x.chunks, strict=True):
             if len(chunks) > 1 and chunks != grid[name]:
@@ -243,6 +296,10 @@ class _OneBlock:
     expected: set[Hashable]  # all the result's variables
     indexes: Mapping[Hashable, Any]  # and any other coordinates that stay on the driver
 
+    @property
+    def __name__(self) -> str:
+        return name_of(self.func)
+
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
         arrays, box = list(blocks), _box(self.grid, position)
         args = [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
@@ -255,6 +312,20 @@ class _OneBlock:
             if not given.equals(wanted):
                 raise ValueError(f"a block's {name!r} is {given.values}, and not {wanted.values}")
         return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
+
+
+@dataclass
+class _Dtypes:
+    """Gives the dtypes of one block's variables, as their characters."""
+
+    one_block: _OneBlock
+
+    @property
+    def __name__(self) -> str:
+        return self.one_block.__name__
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.ndarray]:
+        return [np.array([ord(x.dtype.char) for x in self.one_block(position, *blocks)], "u1")]
 
 
 def _box(grid: Grid, position: Mapping[Hashable, int]) -> dict[Hashable, slice]:

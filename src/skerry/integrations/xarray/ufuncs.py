@@ -14,7 +14,8 @@ import numpy as np
 import xarray.core.missing
 
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, goes_by_chunks, place_by_place, sees_one_place
+from skerry.api.black_boxes import by_chunks, has_chunks, known_runner, place_by_place
+from skerry.api.blocks import LargeBlockError
 from skerry.api.calls import running
 from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
@@ -32,9 +33,7 @@ from skerry.units import MiB, format_bytes
 _MOST_READ = 64 * MiB
 _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
-# Other packages' functions that treat each line by itself, whatever block they are given.
-_OF_LINES = [("xclim.core.utils", "calc_perc")]
-# These give each line the same bits too, so a stage may call them on its tiles.
+# These give each line the same bits in any block, so a stage may call them on its tiles.
 _SEPARABLE = [("xgcm.transform", f"interp_1d_{kind}") for kind in ("linear", "conservative")]
 
 
@@ -111,8 +110,11 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
         return apply()
     if _is_among(_without_keywords(func), _SEPARABLE):
         apply = functools.partial(apply, runner=place_by_place)
-    elif not _ignores_chunks(func, call.kwargs, whole, args[0]):
-        apply = functools.partial(apply, runner=_as_dask_would)
+    # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
+    elif not (_is_interpolation(func) and isinstance(args[0], Array)):
+        runner = known_runner(func, call.kwargs, whole) or _as_dask_would
+        apply = functools.partial(apply, runner=runner)
+    apply = functools.partial(apply, casting="same kind")
     is_packages = _is_a_packages(func, [*constants.values(), *call.kwargs.values()])
     return _with_true_dtypes(apply, stated, [x.dtype for x in arrays] if is_packages else [])
 
@@ -122,22 +124,26 @@ def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:
     cannot safely be tried (journal/bugs/doubles-rounded-to-stated-singles.md)."""
     if isinstance(func, functools.partial):
         return _is_a_packages(func.func, [*arguments, *func.args, *func.keywords.values()])
+    has_callables = any(callable(x) and not isinstance(x, type) for x in arguments)
+    return is_installed(func) and not has_callables
+
+
+def is_installed(func: Any) -> bool:
     code = getattr(unwrap(func), "__code__", None)
-    is_installed = sites.is_library(code.co_filename) if code else isinstance(func, np.ufunc)
-    return is_installed and not any(callable(x) and not isinstance(x, type) for x in arguments)
+    return sites.is_library(code.co_filename) if code else isinstance(func, np.ufunc)
 
 
 def _with_true_dtypes(apply: Function, stated: Any, operands: Sequence[np.dtype]) -> Any:
-    """Packages often state an input's dtype for a result that is a fraction or a double, and Dask
-    gives what the function returns. So a trial's dtype is preferred to `stated` integers. For a
-    package's function, which has `operands`, it is preferred to singles too, or else theirs is."""
+    """Packages often state an input's dtype for a result that is a fraction, a count or a double,
+    and Dask gives what the function returns. So a trial's dtype is preferred to `stated` integers,
+    and to all that is stated for a package's function, which has `operands`."""
     dtypes = [] if stated is None else list(map(np.dtype, np.ravel(stated)))
-    if any(x.kind in "biu" or (operands and x.char in "efF") for x in dtypes):
+    if any(x.kind in "biu" or (operands and x.kind in "fc") for x in dtypes):
         with _trial_may_fail():
             return apply(output_dtypes=None)
     reals = [x for x in operands if x.kind in "iuf"]
     dtypes = [np.result_type(x, *reals) if x.kind in "fc" else x for x in dtypes]
-    return apply(output_dtypes=dtypes or None, casting="same values")
+    return apply(output_dtypes=dtypes or None)
 
 
 def _without_keywords(func: Any) -> Any:
@@ -152,7 +158,7 @@ def _is_among(func: Any, places: Sequence[tuple[str, str]]) -> bool:
 def _trial_may_fail() -> Iterator[None]:
     try:
         yield
-    except (MeshError, CancelledError):  # which say nothing about the trial
+    except (MeshError, CancelledError, LargeBlockError):  # which say nothing about the trial
         raise
     except Exception:
         pass
@@ -161,15 +167,6 @@ def _trial_may_fail() -> Iterator[None]:
 def _is_interpolation(func: Any) -> bool:
     """Newer xarray wraps it, to loop over any dimensions along which the new places vary."""
     return getattr(unwrap(func), "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
-
-
-def _ignores_chunks(func: Any, kwargs: Any, signature: str, x: Any) -> bool:
-    """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
-    if sees_one_place(functools.partial(func, **kwargs), signature):
-        return True
-    if _is_among(_without_keywords(func), _OF_LINES):
-        return True
-    return _is_interpolation(func) and isinstance(x, Array)
 
 
 def _spreads_gaps(func: Any, x: Any, *coordinates: Any) -> bool:
@@ -340,17 +337,15 @@ def _linear(x: Array, known: np.ndarray, wanted: np.ndarray, dtype: np.dtype) ->
 def _as_dask_would(
     function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Any
 ) -> list[Array]:
-    """An array that was never given chunks is one chunk, as its `chunks` say, if a worker may hold
-    that. A larger one can be cut only because the caller has said which dimensions matter."""
+    """An array that was never given chunks is one chunk, as its `chunks` say. A large one that has
+    no core dimensions either is refused, since all of the work would fall to one worker."""
     batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
     results = (math.prod(batch + shape) * dtype.itemsize for shape, dtype in wanted)
     size = max(*results, *(x.nbytes for x in arrays))
-    if size <= running().policy.large or goes_by_chunks(arrays, cores, wanted):
-        return by_chunks(function, arrays, cores, wanted)
-    if not any(cores):
+    if size > running().policy.large and not (any(cores) or has_chunks(arrays)):
         raise PlanError(
             f"{function.function.name} would get all {format_bytes(size)} at once, as its operands "
             f"have no chunks. Say which blocks it may work on, as in .chunk('auto') if it is "
             f"elementwise, or .chunk(time=-1, lat='auto') if it needs all of time"
         )
-    return applying.batched(function, arrays, cores, wanted)
+    return by_chunks(function, arrays, cores, wanted)
