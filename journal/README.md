@@ -101,7 +101,8 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [SciPy from tables and a few mechanisms](scipy-by-tables.md)
 - [Masked arrays are refused as operands](masks.md)
 - [Collectives in loops and branches have names](named-collectives.md)
-- [A function of blocks gets the chosen chunks, or is refused](chosen-chunks.md)
+- [A function of blocks gets the chosen chunks, or is refused](chosen-chunks.md). **Partly superseded** by the next.
+- [A function gets the blocks that `chunks` shows](shown-blocks.md)
 - [Foreign arrays are read before the mesh's lock is taken](foreign-arrays-first.md)
 - [Holding a function to the files of its call](files-of-functions.md)
 
@@ -213,6 +214,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Between the main job's two stages, on one machine](hiding-the-driver.md)
 - [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [Where the time goes at 3 TB, and what faults do there](time-at-three-terabytes.md)
 - [Renaming the private words](usual-words.md)
 - [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
@@ -808,7 +810,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A recovery never ended once a log had given way to spill](bugs/feed-from-an-emptied-log.md)
 - [`eigsh` with a shift took minutes, and failed](bugs/eigsh-with-a-shift-hung.md)
 - [The audit doubled a slow function's time, and a job under a time limit never ended](bugs/audit-doubles-a-slow-block.md)
-- [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **A limit.**
+- [A dead worker goes unreported while the driver plans or opens a file](bugs/driver-did-not-watch-while-busy.md). **Partly fixed.**
 - [`skerry run` waited for a task that kept submitting itself](bugs/run-waited-for-a-poller.md)
 - [A write to a store or a file system that had stopped answering was late to raise, or never did](bugs/write-to-a-silent-store.md)
 - [Opening remote NetCDF hung if fsspec's thread collected garbage of h5py's](bugs/collector-waits-for-h5py.md)
@@ -843,13 +845,13 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A NetCDF 3 file that was rewritten as it was read ended the mesh](bugs/mapped-file-ends-a-worker.md)
 - [Damage to spill during a sort fails the whole mesh](bugs/damage-to-spill-during-a-sort-fails-the-whole-mesh.md).
 - [Ctrl c in a traced function fails the mesh later](bugs/ctrl-c-in-a-traced-function-fails-the-mesh-later.md)
-- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **A limit.**
+- [Audit of a function that exits ends the script](bugs/audit-of-a-function-that-exits-ends-the-script.md). **Partly fixed.**
 - [A mesh that had failed to open stopped every explanation](bugs/half-made-mesh-stops-explain.md)
 - [No mesh started on conda-forge's Python](bugs/conda-forges-python.md)
 - [A load could fail on a file system with large blocks](bugs/streams-switch-a-shared-file.md)
 - [An old store that lost its rosters during its first repair could not be salvaged](bugs/salvage-of-a-half-labelled-store.md)
 - [A stencil fails on a worker that may start no more threads](bugs/halo-without-a-thread.md)
-- [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **A limit.**
+- [A damaged NetCDF file ends the mesh](bugs/netcdf-index-crash.md). **Partly fixed.**
 - [A full disk during `to_netcdf` ends the script](bugs/full-disk-crashes-a-netcdf-write.md)
 - [pandas refuses one of our scalars beside a column that was made of them](bugs/pandas-refuses-a-scalar.md)
 - [A script that had used an object store could abort as it ended](bugs/abort-at-exit-after-s3.md)
@@ -1184,3 +1186,29 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A job that had fitted was refused in every rerun](bugs/rerun-refused-for-room.md)
 - [Over 64 MiB cannot be assigned to a Zarr array that they come from, even where that is safe](bugs/safe-assignment-to-a-source-is-refused.md). **Open.**
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)
+- [Many scripts that save to one slow shared folder get nowhere](bugs/many-savers-get-nowhere.md). **Open.**
+- [A load of many arrays is quadratic, and hides a dead worker](bugs/load-of-many-arrays-is-quadratic.md). **Open.**
+- [A read waits for a lost rack's disks one after another](bugs/lost-rack-stalls-a-read.md). **Open.**
+- [A slow link passes for a stuck bucket](bugs/slow-link-passes-for-a-stuck-bucket.md). **Open.**
+- [A silent bucket holds xarray's opening for minutes](bugs/silent-bucket-holds-xarrays-opening.md). **Open.**
+- [A mesh that has outlived a machine never wakes from a release](bugs/released-mesh-waits-for-a-lost-machine.md). **Open.**
+- [A cancel after a notice leaves the mesh unusable](bugs/cancel-after-a-notice.md). **Open.**
+- [A mesh waits for ever on a Dask cluster that adapts slowly](bugs/dask-cluster-that-adapts-slowly.md). **Open.**
+- [One day of each year brings the whole archive into memory](bugs/boxes-beneath-a-reshape.md). **Open.**
+- [No plan counts a worker's tables of tiles](bugs/tables-of-tiles-are-not-planned.md). **Open.**
+- [The pages of dropped arrays stay with a worker](bugs/dropped-arrays-stay-resident.md). **Open.**
+- [A move in place maps two shards](bugs/move-in-place-maps-two-shards.md). **Open.**
+- [Spilled arrays take every descriptor](bugs/spill-takes-every-descriptor.md). **Open.**
+- [The default mesh overfills a small container](bugs/default-mesh-overfills-a-container.md). **Open.**
+- [Ctrl-C ends a mesh on a local Dask cluster](bugs/ctrl-c-ends-a-mesh-on-local-dask.md). **Open.**
+- [Ctrl-C does not stop a read of small chunks from a slow server](bugs/ctrl-c-waits-for-a-slow-read.md). **Open.**
+- [The head's shutdown has saves refused](bugs/heads-shutdown-refuses-saves.md). **Open.**
+- [A node that has had notice is given new meshes](bugs/leaving-node-is-given-new-meshes.md). **Open.**
+- [A machine that is lost as a local mesh opens ends the job](bugs/machine-lost-as-a-local-mesh-opens.md). **Open.**
+- [A replacement repeats a finished write, and so all restart](bugs/finished-write-restarts-everyone.md). **Open.**
+- [A dry run lets joblib remove older files](bugs/dry-run-lets-a-pool-remove-files.md). **Open.**
+- [`apply_ufunc` cut an array whose `chunks` showed one block](bugs/apply-ufunc-cut-one-chunk.md)
+- [`map_blocks` gave the first block's mean for the whole](bugs/map-blocks-kept-the-first-block.md)
+- [Booleans and integers became the floats that were stated](bugs/masks-became-floats.md)
+- [xclim's seasons were refused, with advice that did not work](bugs/xclims-seasons-were-refused.md)
+- [The cache of plans left a descriptor open for each mesh](bugs/plan-cache-leaked-descriptors.md)

@@ -31,3 +31,8 @@ The digest leaves out cached properties, which may not have been asked for yet. 
 **A serial Kalman filter** was then planned afresh for every batch ([no longer](cliffs.md#a-serial-kalman-filter)), at 5 ms an observation on 8 workers. I guessed that its `x[:, i]` needed only to reach the passes as a placeholder. That was not enough:
 the column's layout says which worker had it, and so does the move that follows. The slice and that move would have to be one placeholder.
 With 40 members it took 12 times NumPy's time for 2,000 points, 2.2 times for 20,000, and 0.3 for 200,000.
+
+## Deleted
+
+The cache [left a descriptor open for each mesh](bugs/plan-cache-leaked-descriptors.md), carried one run's state into the next, and was turned off in every test but its own.
+The ranges in the table above overlap, so no gain had been shown. It was not timed again before it was deleted.

@@ -1,6 +1,6 @@
 # Audit of a function that exits ends the script
 
-Kind: crash. State: a limit, and not a bug of ours.
+Kind: crash. State: partly fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -45,3 +45,7 @@ In `tests/shipping/cases_functions.py`: `audit_of_a_function_that_exits_ends_the
 
 A script that calls such a library without its set-up ends in the same way with no mesh. A model that had not written that script ran it and agreed.
 The two cases have become `library_that_exits_needs_its_set_up_in_the_script_as_it_does_without_a_mesh`.
+
+## Open again
+
+A review found that the rewritten test showed only a way round the fault, which is no fix. So what it had asserted is expected to fail again, in `script_outlives_a_library_that_exits_in_c` and `library_that_skips_the_exit_handlers_does_not_pass_for_success`.

@@ -1,6 +1,6 @@
 # A dead worker goes unreported while the driver plans or opens a file
 
-Kind: hang. State: a limit, and not a bug of ours.
+Kind: hang. State: partly fixed.
 
 Found by the outside check of 212931b.
 
@@ -98,3 +98,7 @@ That would trade a late error for a hang with no fault at all, so it was not bui
 
 No error can reach a thread that is in one call to C. In plain Python an alarm that was due after 0.1 s was handled 3.0 s after the call began, when it returned. A model that had not written that script ran it and agreed.
 The case has become `stated_dtype_spares_the_script_a_long_call_to_c`. Code of the user's that hangs on another thread than the main one cannot be signalled either.
+
+## Open again
+
+A review found that the rewritten test showed only a way round the fault, which is no fix. So what it had asserted is expected to fail again, in `trial_in_one_long_call_to_c_hides_a_dead_worker`.

@@ -1,6 +1,6 @@
 # A damaged NetCDF file ends the mesh
 
-Kind: crash. State: a limit, and not a bug of ours.
+Kind: crash. State: partly fixed.
 
 Found by the outside check of 212931b.
 
@@ -60,3 +60,7 @@ The reader process now gets the whole `Wrapped` file, and both reads and checks 
 `a_damaged_netcdf_index_in_a_bucket_does_not_end_the_mesh` passes.
 
 The coordinates of a remote file, and any file object that is not fsspec's, are still read by xarray in the script, which ends as it would without us.
+
+## Open again
+
+A review found that the rewritten test showed only a way round the fault, which is no fix. So what it had asserted is expected to fail again, in `a_damaged_coordinate_does_not_end_the_script_that_opens_it`.

@@ -4,7 +4,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 
 MODEL = """
 import ctypes, os, threading
@@ -48,6 +48,20 @@ def child_of_an_audited_function_ends_with_its_own_status():
     endings = "(os._exit, libc.exit)"
     done = outcome(f"assert not any(os.waitpid(os.fork() or x(0), 0)[1] for x in {endings})")
     assert (done.returncode, done.stdout) == (0, "2.0\n") and "setup=" not in done.stderr, done
+
+
+@known_bug
+@case("crash")
+def script_outlives_a_library_that_exits_in_c():
+    """Cause: the audit runs the function in the script's own process."""
+    assert (done := outcome("libc.exit(0)")).stdout, done
+
+
+@known_bug
+@case("crash")
+def library_that_skips_the_exit_handlers_does_not_pass_for_success():
+    """Cause: no code of the process runs after `_exit`."""
+    assert_not_silent(outcome("libc._exit(0)"))
 
 
 @case("crash")

@@ -229,6 +229,28 @@ def trial_on_another_thread_hides_a_dead_worker():
         assert ends_on_a_thread(31, work), "no error 30 s after the worker was killed"
 
 
+@known_bug
+@case("hang", seconds=90, measured=True, long=True)
+def trial_in_one_long_call_to_c_hides_a_dead_worker():
+    """Cause: Python runs no handler until the call returns, and it may hold the interpreter's lock.
+
+    Fix: make every trial in a process of its own.
+    """
+
+    def slowly(rows):
+        os.kill(pid, signal.SIGKILL)
+        libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
+        libc.pthread_mutex_lock(mutex)
+        libc.pthread_mutex_timedlock(mutex, (ctypes.c_long * 2)(int(time.time()) + 35))
+        return rows
+
+    with sk.Mesh(1) as mesh:
+        pid, began = mesh.workers[0].pid, time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.apply_gufunc(slowly, "(i)->(i)", sk.ones((4, 4)))
+        assert time.monotonic() - began < 31, "no error 30 s after the worker was killed"
+
+
 @case("hang", seconds=90)
 def stated_dtype_spares_the_script_a_long_call_to_c():
     """Python runs no handler until such a call returns, so no error could reach the script."""

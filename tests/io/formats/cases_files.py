@@ -31,7 +31,7 @@ from xarray import save_mfdataset  # before xarray has met one of Skerry's array
 
 import skerry as sk
 from skerry.system import syscalls
-from tests.support.cases import Skipped, case, main
+from tests.support.cases import Skipped, case, known_bug, main
 from tests.support.clusters import free_ports
 from tests.support.processes import wait_for_end
 from tests.support.servers import Server
@@ -893,6 +893,22 @@ def a_write_to_a_silent_object_store_raises_within_30_s():
             raise AssertionError("the write had neither returned nor raised after 32 s") from None
         finally:
             server.send_signal(signal.SIGCONT)
+
+
+@known_bug
+@case("crash", seconds=60)
+def a_damaged_coordinate_does_not_end_the_script_that_opens_it():
+    """Cause: xarray reads a file's coordinates in the driver before it calls any of our code, and
+    before we can have wrapped it. Fix: a hook in xarray, through which to try the file first."""
+    encoding = {"x": {"chunksizes": (200,), "fletcher32": True}}
+    xr.Dataset(coords={"x": noise(600)}).to_netcdf("ocean.nc", encoding=encoding)
+    content = bytearray(Path("ocean.nc").read_bytes())
+    first_size = content.index(b"TREE\1") + 24
+    content[first_size : first_size + 4] = bytes(4)
+    Path("ocean.nc").write_bytes(content)
+    script = f"import skerry, xarray; xarray.open_dataset('ocean.nc', chunks={{}}, **{SKERRY})"
+    status = subprocess.run([sys.executable, "-c", script], capture_output=True).returncode
+    assert status >= 0, f"the script was ended by signal {-status}"
 
 
 @case("crash", seconds=60)
