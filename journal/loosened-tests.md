@@ -113,3 +113,22 @@ A model that wrote neither read both, and ran each changed test once by itself. 
 Beside a thread that kept starting others, a script with no Skerry in it slept through 25 of 250 signals that were sent to the process, and none of 5,780 that were sent to its main thread.
 The test now signals the main thread, as `tests/chaos/test_ctrl_c.py` does. A person's Ctrl-C goes to the process, so during one long blocking call in their function it may rarely need a second press, as in any Python program with threads.
 Another model read the change, and found it as strict for a signal that reaches the main thread. The test no longer covers one that is sent to the process during an audit.
+
+## From 12385896 to bb67c6d8
+
+A model's review found these.
+
+| Test | What had been done | Now |
+|---|---|---|
+| `trial_in_one_long_call_to_c_hides_a_dead_worker` | It was rewritten to show a way round, and lost its 31 s | It is back, as [an expected failure](bugs/driver-did-not-watch-while-busy.md) |
+| `script_outlives_a_library_that_exits_in_c`, `library_that_skips_the_exit_handlers_does_not_pass_for_success` | The same | They are back, as [expected failures](bugs/audit-of-a-function-that-exits-ends-the-script.md) |
+| `a_damaged_coordinate_does_not_end_the_script_that_opens_it` | It let the script die if xarray alone would | It is back, as [an expected failure](bugs/netcdf-index-crash.md) |
+| The cache of plans | Every test but its own turned it off | The cache has been deleted |
+| The cap on the source's lines | It was raised twice to fit | It has been removed. The lint still prints the count |
+| `benchmarks/micro/growth.py` | Its threshold went from 2 to 3 before it was committed | Unchanged. CI does not run it |
+
+## Changed with the behaviour that they test
+
+| Test | Change |
+|---|---|
+| `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory |

@@ -80,3 +80,19 @@ One failed, and that was [a bug](bugs/log-records-kept-arrays.md). Other work sh
 
 The second, on e14c1670, took as long, and only the short campaign failed. A reserve had begun to take over 0.17 s after a fault, between two calls, and the checker charged that to the call before the fault.
 It now lets a recovery that begins after a call's end have a cause that came between them.
+
+## A case that starved
+
+CI later refused a run for `moved_link_does_not_lead_out_of_the_store`, which had no end in 60 s at a load of 153. It starts four Pythons in turn, and needs about 6 s of processor time.
+On bb67c6d8 a model tester saw it take 6 s when idle, 26 to 32 s with five busy loops to a core, and 73 to 81 s with fifteen. All 17 runs ended.
+In the failure, four of the script's threads were waiting for a processor, and a process that only imports had used nine times its usual time. That fits a starved or stolen core, and no wait in the library. The report had neither stolen time nor the script's stack, so it cannot say more.
+
+| What was wrong with the runner | Change |
+|---|---|
+| It counted jobs, and one job may keep dozens of processes busy | No shared job starts while there are two runnable processes for each shared core |
+| 704 cases had time limits and shared their cores | Every case has two of its own, and so have two more files that kill workers |
+| What a job left running stayed, on cores that the next job took for its own | Each job runs under a process that adopts its orphans, and ends them. `files.tsv` names them |
+| A timeout showed only the case's own stack | It shows every Python descendant's, read from outside, and the time that was stolen. So does a plain test's |
+
+A control group for each job was weighed. It needs root and a writable hierarchy, which a contributor's machine or a container may lack, where adopting orphans needs neither.
+Four cores for every shared job was estimated at over an hour, and was not tried.
