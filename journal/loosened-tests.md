@@ -125,7 +125,7 @@ A model's review found these.
 | `a_damaged_coordinate_does_not_end_the_script_that_opens_it` | It let the script die if xarray alone would | It is back, as [an expected failure](bugs/netcdf-index-crash.md) |
 | The cache of plans | Every test but its own turned it off | The cache has been deleted |
 | The cap on the source's lines | It was raised twice to fit | It has been removed. The lint still prints the count |
-| `benchmarks/micro/growth.py` | Its threshold went from 2 to 3 before it was committed | Unchanged. CI does not run it |
+| `benchmarks/analyses/growth.py` | Its threshold went from 2 to 3 before it was committed | Unchanged. CI does not run it |
 
 ## Changed with the behaviour that they test
 
