@@ -151,6 +151,12 @@ def refresh(folder: int) -> None:
         os.close(os.open(".", os.O_DIRECTORY, dir_fd=folder))
 
 
+def names(folder: int) -> list[str]:
+    """List a folder as it is now. By an older descriptor, btrfs and NFS may show no newer entry."""
+    with opened(folder) as fresh:
+        return os.listdir(fresh)
+
+
 def sync(folder: int) -> None:
     with opened(folder) as fd:
         os.fsync(fd)

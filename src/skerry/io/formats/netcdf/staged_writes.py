@@ -27,7 +27,7 @@ from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.publishing import folders, publish_steps
 from skerry.io.formats.publishing.folders import OLD_FILE
 from skerry.io.formats.reading import working_folder
-from skerry.system import linux, nfs, rights
+from skerry.system import beneath, linux, nfs, rights
 from skerry.system.beneath import closing
 from skerry.system.linux import allow_many_files, has_writers
 from skerry.system.watchdog import comes_true
@@ -417,7 +417,7 @@ def _closed_folder(stack: contextlib.ExitStack, parent: int, name: str) -> int:
 
     def empty() -> None:
         with contextlib.suppress(OSError):
-            for left in os.listdir(folder):
+            for left in beneath.names(folder):
                 os.unlink(left, dir_fd=folder)
 
     os.mkdir(name, 0o700, dir_fd=parent)
@@ -431,7 +431,7 @@ def _closed_folder(stack: contextlib.ExitStack, parent: int, name: str) -> int:
     with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
         is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid
     os.unlink(name, dir_fd=folder)
-    if not is_ours or os.listdir(folder):
+    if not is_ours or beneath.names(folder):
         raise StoreError(f"the staged write {name} was replaced by another program; write again")
     stack.callback(empty)
     return folder

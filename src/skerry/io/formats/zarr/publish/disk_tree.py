@@ -94,7 +94,7 @@ class Disk(Tree):
 
     def names(self, folder: str) -> list[str]:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError), self.opened(folder) as top:
-            return os.listdir(top)
+            return beneath.names(top)
         return []
 
     def keys(self, folder: str) -> list[str]:
@@ -133,7 +133,7 @@ class Disk(Tree):
         if len(tops := {key.partition("/")[0] for key in keys}) != 1:
             return False
         with self.opened(source) as staged_writes, self.opened(target, make=True) as places:
-            if (name := tops.pop()) in os.listdir(places):
+            if (name := tops.pop()) in beneath.names(places):
                 return False
             try:
                 _move(name, staged_writes, places)
@@ -164,7 +164,7 @@ class Disk(Tree):
         else:
             with closing(folder):
                 is_ours = wholly or is_top or rights.could_be_made_in(folder, parent)
-                names = os.listdir(folder) if is_ours else []
+                names = beneath.names(folder) if is_ours else []
                 for inner in sorted(names, key=lambda inner: inner != UNTOUCHED):
                     with contextlib.suppress(OSError):  # as much as can be is removed
                         self.remove_within(folder, inner, wholly)
@@ -222,7 +222,7 @@ class Disk(Tree):
 
 def walk(top: int, prefix: str = "") -> Iterator[tuple[str, bool]]:
     """Each name under a folder, and whether it is a folder. It follows no link."""
-    with os.scandir(top) as listing:
+    with beneath.opened(top) as fresh, os.scandir(fresh) as listing:
         entries = [(entry.name, entry.is_dir(follow_symlinks=False)) for entry in listing]
     for name, is_folder in entries:
         yield join(prefix, name), is_folder

@@ -33,7 +33,7 @@ class Lobby:
 
     def __init__(self, parent: int, place: str, *guests: os.stat_result) -> None:
         prefix = f"{_LOBBY}{zlib.crc32(os.fsencode(place)):08x}-"
-        self._earlier = [name for name in os.listdir(parent) if name.startswith(prefix)]
+        self._earlier = [name for name in beneath.names(parent) if name.startswith(prefix)]
         self._parent, self._place, self._name = parent, place, prefix + secrets.token_hex(4)
         self._name += "".join(f"-{_number_of(guest)}" for guest in guests)
         os.mkdir(self._name, 0o700, dir_fd=parent)
@@ -99,7 +99,7 @@ class Lobby:
                     with beneath.opened(parent, name) as lobby:
                         if _is_private(lobby):
                             self._turn_away_stranger(lobby, name)
-                        if _is_private(lobby) and _GUEST in os.listdir(lobby):
+                        if _is_private(lobby) and _GUEST in beneath.names(lobby):
                             tree.remove_within(lobby, _GUEST, has_replaced, is_top=True)
                     os.rmdir(name, dir_fd=parent)
 

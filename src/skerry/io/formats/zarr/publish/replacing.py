@@ -166,7 +166,9 @@ class Replacement:
                 sync_folders(inner, ["", *within])
         except OSError as error:
             raise self._failure(error) from None
-        if not (groups.has_metadata(os.listdir(top)) and self._exchange(top, staged_write, finish)):
+        if not (
+            groups.has_metadata(beneath.names(top)) and self._exchange(top, staged_write, finish)
+        ):
             self._move_in(top, staged_write, finish)
 
     def _exchange(self, top: int, staged_write: str, finish: Callable[[], None]) -> bool:
@@ -224,7 +226,7 @@ class Replacement:
             self._refresh()
         except Exception as error:
             self._put_back(top, token, error)
-        self.litter = [_as_litter(top, name) for name in os.listdir(top) if _is_left_over(name)]
+        self.litter = [_as_litter(top, name) for name in beneath.names(top) if _is_left_over(name)]
 
     def _try_to_refresh(self) -> None:
         with contextlib.suppress(Exception):  # the old node must come back all the same
@@ -351,7 +353,7 @@ def _is_link_to_nothing(tree: Tree, place: Any, key: str) -> bool:
 def _refuse_a_link_to_other_files(path: str, folder: int) -> None:
     if not os.path.samestat(os.lstat(path or "/"), os.fstat(folder)):
         folders.refuse_anothers_link(path)
-        names = os.listdir(folder)
+        names = beneath.names(folder)
         if not (groups.has_metadata(names) or all(map(is_ours, names))):
             raise FileExistsError(f"{path} is a link to a folder that is not Zarr, so it is kept")
 
@@ -372,12 +374,12 @@ def _move_node(
 ) -> None:
     """Neither folder opens until all has moved, as the metadata waits under other names in `aside`,
     which is the one of the two that we made. It can go on from any point, in either direction."""
-    names = os.listdir(source)
+    names = beneath.names(source)
     _move(source, aside, {x: x + _HIDDEN for x in reversed(_METADATA) if x in names})
     when_hidden()
     metadata = {*_METADATA, *(name + _HIDDEN for name in _METADATA)}
     _move(source, target, {x: x for x in names if not (is_ours(x) or x in metadata)})
-    waiting = os.listdir(aside)
+    waiting = beneath.names(aside)
     _move(aside, target, {x + _HIDDEN: x for x in _METADATA if x + _HIDDEN in waiting})
 
 
@@ -392,7 +394,7 @@ def _move(source: int, target: int, new_names: dict[str, str]) -> None:
 
 def _put_back(top: int, token: str, before_the_rest: Callable[[], None] = lambda: None) -> None:
     """Undo a swap from wherever it had got to. This too may be cut off, and begun again."""
-    new, old, names = NEW + token, OLD + token, os.listdir(top)
+    new, old, names = NEW + token, OLD + token, beneath.names(top)
     if old in names:
         with beneath.opened(top, new) as inner:
             _move_node(top, inner, inner, before_the_rest)
@@ -414,7 +416,7 @@ def _put_back_if_cut_off(top: int) -> list[str]:
     """It gives the names of what is then litter. If the place has a node again, whoever wrote that,
     it stays, and so does the old one unless the swap had ended."""
     litter = []
-    for token in _tokens_of_swaps(names := os.listdir(top)):
+    for token in _tokens_of_swaps(names := beneath.names(top)):
         new, old = NEW + token, OLD + token
         if not groups.has_metadata(names):
             if new in names or old not in names:
@@ -434,7 +436,7 @@ def _put_back_if_cut_off(top: int) -> list[str]:
 
 def _has_members(top: int, name: str) -> bool:
     with beneath.opened(top, name) as inner:
-        return any(not is_ours(x) and x != ".zmetadata" for x in os.listdir(inner))
+        return any(not is_ours(x) and x != ".zmetadata" for x in beneath.names(inner))
 
 
 def _is_left_over(name: str) -> bool:
