@@ -1,6 +1,6 @@
-# A disk that takes no write for good keeps its vote
+# A disk that took no write for good kept its vote
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester.
 
@@ -14,8 +14,9 @@ One of four disks was frozen. `ls` said ok, and the loss of another stopped all 
 
 ## Fix
 
-No code was tried.
+A drive's `Condition` remembers a call until it ends. Once one has waited for `--repair-after`, the drive is [sick](../sick-drives.md): its writes are refused at once, its copies are made again,
+and its disk loses its vote. Its files are still read. The server writes every 10 s, so an idle store finds out too.
 
 ## Tests
 
-`tests/tools/cli/cases_stores.py`: `disk_that_hangs_for_good_loses_its_vote`.
+`tests/tools/cli/cases_stores.py`: `disk_that_hangs_for_good_loses_its_vote`. `tests/io/store/cases_sick_drives.py`: `first_drive_whose_writes_hang_is_outlived`.

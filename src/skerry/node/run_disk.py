@@ -6,11 +6,11 @@ import sys
 from pathlib import Path
 
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.io.store.cluster import ClusterStore
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.repair import Scrubber
+from skerry.node.deputies import Duty
 
 
 def main() -> None:
@@ -18,13 +18,10 @@ def main() -> None:
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     key = secret.read(secret.location())
 
-    def is_head() -> bool:
-        """Only the head repairs. If every machine looked, each would fetch the list of all."""
-        return best_head(ask_nodes([(host, int(first_port))], key)) is not None
-
     listener = socket.create_server((host, int(port)), backlog=4096)
-    DiskServer(name, folder, disk_secret(key), listener, labels={"rack": rack})
+    DiskServer(name, folder, disk_secret(key), listener, labels={"rack": rack}, grace=float(grace))
     store = ClusterStore(heads)
     store.is_a_daemons = True
-    Scrubber(store.catalog, float(grace), on_duty=is_head, own=Path(folder))
+    duty = Duty(name, (host, int(first_port)), key)
+    Scrubber(store.catalog, float(grace), on_duty=duty.is_ours, own=Path(folder))
     sys.stdin.read()

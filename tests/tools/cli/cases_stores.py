@@ -29,18 +29,11 @@ from tests.support.scenes.stores import (
 from tests.support.stores import begun
 
 
-@known_bug
 @case("promise", seconds=400, long=True)
 def disk_that_hangs_for_good_loses_its_vote():
     """One of four disks takes no write for three times `--repair-after`. Then another is lost.
 
-    P49; saving.md: one that "can no longer write loses its vote", and a stuck one "counts as absent
-    until it moves again". Got: it keeps its vote and its copies, even through `repair`, `ls` says
-    ok, and the next loss stops all saves. The control kills its server instead.
-
-    Cause: `unless_hung` gives a call up after 20 s, and `Stalls.watching` (disks/stalls.py) then
-    forgets it, though it still waits. So the disk is absent for only 5 s at a time, and each return
-    begins its grace again. `note_unfit` in access.py does not count ETIMEDOUT.
+    It must have lost its vote by then, or saves would stop. The control kills its server instead.
     """
     as_root("mkfs.ext4", "-qF", "image", "64M")
     with mounted("drive", "-oloop", "image"), Servers("abcd", repair_after=40) as servers:

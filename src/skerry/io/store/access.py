@@ -83,6 +83,7 @@ class Access:
             False  # a person has asked for a repair, so lost memberships may be made again
         )
         self.excused = frozenset[str]()  # If these disks are away, their copies are not made again.
+        self.unlisted = set[str]()  # These have failed to say which files they have.
         # These are away, and may have any file for which they are the first choice.
         self.awaited = frozenset[str]()
         self.awaited_if_gone = frozenset[str]()  # So are these, if they go during this operation.
@@ -325,6 +326,7 @@ class Access:
         """The membership, once it has been founded, joined by new disks and put right if need be.
 
         A disk that answers, but cannot store the records, is left out as an absent one would be.
+        So it is given no vote, and one that it has is taken if it is in `without`.
         """
         for attempt in range(4):
             view, unfit = self.view(), self.store.unfit
@@ -341,6 +343,8 @@ class Access:
                 if error and error.errno in _UNWRITABLE and not view.can_vote(disk):
                     unfit[disk] = now + _UNFIT_FOR
             left_out = [disk for disk, until in unfit.copy().items() if now < until]
+            kept = set(view.membership.members).difference(without)
+            left_out += [disk for disk in view.unfit if disk not in kept]
             members = view.wanted([*without, *dead], left_out, self.disk_pool.machine_of)
             if (view := self._with_late_news(view)).is_ready(members):
                 self._enrol(view)

@@ -6,7 +6,7 @@ import math
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence, Set
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -33,6 +33,11 @@ class Held(NamedTuple):
     version: Version
     saved: Saved
     holders: dict[Index, list[str]]
+    uncounted: Mapping[Index, list[str]] = {}  # on sick drives, which are only sources
+    unlisted: frozenset[str] = frozenset()  # No copy could be counted on these, so none goes there.
+
+    def sources(self, index: Index) -> list[str]:
+        return [*self.holders.get(index, ()), *self.uncounted.get(index, ())]
 
 
 def make(
@@ -44,15 +49,16 @@ def make(
     """
 
     def source_of(task: tuple[Held, Index]) -> str:
-        return min(disk for disk in task[0].holders[task[1]] if disk in disks)
+        return min(disk for disk in task[0].sources(task[1]) if disk in disks)
 
     disk_pool, made = catalog.disk_pool, Counter[str]()
     short = [
         (array, index)
         for array in arrays
         for wanted in [catalog.copies_of(array.version)]
-        for index, holders in array.holders.items()
-        if any(disk in disks for disk in holders) and not site.is_safe(holders, wanted)
+        for index in {**array.holders, **array.uncounted}
+        if any(disk in disks for disk in array.sources(index))
+        and not site.is_safe(array.holders.get(index, ()), wanted)
     ]
     if not short:
         return made
@@ -63,7 +69,7 @@ def make(
     synced = {place for place, x in zip(places, answers) if not isinstance(x, OSError)}
     for (array, index), new in zip(short, takers):
         for disk in (x for x in new if (x, array.saved.folder) in synced):
-            array.holders[index].append(disk)
+            array.holders.setdefault(index, []).append(disk)
             made[array.version.folder] += 1
     return made
 
@@ -81,14 +87,17 @@ class _Copier:
 
     def spread(self, array: Held, index: Index) -> list[str]:
         """Copy one file as often as it needs, and return the disks that took it."""
-        holders, wanted = array.holders[index], self._catalog.copies_of(array.version)
+        holders, wanted = array.holders.get(index, []), self._catalog.copies_of(array.version)
         taken, refused = list(holders), set[str]()
         while not self._site.is_safe(taken, wanted) and len(refused) < _MOST_REFUSALS:
-            if not (disk := self._choose(array.saved, index, taken, refused, wanted)):
+            if not (
+                disk := self._choose(array.saved, index, taken, refused | array.unlisted, wanted)
+            ):
                 break
             try:
                 self._begin(array, disk)
-                self._fetch(array.saved, index, [x for x in holders if x in self._sources], disk)
+                sources = array.sources(index)
+                self._fetch(array.saved, index, [x for x in sources if x in self._sources], disk)
             except OSError:
                 refused.add(disk)
             else:
@@ -96,9 +105,10 @@ class _Copier:
         return taken[len(holders) :]
 
     def _choose(
-        self, saved: Saved, index: Index, taken: Sequence[str], refused: set[str], wanted: int
+        self, saved: Saved, index: Index, taken: Sequence[str], refused: Set[str], wanted: int
     ) -> str | None:
-        near = {*saved.homes[saved.block_of(index)], *self._site.group_of(taken[0])}
+        homes = saved.homes[saved.block_of(index)]
+        near = {*homes, *self._site.group_of((taken or homes)[0])}
         size, barred = saved.file(index).size, refused | self._catalog.disk_pool.silent
         errors = self._catalog.disk_pool.errors.copy()
         gone = (x for x, error in errors.items() if isinstance(error, ConnectionError))

@@ -20,6 +20,7 @@ from skerry.io.store.access import nonce
 from skerry.io.store.catalog import RENEWAL, Catalog
 from skerry.io.store.disks.copying import copy_file
 from skerry.io.store.disks.disk import may_pass
+from skerry.io.store.disks.spreading import UNCOUNTED, UNLISTED
 from skerry.io.store.format import shards
 from skerry.io.store.format.keys import (
     STAGED_WRITE,
@@ -47,6 +48,7 @@ _INTERVAL = 2.0  # seconds between looks, at least
 _DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
 _SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
 _LONGEST_WAIT = 300.0  # seconds between passes that have no cause, however costly they are
+_TROUBLES = "faults", "unfit"  # in a voter state. A change in them calls for a pass.
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
@@ -82,9 +84,9 @@ def inspect(
     site, wanted, unheard = catalog.site(), catalog.copies_of(version), set[str]()
     counts, chunks, copied, crowded, damaged = list[int](), 0, 0, 0, 0
     for saved in version.arrays.values():
-        holders, bad, silent = _holders(catalog, saved, known or {}, deep, fix)
+        held, bad, silent = _holders(catalog, version, saved, known or {}, deep, fix)
+        holders = held.holders
         if fix:
-            held = copies.Held(version, saved, holders)
             copied += copies.make(catalog, site, [held], set(catalog.answering())).total()
             bad = [(disk, index) for disk, index in bad if disk not in holders.get(index, ())]
             sound = holders if deep else _read_back(catalog, saved, holders, bad)
@@ -258,7 +260,8 @@ def repair(
     dead: Sequence[str] = (),
     abandoned_after: float = ABANDONED_AFTER,
 ) -> dict[str, Health]:
-    """One whole pass. Absent members in `without` lose their votes, if a majority remains.
+    """One whole pass. Absent members in `without` lose their votes, as do those that are unfit,
+    if a majority remains.
 
     Missing copies are made first, and only then, if `deep`, is every copy read. It returns the
     health of each version, by its folder.
@@ -269,6 +272,7 @@ def repair(
         catalog.uncache()
     with contextlib.suppress(NoQuorum):
         catalog.note_unfit()
+    without = [*without, *catalog.reach().unfit]
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the membership", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
@@ -317,7 +321,7 @@ def make_missing_copies(
                     catalog, saved, inventory.listing_of(catalog, saved, known)
                 )
                 if not health.is_safe:
-                    arrays.append(copies.Held(version, saved, _holders(catalog, saved, known)[0]))
+                    arrays.append(_holders(catalog, version, saved, known)[0])
     made = copies.make(catalog, catalog.site(), arrays, set(catalog.answering()))
     bad = {folder for folder, health in healths.items() if health.damaged}
     for batch, after in inventory.take(
@@ -380,6 +384,16 @@ def advice(view: View) -> str:
     )
 
 
+def advice_on_drives(view: View) -> str:
+    """What to do about the drives that their servers have found wanting."""
+    if not (disks := sorted({*view.ailing, *view.unfit})):
+        return ""
+    return (
+        f"these disks have a drive that is failing or not mounted: {', '.join(disks)}. Mount or "
+        f"replace it, but keep it until `skerry store ls` shows that every save is ok"
+    )
+
+
 def advice_on_racks(view: View) -> str:
     """What to do if there are too few racks to keep the voters apart."""
     for rack, count in view.vital_racks.items():
@@ -416,26 +430,30 @@ def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
 
 def _holders(
     catalog: Catalog,
+    version: Version,
     saved: Saved,
     known: inventory.Inventory,
     deep: bool = False,
     fix: bool = False,
-) -> tuple[dict[Index, list[str]], list[Copy], set[str]]:
+) -> tuple[copies.Held, list[Copy], set[str]]:
     """Of the chunks that have any. So it takes memory for files, not for a number in a record.
 
-    With them come the bad copies, and the disks that did not say what they have.
+    With them come the bad copies, and the disks that did not say all that they have.
     """
     disk_pool = catalog.disk_pool
     holders: dict[Index, list[str]] = defaultdict(list)
     heard, listings = listing = inventory.listing_of(catalog, saved, known)
     members = catalog.reach().membership.members
     unheard = {*disk_pool.addresses, *members} - heard
-    fits = {
-        (disk, index): size == saved.file(index).size
-        for disk, sizes in listings.items()
-        for name, size in sizes.items()
-        if (index := saved.index_of(name)) is not None
-    }
+    catalog.unlisted |= (unlisted := frozenset(unheard))
+    fits, uncounted = dict[Copy, bool](), defaultdict[Index, list[str]](list)
+    for disk, sizes in listings.items():
+        for name, size in sizes.items():
+            if (index := saved.index_of(name)) is not None and size == UNCOUNTED:
+                uncounted[index].append(disk)
+            elif index is not None:
+                fits[disk, index] = size == saved.file(index).size
+    unheard.update(disk for disk, sizes in listings.items() if UNCOUNTED in sizes.values())
     found, bad = [x for x in fits if fits[x]], [x for x in fits if not fits[x]]
     if fix:
         _clear_old_staged_writes(catalog, saved, listing)
@@ -448,10 +466,17 @@ def _holders(
         for index in holders:
             holders[index] += restarting.intersection(saved.homes[saved.block_of(index)])
     if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
-        unlisted = {disk for homes in saved.homes for disk in homes} - heard
-        unheard.update(x for x, y in catalog.reach().voter_states.items() if "lacks_a_drive" in y)
-        unheard.update(filter(str.isprintable, unlisted))  # Its owner may have made them up.
-    return holders, bad, unheard
+        others = {disk for homes in saved.homes for disk in homes} - heard
+        unheard.update(catalog.reach().ailing)
+        blind = [
+            x for x in catalog.answering() if x not in heard or UNLISTED in listings.get(x, ())
+        ]
+        # A drive that lists nothing may yet give its files. The manifest has a size for each.
+        for index in saved.indices() if blind and saved.sizes else ():
+            if index not in holders:
+                uncounted[index] += blind
+        unheard.update(filter(str.isprintable, others))  # Its owner may have made them up.
+    return copies.Held(version, saved, holders, uncounted, unlisted), bad, unheard
 
 
 def _clear_old_staged_writes(catalog: Catalog, saved: Saved, listing: inventory.Listing) -> None:
@@ -524,6 +549,7 @@ class Scrubber:
         self._was_safe = False  # The last pass left no copy to be made.
         self._disks: dict[str, object] = {}  # as they were before the last pass
         self._missed = frozenset[str]()  # those that were restarting then
+        self._unlisted = set[str]()  # those that did not list their files then
         self._advice = ""
         self._stopping = threading.Event()
         self._thread = in_background(self._run)
@@ -586,12 +612,16 @@ class Scrubber:
         return now - self._scrubbed
 
     def _count_absences(self, catalog: Catalog, view: View) -> tuple[frozenset[str], list[str]]:
-        """The disks that are restarting, and the lost ones whose files are yet to be copied."""
-        away = self._absences.count({*view.absent, *catalog.disk_pool.addresses}, view.voter_states)
+        """The disks that are restarting, and the lost ones whose files are yet to be copied.
+
+        One that answers, but does not list its files, is away too, so that its excuse expires.
+        """
+        present = view.voter_states.keys() - self._unlisted
+        away = self._absences.count({*view.absent, *catalog.disk_pool.addresses}, present)
         self._absences.keep(away, self._grace)
         restarting = frozenset(disk for disk in away if away[disk] < self._grace)
         unmended = [disk for disk in away if self._grace <= away[disk] < MENDED]
-        catalog.excused = restarting.union(view.voter_states if self._grace else ())
+        catalog.excused = restarting.union(present if self._grace else ()).difference(view.ailing)
         catalog.awaited = frozenset() if unmended else restarting
         if catalog.awaited and view.racks:  # One whose rack is not on record may be no choice.
             catalog.awaited &= {disk for group in catalog.groups() for disk in group}
@@ -601,12 +631,14 @@ class Scrubber:
         now, view = _timer.now(), catalog.view()
         restarting, unmended = self._count_absences(catalog, view)
         held = catalog.disk_pool.ask(list(view.voter_states), "versions")
-        held |= {x: {} for x, y in view.voter_states.items() if "lacks_a_drive" in y}  # as if empty
+        held |= {x: {} for x in view.ailing}  # as if empty
         disks = {x: self._disks[x] for x in restarting & self._disks.keys()}
         disks |= {
-            x: (view.membership, view.can_vote(x), bool(held.get(x))) for x in view.voter_states
+            x: (view.membership, view.can_vote(x), bool(held.get(x)), *map(state.get, _TROUBLES))
+            for x, state in view.voter_states.items()
         }
         has_cause = disks != self._disks or not self._missed <= restarting
+        has_cause |= not restarting.isdisjoint(view.voter_states)  # It may list its files now.
         if not has_cause and (now < self._due or (restarting and self._was_safe)):
             return
         self._disks, self._missed = disks, restarting
@@ -624,10 +656,14 @@ class Scrubber:
                 self._absences.note_mended(unmended)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
+            self._unlisted = catalog.unlisted & view.voter_states.keys()
             self._due = _timer.now() + min(100 * (time.thread_time() - start), longest)
         if self._scrubbed < math.inf and self._since_scrub(catalog, now) > _SCRUB_INTERVAL:
             self._scrubbed = math.inf
             in_background(self._scrub, now)
-        said, self._advice = self._advice, advice(view := catalog.view()) or advice_on_racks(view)
+        said, self._advice = (
+            self._advice,
+            (advice(view := catalog.view()) or advice_on_drives(view) or advice_on_racks(view)),
+        )
         if self._advice not in (said, "") and catalog.person.has_namespace:
             _log.warning("saves are at risk, as %s", self._advice)

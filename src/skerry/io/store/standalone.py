@@ -219,6 +219,7 @@ def serve(
         labels=labels,
         learn_readers=learn,
         peers=store.addresses(),
+        grace=grace,
     )
     repair.Scrubber(store.catalog, grace, on_duty=is_first, own=folder)
     _log.info("%s is serving %s%s", own.name, folder, f", in rack {rack}" * bool(rack))

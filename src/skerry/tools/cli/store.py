@@ -139,7 +139,7 @@ def init(store: Store, catalog: Catalog, names: list[str]) -> None:
     print(f"{'began a' if catalog.begin() else 'there is already a'} store at {store.where}")
     if store.notes:  # This copy of the store is the one to use.
         store.notes.forget()
-    _warn_of_racks(catalog)
+    _warn_of_disks(catalog)
 
 
 @main.command()
@@ -288,7 +288,7 @@ def _show(
         say(*old)
     if unsafe := [state for state in states if state != _SAFE]:
         _advise(catalog, unsafe)
-    _warn_of_racks(catalog)
+    _warn_of_disks(catalog)
     return int(bool(unsafe))
 
 
@@ -328,8 +328,9 @@ def _is_only_shared(store: Store, version: Version) -> bool:
     return store.person.is_guest and store.person.parse(version.name).space != store.person.name
 
 
-def _warn_of_racks(catalog: Catalog) -> None:
-    if advice := repair.advice_on_racks(catalog.surveyed.view):
+def _warn_of_disks(catalog: Catalog) -> None:
+    view = catalog.surveyed.view
+    for advice in filter(None, (repair.advice_on_drives(view), repair.advice_on_racks(view))):
         print(f"warning: {advice}", file=sys.stderr)
 
 

@@ -8,6 +8,7 @@ pins/<key>-<commit ID>.<holder>       that version is being read; empty, or a co
 retired/<key>-<commit ID>             its record, if it was replaced while pinned; repair needs that
 readers/<key>                     with whom a name was last shared; see guard.py
 folders                           more folders for versions, or whose this one is; see `Folders`
+.skerry-checked                   rewritten by a server, to see that the drive can write
 .skerry-clock                     rewritten to learn the time by the disk's own clock
 .skerry-scrubbed                  rewritten when every chunk of the store has been read
 writers/, ballast*                a folder's lock, and room put by for records; see `Folder`
@@ -83,6 +84,11 @@ class Disk:
         self._let_go = deque[str](maxlen=_MOST_LET_GO)
         self._unmeasured = 0.0  # bytes that may be added to files before the room is measured again
 
+    def watch_drives(self, grace: float) -> None:
+        """For its server to call once. A drive may pause for `grace` seconds, and not be sick."""
+        if isinstance(self._volume, Folders):
+            self._volume.watch(self._need_mount, grace)
+
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
         if self._timeouts:
@@ -133,8 +139,8 @@ class Disk:
 
     def _voter_state(self) -> Document:
         voter_state = self._voter.seat()
-        if isinstance(self._volume, Folders) and self._volume.away():
-            voter_state = voter_state | {"lacks_a_drive": True}
+        if isinstance(self._volume, Folders):
+            voter_state = voter_state | self._volume.troubles()
         if self._documents.lacking():
             voter_state = voter_state | {"lacks_records": True}
         if copied := self._documents.copied_pins():
@@ -255,7 +261,10 @@ class Disk:
             return list(map(self._count, strays, strays.values()))
 
     def _count(self, folder: str, strays: Sequence[str]) -> int:
-        names = set(self._volume.names(_path(folder))) - set(strays)
+        listing = (
+            volume.synced_names if isinstance(volume := self._volume, Folders) else volume.names
+        )
+        names = set(listing(_path(folder))) - set(strays)
         staged_writes = {name for name in names if name.endswith(STAGED_WRITE)}
         for name in staged_writes:  # of a repair that was cut short
             with contextlib.suppress(OSError):

@@ -3,26 +3,19 @@
 import contextlib
 import itertools
 import os
-import random
-import threading
-import time
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
 
 from skerry.io.store.disks.mounts import fingerprint, guard
-from skerry.io.store.disks.volume import Append, Bytes, Folder
-from skerry.io.store.format.keys import VERSION, staged_write_of
+from skerry.io.store.disks.spreading import Spread
+from skerry.io.store.disks.volume import Bytes, Folder
+from skerry.io.store.format.keys import VERSION
 from skerry.system import beneath
-from skerry.units import GiB
 
-_AMPLE = 16 * GiB  # of room, for all the files that one drive may be given at once
 _OTHERS, _MEMBERSHIP = "folders", "records/roster"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
 _MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
-_RECENT = 1.0  # seconds for which a list of the drives serves the pieces of a file
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 
 
@@ -43,21 +36,16 @@ class _Further(Folder):
         return super()._has_failed()
 
 
-class Folders(Folder):
+class Folders(Spread):
     """A folder that may list others, such as one on each of a machine's drives.
 
-    The records stay in the first. A version has its folders in all, and each file in any one.
     A copy of the first, such as a restored backup, has the original's list, and must not use it.
     A further one may be given to another disk, so it has an empty list that names its first.
     """
 
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         super().__init__(root, is_private)
-        # Each process begins its turns at another drive.
-        self._credits = defaultdict[Folder, float](lambda: random.random() / 2)
-        self._choosing = threading.Lock()
         self._name: Bytes = b""  # as in `NODE_FILE`, if this is its server
-        self._recent: tuple[float, list[Folder]] = 0.0, []  # and until when
 
     def add(
         self, others: Sequence[Path], claim: Callable[[Path], bool], away: Sequence[Path] = ()
@@ -116,7 +104,8 @@ class Folders(Folder):
         """They are written once, so a purge of old files would take them before any save."""
         if not self._is_private:
             return
-        for part, name in itertools.product(self._parts("versions"), (NODE_FILE, _OTHERS, _MARKED)):
+        parts = [part for part in self._parts("versions") if self._of(part).can_write]
+        for part, name in itertools.product(parts, (NODE_FILE, _OTHERS, _MARKED)):
             with contextlib.suppress(OSError), part._entry(name) as (root, _):
                 if part.age(name) > older_than:
                     os.utime(name, dir_fd=root, follow_symlinks=False)
@@ -174,92 +163,38 @@ class Folders(Folder):
         except OSError:
             return False
 
-    def read(self, key: str, into: memoryview | None = None) -> Bytes:
-        return _from_any(self._parts(key), Folder.read, key, into)
-
-    def read_part(
-        self, key: str, start: int, length: int, is_direct: bool, into: memoryview | None
-    ) -> Bytes:
-        parts = self._recent_parts(key) if is_direct else self._parts(key)
-        return _from_any(parts, Folder.read_part, key, start, length, is_direct, into)
-
-    def age(self, key: str) -> float:
-        age: float = _from_any(self._parts(key), Folder.age, key)
-        return age
-
-    def append(self, key: str, where: Append, data: Bytes) -> str:
-        """A file stays on the drive that it begins on, and replaces any copy on another."""
-        parts = self._recent_parts(key) if where.start and not where.is_last else self._parts(key)
-        staged_write = staged_write_of(key, where.nonce)
-        if where.start:
-            own = next(
-                (part for part in parts[1:] if (part._root / staged_write).exists()), parts[0]
-            )
-        else:
-            own = self._choose(key, len(data), has_more=not where.is_last)
-        token = Folder.append(own, key, where, data)
-        for part in parts if where.is_last else ():
-            if part is not own and (part._root / key).exists():
-                Folder.remove(part, key)
-        return token
-
-    def create(self, key: str, data: Bytes) -> None:
-        Folder.create(self._choose(key, len(data)), key, data)
-
     def replace(self, key: str, data: Bytes) -> None:
-        holders = [part for part in self._parts(key) if (part._root / key).exists()]
-        if key == _MEMBERSHIP and self._is_private and not holders:
+        if key == _MEMBERSHIP and self._is_private and not (self._root / key).exists():
             self._restore_own_files()
-        for part in holders or [self._choose(key, len(data))]:
-            Folder.replace(part, key, data)
+        super().replace(key, data)
 
-    def _part_for(self, key: str, size: int) -> Folder:
-        return self._choose(key, size)
+    def watch(self, need_mount: Callable[[], object], grace: float) -> None:
+        """Keep checking each drive. `need_mount` raises if the first is no longer mounted."""
 
-    def make_folder(self, key: str, syncs: bool = True) -> None:
-        self._on_any(partial(Folder.make_folder, syncs=syncs), key)
+        def is_there(part: Folder) -> bool:
+            need_mount()
+            return not is_blank(part._root) if part is self._all[0] else self._is_usable(part)
 
-    def sync_folder(self, *keys: str) -> None:
-        parts, held = self._parts(keys[0]), defaultdict[Folder, list[str]](list)
-        for key in keys:
-            for part in [x for x in parts if (x._root / key).exists()] or [self]:
-                held[part].append(key)
-        for part, own in held.items():
-            Folder.sync_folder(part, *own)
+        with contextlib.suppress(OSError):  # Every request for a chunk will fail in the same way.
+            for part in self._all:
+                self._of(part).watch(part, partial(is_there, part), grace)
 
-    def sizes(self, key: str) -> dict[str, int]:
-        parts = reversed(self._parts(key))
-        return {name: size for part in parts for name, size in Folder.sizes(part, key).items()}
+    def troubles(self) -> dict[str, int]:
+        """What the disk's voter state says of its drives, which is nothing if all are sound."""
+        conditions, away = list(map(self._of, self._all)), len(self.away())
+        found = {
+            "lacks_a_drive": bool(away) or any(x.is_sick for x in conditions),
+            "faults": away + sum(x.faults for x in conditions),
+            "unfit": not self._of(self).can_vote,
+        }
+        return {name: value for name, value in found.items() if value}
 
-    def names(self, key: str) -> list[str]:
-        return [name for part in self._parts(key) for name in Folder.names(part, key)]
-
-    def remove(self, key: str) -> None:
-        self._on_any(Folder.remove, key)
-
-    def room(self) -> float:
-        parts = self._parts("versions")
-        return sum({part._nearest().stat().st_dev: Folder.room(part) for part in parts}.values())
-
-    def _parts(self, key: str) -> list[Folder]:
-        first, *others = self._all if key.startswith("versions") else [self]
-        parts = [first, *(x for x in others if not (_is_away(x) or self._is_anothers(x)))]
-        if others:
-            self._recent = time.monotonic() + _RECENT, parts
-        return parts
-
-    def _recent_parts(self, key: str) -> list[Folder]:
-        """For a piece in the middle of a file, which costs less to move than drives do to check."""
-        until, parts = self._recent
-        return parts if time.monotonic() < until else self._parts(key)
-
-    def uncache(self, key: str) -> None:
-        for part in self._parts(key):
-            Folder.uncache(part, key)
+    def _is_usable(self, part: Folder) -> bool:
+        return _is_there(part) and not self._is_anothers(part)
 
     def away(self) -> list[Path]:
         """The further folders whose drives have failed, or are not mounted."""
-        return [part._root for part in self._all[1:] if _is_away(part)]
+        return [part._root for part in self._all[1:] if not self._shows(_is_there, part)]
 
     def note_at_start(self) -> None:
         """A drive may go, or be replaced, before its server's first request."""
@@ -300,35 +235,6 @@ class Folders(Folder):
         owner, mark, *_ = *owners, None, None
         return owner, [line for line in listed if not line.startswith(_OWNER)], mark
 
-    def _choose(self, key: str, size: int, has_more: bool = False) -> Folder:
-        """In turns that go by their room, so that the drives work at once and fill up together."""
-        if len(parts := self._parts(key)) == 1:
-            return parts[0]
-        parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
-        rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
-        if has_more:  # Its length is not known, nor that of the others that are being written.
-            least = min(_AMPLE, max(rooms) / 2)
-            rooms = [room * (room >= least) for room in rooms]
-        if not any(rooms):
-            return parts[0]
-        with self._choosing:
-            for part, room in zip(parts, rooms):
-                self._credits[part] += room / sum(rooms)
-            chosen = max(itertools.compress(parts, rooms), key=self._credits.__getitem__)
-            self._credits[chosen] -= 1
-        return chosen
-
-    def _on_any(self, action: Callable[[Folder, str], None], key: str) -> None:
-        """One drive that is full or has failed must not stop the rest."""
-        parts, errors = self._parts(key), []
-        for part in parts:
-            try:
-                action(part, key)
-            except OSError as error:
-                errors.append(error)
-        if len(errors) == len(parts):
-            raise errors[0]
-
 
 def _is_original(mark: str | None, own_mark: str, listed: Sequence[str]) -> bool:
     """A list that an earlier release wrote is believed until its disk has been upgraded."""
@@ -343,15 +249,8 @@ def is_blank(folder: str | Path) -> bool:
     return not any(os.path.lexists(os.path.join(folder, name)) for name in names)
 
 
-def _is_away(part: Folder) -> bool:
-    return is_blank(part._root) or part._has_failed()
-
-
-def _from_any(parts: Sequence[Folder], poll: Callable[..., Any], key: str, *arguments: Any) -> Any:
-    for part in parts[:-1]:
-        with contextlib.suppress(FileNotFoundError):
-            return poll(part, key, *arguments)
-    return poll(parts[-1], key, *arguments)
+def _is_there(part: Folder) -> bool:
+    return not (is_blank(part._root) or part._has_failed())
 
 
 def is_further_drive(path: Path) -> bool:

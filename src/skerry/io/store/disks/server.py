@@ -53,7 +53,8 @@ class DiskServer:
     `services` are further methods, which take no arguments and which anybody may call.
     `labels`, such as its rack, are given with its voter state.
     `learn_readers` is given a list's key and this disk's voter state, and returns the voters'
-    latest list. `peers` are the only servers from which a guest may have it copy.
+    latest list. `peers` are the only servers from which a guest may have it copy. Given a
+    `grace`, it keeps checking its drives, which may pause for so many seconds.
     """
 
     def __init__(
@@ -67,11 +68,14 @@ class DiskServer:
         labels: Mapping[str, object] | None = None,
         learn_readers: Callable[[str, Document], Document] | None = None,
         peers: Iterable[DiskAddress] = (),
+        grace: float | None = None,
     ) -> None:
         self._services, self._labels = services or {}, dict(labels or {})
         self._labels["kernel"] = boot_id()
         is_guarded = is_private or mounts.is_a_mount(folder)  # A mesh sees to its whole folder's.
         self._disk = Disk(folder, is_private, mounts.guard(folder) if is_guarded else bool)
+        if grace is not None:
+            self._disk.watch_drives(grace)
         self._secret, self._stalls = secret, Stalls(folder)
         self._links, self._peers = Links(), {peer.name: peer.server for peer in peers}
         self._learn_readers, self._learnt = learn_readers, set[str]()

@@ -44,9 +44,20 @@ def on_behalf(call: Callable[..., _T], *more: Watchdog) -> Callable[..., _T]:
     return work
 
 
-def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False) -> _T:
+@contextlib.contextmanager
+def watched_by(watchdog: Watchdog) -> Iterator[None]:
+    """Meanwhile this thread's progress feeds that watchdog too."""
+    others = _watchdogs()
+    _current.watchdogs = *others, watchdog
+    try:
+        yield
+    finally:
+        _current.watchdogs = others
+
+
+def unless_hung(call: Callable[[], _T], is_one_of_many: bool = False, after: float = 0.0) -> _T:
     """Make a call on a thread, which is left behind if it stops advancing."""
-    work = on_behalf(call, watchdog := Watchdog(HUNG_AFTER))
+    work = on_behalf(call, watchdog := Watchdog(after or HUNG_AFTER))
 
     def poll() -> None:
         if watchdog.expired():
@@ -70,14 +81,12 @@ class Stalls:
     @contextlib.contextmanager
     def watching(self, writes: bool) -> Iterator[None]:
         self._calls.add(watchdog := Watchdog(STUCK_AFTER))
-        others = _watchdogs()
-        _current.watchdogs = *others, watchdog
         try:
-            yield
+            with watched_by(watchdog):
+                yield
             if writes:
                 self._look(has_written=True)
         finally:
-            _current.watchdogs = others
             self._calls.remove(watchdog)
 
     def check(self) -> None:

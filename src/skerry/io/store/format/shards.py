@@ -155,20 +155,23 @@ Get = Callable[..., Bytes]  # gives all of a file, or as many bytes from a start
 def sound_pieces(file: File, copies: Sequence[Get], most: int = PIECE) -> Iterator[Bytes]:
     """All of a file in order, each piece from the first copy in which it is sound.
 
-    Raises `ValueError` if some piece is sound in none.
+    If some piece is sound in none, it raises the error of a copy that could not be read, or else
+    `ValueError`.
     """
 
     def sound(check: Callable[[Bytes], object], *where: int) -> Bytes:
-        for get in copies:
-            data = memoryview(get(*where))
+        failure: Exception = ValueError("it has no copy")
+        for get in order.copy():
             try:
-                check(data)
-            except ValueError:
-                if get is copies[-1]:
-                    raise
+                check(data := memoryview(get(*where)))
+            except OSError as error:
+                order.sort(key=lambda x: x is get)  # Each piece must not wait for a silent one.
+                failure = error
+            except ValueError as error:
+                failure = failure if isinstance(failure, OSError) else error
             else:
                 return data
-        raise ValueError("it has no copy")
+        raise failure
 
     def entries(tail: Bytes) -> list[Entry]:
         return list(filter(None, entries_in(tail, file.chunks, file.mark)))
@@ -181,7 +184,7 @@ def sound_pieces(file: File, copies: Sequence[Get], most: int = PIECE) -> Iterat
         else:
             _check_run(data[:body], entries(data[body:]), 0, body)
 
-    body = file.size - tail_size(file.chunks)
+    body, order = file.size - tail_size(file.chunks), list(copies)
     if not 0 <= file.chunks <= MOST_CHUNKS or (file.chunks and body < 0):
         raise ValueError("no file has that size")
     if not file.chunks or file.size <= most:

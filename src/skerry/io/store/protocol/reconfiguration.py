@@ -56,6 +56,16 @@ class View(NamedTuple):
         ]
 
     @property
+    def unfit(self) -> list[str]:
+        """The disks whose servers say that their records cannot be written or listed."""
+        return [disk for disk, state in self.voter_states.items() if "unfit" in state]
+
+    @property
+    def ailing(self) -> list[str]:
+        """The disks with a drive that is away or sick, whose copies do not count."""
+        return [disk for disk, state in self.voter_states.items() if "lacks_a_drive" in state]
+
+    @property
     def racks(self) -> dict[str, str]:
         """Of the disks whose servers name one with their voter state. No disk stores its own."""
         return {
