@@ -186,9 +186,17 @@ def birth_of(path: str) -> int:
 def has_lasting_inodes(path: str) -> bool:
     """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
     make their own up."""
-    status, makers = (ctypes.c_long * 32)(), (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997)
-    _libc.statfs(os.fsencode(path), status)
-    return status[0] not in (*makers, 0x794C7630)
+    return _file_system_of(path) not in (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997, 0x794C7630)
+
+
+def is_on_xfs(path: str) -> bool:
+    return _file_system_of(path) == 0x58465342
+
+
+def _file_system_of(path: str) -> int:
+    """Return its magic number, or 0."""
+    _libc.statfs(os.fsencode(path), status := (ctypes.c_long * 32)())
+    return int(status[0])
 
 
 def sleep_until_used(clock: int) -> None:

@@ -21,7 +21,7 @@ from skerry.io.store.format.keys import VERSION_FILE, staged_write_of
 from skerry.io.store.format.shards import LONGEST_READ
 from skerry.net import rooms
 from skerry.system import beneath
-from skerry.system.linux import birth_of
+from skerry.system.linux import birth_of, is_on_xfs
 from skerry.system.threads import in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import KiB, MiB
@@ -33,6 +33,7 @@ _WRITERS, _BALLAST = "writers", "ballast"
 MANIFESTS = "manifests"
 _SPARE = "ballast.spare"  # A commit makes two entries, and a quota may count files, not bytes.
 _LEAST_BALLAST = 64 * KiB
+_XFS_BALLAST = 4 * MiB  # XFS makes a file or a folder only if it has room for the worst case.
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
 _MOST_CONFLICTS = 32
@@ -241,7 +242,7 @@ class Folder(Tree):
             try:
                 if turn and not os.path.lexists(self._root / key):
                     self._put_by_spare()  # A new record keeps its inode, so it may not have this.
-                    self._put_by(_LEAST_BALLAST // 2)  # Nor the room that a removal needs.
+                    self._put_by(self._least_ballast() // 2)  # Nor the room that a removal needs.
                 self.create(staged_write, data)
                 self._rename(staged_write, key)
             except OSError:
@@ -286,7 +287,7 @@ class Folder(Tree):
 
         staged_writes = {f"{self._here.turn}/draft{k}": key for k, key in enumerate(blobs)}
         self._put_by_spare()
-        self._put_by(_LEAST_BALLAST // 2)
+        self._put_by(self._least_ballast() // 2)
         try:
             for error in in_parallel(on_behalf(write), staged_writes, len(staged_writes)):
                 if error:
@@ -458,7 +459,10 @@ class Folder(Tree):
         self._here.losses = 0
         # Even removing an array means writing its record, so a full disk needs room put by.
         with contextlib.suppress(OSError):
-            self._put_by(_LEAST_BALLAST + 3 * self._here.largest)
+            self._put_by(self._least_ballast() + 3 * self._here.largest)
+
+    def _least_ballast(self) -> int:
+        return _XFS_BALLAST if is_on_xfs(str(self._root)) else _LEAST_BALLAST
 
     def _put_by(self, size: int) -> None:
         with self._entry(_BALLAST) as (root, name):
@@ -542,5 +546,6 @@ def _sync(file: BinaryIO) -> None:
 
 
 def _turns_in(writers: int) -> list[str]:
-    beneath.refresh(writers)
-    return list(filter(_TURN_NAME.fullmatch, os.listdir(writers)))
+    """It is opened again, since NFS and btrfs may show only what was there when it was opened."""
+    with beneath.opened(writers) as fresh:
+        return list(filter(_TURN_NAME.fullmatch, os.listdir(fresh)))
