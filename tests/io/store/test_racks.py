@@ -1,5 +1,6 @@
 """Saves outlive a rack, and with three copies any two machines."""
 
+import errno
 import math
 import shutil
 import sys
@@ -14,6 +15,7 @@ from skerry.io.store.disks.disk import Disk
 from skerry.io.store.homes import Homes
 from skerry.io.store.protocol.reconfiguration import View
 from skerry.io.store.protocol.terms import Membership
+from skerry.io.store.saving import StagedWrite
 from skerry.io.store.site import GROUP, Site, regroup
 from skerry.layout import Layout, Spec
 from skerry.node.racks import own_rack
@@ -154,6 +156,42 @@ def test_saves_and_repair_keep_to_the_recorded_groups_while_disks_are_away(tmp_p
         assert load(store) == number
         for pair in holders(tmp_path):
             assert sorted(len(pair & group.keys()) for group in groups) == [0, 2]
+
+
+def test_a_file_that_goes_round_a_full_disk_stays_in_its_group(tmp_path, monkeypatch):
+    def put(disk, key, *arguments, real=Disk.put):
+        if full.setdefault(key, disk._where) == disk._where:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real(disk, key, *arguments)
+
+    store, full = store_at(tmp_path, [f"n{k:02}" for k in range(27)]), {}
+    with store.catalog() as catalog:
+        catalog.begin()
+        groups = catalog.groups()
+    monkeypatch.setattr(Disk, "put", put)
+    for number in range(4):
+        save(store, number)
+        assert load(store) == number and len(full) == 2 * (number + 1)
+        for pair in holders(tmp_path):
+            assert sorted(len(pair & group.keys()) for group in groups) == [0, 0, 2]
+
+
+def test_a_disk_that_first_answers_as_a_save_begins_is_given_its_share(tmp_path, monkeypatch):
+    def room(disk, real=Disk.room):
+        if disk._where.endswith("C") and not refusals:
+            refusals.append(disk)
+            raise ConnectionRefusedError
+        return real(disk)
+
+    def begin(staged_write, *arguments, real=StagedWrite.begin):
+        rooms.update(staged_write.room)
+        real(staged_write, *arguments)
+
+    refusals, rooms = [], {}
+    monkeypatch.setattr(Disk, "room", room)
+    monkeypatch.setattr(StagedWrite, "begin", begin)
+    save(store_at(tmp_path, "ABC"), 1)
+    assert refusals and rooms["C"] > 0
 
 
 @pytest.mark.parametrize(("disks", "copies"), [("A", 2), ("A", 3), ("AB", 1), ("ABCD", 4)])

@@ -160,6 +160,7 @@ def write(
             job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
+            job = job._replace(groups=disks.groups)
             is_small = len(targets) > 1 and saved.file_bytes <= _SMALL_FILE
             files = list(saved.indices(box))
             balancer = Balancer(saved, files, partial(sizes, saved.folder), job.kept is not None)

@@ -33,7 +33,7 @@ class Disks(NamedTuple):
     crowd: int = 0  # the workers who may all call one disk at once
     patience: float = 0.0  # seconds for which a save waits for a disk, if it has none to spare
     identity: str = ""  # the store's, if every worker is to find it in the folder or bucket first
-    groups: tuple[tuple[str, ...], ...] = ()  # in which repair makes a file's copies
+    groups: tuple[tuple[str, ...], ...] = ()  # within which a file's copies are kept
 
     def hedged_client(self, rank: int | None) -> HedgedClient:
         """The one that reads."""

@@ -39,6 +39,7 @@ class Job(NamedTuple):
     is_atomic: bool = False  # Even a short file gets its name only when it is whole.
     former: str | None = None  # the disk that the driver took for this worker's own
     kept: list[str] | None = None  # see `Repeater.kept_copies`
+    groups: tuple[tuple[str, ...], ...] = ()  # A copy that goes round a disk stays within its own.
 
 
 class FileWriter:
@@ -103,7 +104,7 @@ class FileWriter:
         """Those that were only slow come last, since they may be all that is left."""
         hedged_client, former = self._job.hedged_client, self._job.former
         disks: Iterable[str] = self._job.saved.preference(
-            self._index, hedged_client.links, homes=self.homes
+            self._index, hedged_client.links, self._job.groups, self.homes
         )
         if former != hedged_client.own:  # A successor's disk takes the place of its lost machine's.
             disks = sorted(disks, key=lambda disk: (disk == former) - (disk == hedged_client.own))
