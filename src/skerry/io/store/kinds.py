@@ -6,6 +6,7 @@ afterwards. A name cannot be both a file and a folder, so only one kind can win.
 """
 
 import contextlib
+import glob
 import os
 import re
 import secrets
@@ -49,6 +50,7 @@ def kind_of(root: str) -> Kind | None:
                 f"folder, and then both can be opened"
             )
         return Kind.PLAIN
+    _refuse_if_set_aside(root)
     if any(map(_has_records, disks)) or os.path.isfile(inside):
         return Kind.STAND_INS
     if os.path.isdir(inside) and (not disks or os.listdir(inside)):
@@ -60,6 +62,17 @@ def kind_of(root: str) -> Kind | None:
         )
     # Their folders may have been made, and the file removed, since they were listed.
     return Kind.STAND_INS if disks or stand_ins(root) else None
+
+
+def _refuse_if_set_aside(root: str) -> None:
+    """`remove_unused` may have been killed before it could put back a store that had a save."""
+    for disk in glob.glob(f"{glob.escape(root)}/{INSIDE}-{'[0-9a-f]' * 8}"):
+        with contextlib.suppress(FileNotFoundError):
+            if set(os.listdir(f"{disk}/records")) - {"roster"}:
+                raise StoreError(
+                    f"{disk} has saves, and was being put back when its script ended. Rename it "
+                    f"to {root}/{INSIDE}, and move any machine-<k> folders to a new folder"
+                )
 
 
 def check(root: str, kind: Kind) -> bool:
