@@ -220,6 +220,20 @@ def full_drive_is_not_sick():
         assert not status and "drive that is failing" not in said, said
 
 
+@case("promise", seconds=200)
+def further_drive_that_has_moved_is_not_missed_at_its_old_path():
+    with Servers("ab") as servers:
+        servers.drives = {"a": ["first", "further"]}
+        servers.begin()
+        save_several(servers, 8)
+        servers.stop("a")
+        os.rename("further", "moved")
+        servers.drives = {"a": ["first", "moved"]}
+        servers.start("a")
+        status, said = store("ls", servers.url)
+        assert not status and "not mounted" not in said, said
+
+
 def size_of(path):
     with contextlib.suppress(FileNotFoundError):
         return path.stat().st_size

@@ -15,7 +15,7 @@ from skerry.system import beneath
 
 _OTHERS, _MEMBERSHIP = "folders", "records/roster"
 _OWNER = "of "  # begins the lines of `_OTHERS` that say which folder the list was written in
-_MARKED = ".marked"  # is in a further folder once its disk's list has had a fingerprint
+_MARKED = ".marked"  # has a further folder's own path, once its disk's list has had a fingerprint
 NODE_FILE = ".node"  # is locked by the folder's server. In a first folder it holds the disk's name
 
 
@@ -77,10 +77,12 @@ class Folders(Spread):
                 gone.append(path)
             else:
                 locked.add(real)
+        former = set(map(self._former_path, given)).difference(given, map(str, away))
+        moved = list(filter(is_blank, former))
         kept = [
             x
             for x in dict.fromkeys([*(listed if is_ours else map(str, away)), *given])
-            if x not in gone
+            if x not in gone and x not in moved
         ]
         signature = f"{_OWNER}{self._root}"
         # All name it as it is given now, since a link by which it once was may be removed.
@@ -90,12 +92,19 @@ class Folders(Spread):
             self._sign(part, signature)
         return gone
 
+    def _former_path(self, path: str) -> str:
+        """Return the path at which this disk last used a further folder, if that is known."""
+        with contextlib.suppress(OSError):
+            if self._is_at(_owner_of(part := Folder(path, self._is_private))):
+                return os.fsdecode(part.read(_MARKED))
+        return ""
+
     def _sign(self, part: Folder, signature: str) -> None:
         try:
             if _owner_of(part) != str(self._root):
                 part.replace(_OTHERS, os.fsencode(signature))
-            if not os.path.exists(part._root / _MARKED):
-                part.replace(_MARKED, b"")
+            if self._former_path(str(part._root)) != str(part._root):
+                part.replace(_MARKED, os.fsencode(part._root))
         except OSError:  # A drive that is full or has failed must not stop the server.
             if self._is_anothers(part):
                 raise
