@@ -8,6 +8,7 @@ Of two saves at once, the one that began later was to win. Two machines share no
 
 A save replaces only what its mesh knew of when it was called. Whatever was known of had surely begun earlier, so the later save still wins, and no clock is asked. Anything else refuses the save, which is then written under another name.
 
+- Knowledge comes only from what the script was told: a look that succeeded as the mesh opened, a load that returned, or a refusal that reached it. At first it also came from [a later look](bugs/late-look-passed-for-the-opening.md) and from [a refusal that another error hid](bugs/refusal-that-never-reached-the-script.md), and each lost saves.
 - The knowledge is fixed at the call. What the mesh learns while the save waits does not count.
 - Each disk checks it in the write that reserves the stamp, against the record and the reservation alike. The model checker finds a loss if only records are checked, or if the disks leave the check to the driver.
 - One disk's objection is enough, as the others may be stale. So two saves that split the disks are both refused.

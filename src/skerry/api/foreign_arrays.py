@@ -43,6 +43,11 @@ def read(given: Any, mesh: Mesh, is_moved: bool = False, dtype: Any = None) -> A
     return _replaced(given, {key: _read_only(x) for key, x in arrays.items()})
 
 
+def held_by(x: Any) -> Any:
+    """Return the array inside one of xarray's, without reading it, or else `x` itself."""
+    return getattr(getattr(x, "variable", x), "_data", x) if hasattr(type(x), "dims") else x
+
+
 def _read_only(x: Any) -> Any:
     """A write to the copy, as by `out=`, would never reach the original, and so must raise."""
     if isinstance(x, np.ndarray):
@@ -57,7 +62,7 @@ def _within(x: Any) -> Iterator[Any]:
         for item in () if PLAIN.issuperset(map(type, items)) else items:
             yield from _within(item)
     elif type(x) not in PLAIN and hasattr(type(x), "__array__"):
-        held = getattr(getattr(x, "variable", x), "_data", x) if hasattr(type(x), "dims") else x
+        held = held_by(x)
         if hasattr(kind := type(held), "__array__") and not (is_wrapper(kind) or is_sparse(kind)):
             is_in_memory = kind.__module__.partition(".")[0] in _IN_MEMORY
             if not (is_in_memory or isinstance(held, (np.ndarray, np.generic))):

@@ -3,26 +3,27 @@
 import contextlib
 import os
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Any, Protocol, SupportsIndex, cast
 
 import msgspec
 import numpy as np
 
+from skerry.api import foreign_arrays
 from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, program_among, publish, running, value_of
 from skerry.api.functions.creation import asarray
 from skerry.api.placing import Placements, layout_for
 from skerry.api.time_array import in_native_order, ticks_of, time_dtype, with_dtype
 from skerry.api.wrappers import is_dasks
-from skerry.driver import dry_run, operations
+from skerry.driver import current, dry_run, operations
 from skerry.driver.data import saving
 from skerry.driver.data.labelled import Description
 from skerry.driver.mesh import Mesh
 from skerry.io.store.cluster import store_at
 from skerry.io.store.format.labels import Labels
-from skerry.io.store.knowledge import Call
+from skerry.io.store.knowledge import Call, telling_refusals
 from skerry.layout import Layout
 
 
@@ -70,8 +71,8 @@ def save(
         if isinstance(copies, bool) or not isinstance(copies, SupportsIndex):
             raise TypeError(f"copies must be 2 or 3; got {copies!r}")
         copies = int(copies)
-    description = None
-    if (xarray := sys.modules.get("xarray")) and isinstance(x, (xarray.Dataset, xarray.DataArray)):
+    call, description = _call(x, name), None
+    if _is_labelled(x):
         from skerry.api.datasets import conversion
 
         x, description = conversion.taken_apart(x)
@@ -83,11 +84,28 @@ def save(
     given: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
     arrays = {_plain(label): _bare(array) for label, array in given.items()}
     times = {label: dtype for label, array in arrays.items() if (dtype := time_dtype(array))}
-    program, call = program_among(items), None
-    if program and isinstance(name, str) and (store := program.owner._store):
-        call = store.call(_plain(name))  # before the lock, which a recovery holds
     ticks = {label: ticks_of(array) for label, array in arrays.items()}
-    _save(ticks, name, times, call, copies, description)
+    with telling_refusals():
+        _save(ticks, name, times, call, copies, description)
+
+
+def _is_labelled(x: object) -> bool:
+    xarray = sys.modules.get("xarray")
+    return xarray is not None and isinstance(x, (xarray.Dataset, xarray.DataArray))
+
+
+def _call(x: Any, name: str) -> Call | None:
+    """Take a save's place in the order. That must come before anything is read or computed for it,
+    and before the mesh's lock, which a recovery holds."""
+    if _is_labelled(x):
+        parts = x.variables if isinstance(x, Mapping) else {None: x, **x.coords.variables}
+    else:
+        parts = x if isinstance(x, Mapping) else {None: x}
+    program = program_among(map(foreign_arrays.held_by, parts.values()))
+    mesh = program.owner if program else current.innermost() or current.newest()
+    return (
+        mesh._store.call(_plain(name)) if mesh and mesh._store and isinstance(name, str) else None
+    )
 
 
 @operation
@@ -103,8 +121,8 @@ def _save(
     if values:
         operations.program_of(list(values.values()))
     program, name = running(), _plain(name)
-    if not (values and call) and (store := program.owner._store):  # No array has named the mesh.
-        call = store.call(name)
+    if (store := program.owner._store) and not (call and call.knowledge is store.knowledge):
+        call = store.call(name)  # The default mesh has changed since the call.
     save = partial(saving.save, program, name, values, times, call, copies, description)
     if program.job and not dry_run.here():
         labels = msgspec.json.encode(description.labels if description else None)
@@ -150,18 +168,21 @@ def load(
     device
         The mesh to use, in place of the default one.
     """
-    arrays, description = _load(name, placements=placements, device=device)
+    arrays, description, note_seen = _load(name, placements=placements, device=device)
     if description is None:
-        return cast(Loaded, arrays.get(None, arrays))
-    from skerry.api.datasets import conversion
+        loaded = arrays.get(None, arrays)
+    else:
+        from skerry.api.datasets import conversion
 
-    return cast(Loaded, conversion.put_together(arrays, description))
+        loaded = conversion.put_together(arrays, description)
+    note_seen()
+    return cast(Loaded, loaded)
 
 
 @operation
 def _load(
     name: str, *, placements: Placements | Mapping[str, Placements], device: Mesh | None
-) -> tuple[dict[Any, Array], Description | None]:
+) -> tuple[dict[Any, Array], Description | None, Callable[[], object]]:
     def choose(labels: Labels | None, key: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
         if isinstance(placements, Mapping):
             return layout_for(shape, dtype, placements.get(key))
@@ -170,11 +191,11 @@ def _load(
         return layout_for(shape, dtype, placements if is_data else None)
 
     name = _plain(name)
-    loaded, description = saving.load(running(), name, lambda labels: partial(choose, labels))
+    loaded, description, note_seen = saving.load(running(), name, lambda x: partial(choose, x))
     arrays = {label: with_dtype(Array(value), dtype) for label, (value, dtype) in loaded.items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
-    return arrays, description
+    return arrays, description, note_seen
 
 
 @operation

@@ -15,6 +15,7 @@ import pytest
 import skerry as sk
 from skerry.io.store import chunks, repair
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.knowledge import telling_refusals
 from skerry.io.store.locations import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
@@ -93,7 +94,8 @@ def save(store: Store, number: int, between=lambda: None, **options) -> None:
         between()
         return [rank.reply]
 
-    store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write, **options)
+    with telling_refusals():
+        store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write, **options)
 
 
 def load(store: Store, name: str = "x") -> int | None:

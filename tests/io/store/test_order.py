@@ -17,7 +17,6 @@ from skerry.io.store.protocol.order import Seen
 from skerry.io.store.protocol.terms import commit_id
 from skerry.io.store.protocol.voter import BLANK_ENTRY
 from skerry.tools.cli import main
-from tests.io.store.support import eventually
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
 from tests.support.stores import begun, kept_by
@@ -187,7 +186,7 @@ def test_of_many_saves_at_once_one_returns_and_none_is_lost(tmp_path):
     assert refusals.count(False) == 1 and load(stores[0]) == refusals.index(False)
 
 
-def test_a_mesh_that_opens_in_an_outage_looks_again(tmp_path, monkeypatch):
+def test_a_mesh_that_opens_in_an_outage_replaces_nothing_until_it_is_told(tmp_path, monkeypatch):
     def fail(*_, **__):
         raise OSError("it is down")
 
@@ -197,8 +196,11 @@ def test_a_mesh_that_opens_in_an_outage_looks_again(tmp_path, monkeypatch):
             patches.setattr(Disk, "call", fail)
             store.watch()
             held = store.call("x")
-        eventually(lambda: store.call("x").seen.version)
-        assert is_refused(store, 1, held) and not is_refused(store, 2) and load(store) == 2
+        with pytest.raises(sk.StoreError, match="could not read the store as it opened") as refusal:
+            save(store, 1, call=held)
+        assert "another script" not in str(refusal.value) and load(store) == 0
+        assert load(store, kept_by(refusal.value)) == 1
+        assert not is_refused(store, 2) and load(store) == 2
 
 
 def test_a_refused_save_is_listed_and_can_be_removed(tmp_path, capsys):
@@ -233,13 +235,40 @@ def test_a_buckets_records_are_read_together(s3, monkeypatch, fails):
         )
 
 
-def test_a_mesh_that_opens_before_its_drive_is_mounted_looks_again(tmp_path):
-    save(open_store(begun(tmp_path / "drive")), 0)
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_mesh_that_opens_before_its_drive_is_mounted_may_save_only_new_names(tmp_path, is_saved):
+    other = open_store(begun(tmp_path / "drive"))
+    if is_saved:
+        save(other, 0)
     with contextlib.closing(open_store(tmp_path / "lab")) as store:
         store.watch()
         (tmp_path / "drive").rename(tmp_path / "lab")
-        eventually(lambda: store.call("x").seen.version)
-        assert not is_refused(store, 1) and load(store) == 1
+        assert is_refused(store, 1) == is_saved and load(store) == (0 if is_saved else 1)
+        assert not is_refused(store, 2) and load(store) == 2
+
+
+@any_disks
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_refusal_that_never_reached_the_script_gives_no_leave(tmp_path, disks, is_removed):
+    save(other := store_at(tmp_path, disks), 0)
+    held = (store := opened(tmp_path, disks)).call("x")
+    save(other, 2)
+    if is_removed:
+        other.remove("x")
+    with pytest.raises(KeyboardInterrupt):
+        save(store, 1, die, call=held)
+    assert store.call("x").seen == held.seen
+    assert is_refused(store, 1) != is_removed and load(store) == (1 if is_removed else 2)
+
+
+def test_a_load_that_raises_gives_no_leave(tmp_path):
+    with sk.Mesh(1, store=begun(tmp_path)):
+        save(other := open_store(tmp_path), 1)
+        with pytest.raises(KeyError):
+            sk.load("x", placements={"no such array": None})
+        with pytest.raises(sk.StoreError, match="another script") as refusal:
+            sk.save(sk.ones(2), "x")
+        assert type(refusal.value) is sk.StoreError and load(other) == 1
 
 
 @pytest.fixture

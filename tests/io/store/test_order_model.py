@@ -4,11 +4,14 @@ Of two saves that return, the one that stays must have known of the other, whate
 A saver shows in its nonce whether it knew of any save but the first.
 """
 
+import contextlib
+
 import pytest
 
-from skerry.io.store.knowledge import Call, Knowledge
+from skerry.errors import StoreError
+from skerry.io.store.knowledge import Call, Knowledge, telling_refusals
 from skerry.io.store.protocol import records
-from skerry.io.store.protocol.order import Seen
+from skerry.io.store.protocol.order import Seen, Unseen
 from skerry.io.store.protocol.terms import Round, commit_id
 from skerry.io.store.protocol.voter import Voter
 from tests.io.store import model
@@ -68,6 +71,44 @@ def mesh(disks, clock, own, calls_again=False, checks_tag=True):
     return act
 
 
+def script(disks, clock, own, is_told, looks=True, looks_late=False):
+    """It saves again after an error. That was the refusal if it `is_told`, and otherwise the
+    failure of a worker, which took the refusal's place. Unless it `looks`, its mesh could not read
+    the store as it opened. `looks_late` is a mistake: to take a later look for that one."""
+
+    def act():
+        membership, knowledge = model.membership_of(disks), Knowledge(own, lambda: clock)
+        if looks:
+            knowledge.note_version(KEY, FIRST)
+        if looks_late:
+            knowledge.note(KEY, (yield from records.entries_by_key(membership)).get(KEY, []))
+        for is_last in False, True:
+            call = knowledge.call(KEY)
+            try:
+                version = yield from records.reserve_from(
+                    membership, KEY, call.commit_id, call.raised, call.seen
+                )
+                break
+            except Unseen as unseen:
+                if is_last:
+                    raise
+                with contextlib.suppress(StoreError), telling_refusals():
+                    refusal = call.refusal(unseen.entries, "refused")
+                    raise refusal if is_told else StoreError("a worker was lost") from None
+                if is_told and Seen(FIRST, own=own).including(unseen.entries).highest > FIRST:
+                    knowledge.nonce = own + KNEW + "0"
+        yield "written", version
+        found = yield from records.commit(membership, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def beside_a_script(disks, **options):
+    actors, is_alone = (saver(disks, 5, "9"), script(disks, 9, "1", **options)), len(disks) == 1
+    return Scenario(disks, disks, actors, always_loads=not is_alone, purged=is_alone)
+
+
 def beside_a_mesh(disks, clocks, **options):
     actors = saver(disks, clocks[0], "9"), mesh(disks, clocks[1], "1", **options)
     is_alone = len(disks) == 1
@@ -113,8 +154,13 @@ SMALL = {
     "a listing, and a later call": lambda: beside_a_mesh("A", (9, 0), calls_again=True),
     "a stamp is raised, on 2": lambda: beside_a_mesh("AB", (9, 0)),
     "a stamp may not be raised, on 2": lambda: beside_a_mesh("AB", (9, 0), calls_again=True),
+    "a refusal is lost, on 1": lambda: beside_a_script("A", is_told=False),
+    "a refusal is lost, on 2": lambda: beside_a_script("AB", is_told=False),
+    "a refusal is told, on 1": lambda: beside_a_script("A", is_told=True),
+    "no look at the opening, on 1": lambda: beside_a_script("A", is_told=True, looks=False),
 }
 LARGE = {
+    "a refusal is told, on 2": lambda: beside_a_script("AB", is_told=True),
     "at once, on 3": lambda: pair("ABC", (9, 5)),
     "a rerun after a crash, on 3": lambda: pair("ABC", (9, 0), OPENS, in_turn=True),
 }
@@ -185,6 +231,22 @@ def test_it_catches_a_reaffirmation_that_passes_for_a_removal(monkeypatch):
 def test_it_catches_a_listed_record_that_is_believed_though_it_has_changed():
     with pytest.raises(Violation, match="had not seen"):
         explore(beside_a_mesh("A", (5, 9), checks_tag=False))
+
+
+def test_a_save_that_follows_a_refusal_replaces_the_other(outcomes):
+    explore(beside_a_script("A", is_told=True))
+    assert any(len(returned) == 2 for returned in outcomes)
+
+
+def test_it_catches_leave_that_is_given_before_the_script_is_told(monkeypatch):
+    monkeypatch.setattr(Call, "refusal", lambda x, entries, _: x.knowledge.note(x.key, entries))
+    with pytest.raises(Violation, match="had not seen"):
+        explore(beside_a_script("A", is_told=False))
+
+
+def test_it_catches_a_late_look_that_passes_for_the_opening():
+    with pytest.raises(Violation, match="had not seen"):
+        explore(beside_a_script("A", is_told=False, looks=False, looks_late=True))
 
 
 def test_it_catches_a_call_that_stays_below_what_it_has_learnt(monkeypatch):

@@ -271,9 +271,13 @@ def imagine_begun(scope: dry_run.Scope, store: Store) -> None:
 
 def load(
     program: Program, name: str, chooser: Callable[[Labels | None], Choose]
-) -> tuple[dict[Label, tuple[Value, np.dtype]], Description | None]:
+) -> tuple[dict[Label, tuple[Value, np.dtype]], Description | None, Callable[[], object]]:
     """The version is found and pinned now. The workers read it in the background, and again
-    whenever they have had to drop it. Each value comes with the dtype that it was saved as."""
+    whenever they have had to drop it. Each value comes with the dtype that it was saved as.
+
+    The function that is returned last gives this mesh leave to replace that version. Call it once
+    nothing can keep the arrays from the script.
+    """
 
     def restored(
         sources: Mapping[Label, reading.Source], about: Description | None, pin: Pin | None = None
@@ -283,7 +287,8 @@ def load(
 
     if imagined := _imagined_by(program).get(name):
         specs, about = imagined
-        return restored({k: _imagine(x) for k, x in specs.items()}, about), about and about.copy()
+        loaded = restored({k: _imagine(x) for k, x in specs.items()}, about)
+        return loaded, about and about.copy(), bool
     store, machines, check = store_of(program), _machines(program), _check(program)
 
     def find() -> tuple[Pin | None, Version, dict[Label, reading.Source]]:
@@ -295,7 +300,6 @@ def load(
             return None, version, sources
         program.owner._cleanup.arm()
         pin = store.pin(name, check)
-        store.knowledge.note_version(*split_version(pin.version.folder))
         program.checkpoints.note_replaced(store.pins.replaced())
         _go_to_chunks(program, pin.version, chooser(pin.version.labels))
         hold(program, pin.version, pin)
@@ -310,7 +314,9 @@ def load(
     loaded = restored(sources, about, pin)
     if pin and not pin.is_held:  # Nothing keeps the version.
         _read_if_roomy(program, [value for value, _ in loaded.values()])
-    return loaded, about
+    if not pin:
+        return loaded, about, bool
+    return loaded, about, partial(store.knowledge.note_version, *split_version(pin.version.folder))
 
 
 def _read_if_roomy(program: Program, values: Sequence[Value]) -> None:

@@ -1,17 +1,22 @@
 """What one mesh knows of each name, and so what its saves may replace; see protocol/order.py."""
 
+import contextlib
 import secrets
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
+from skerry.errors import StoreError
 from skerry.io.store.protocol.order import Seen
 from skerry.io.store.protocol.terms import Document, commit_id, counter_of
 
 
 class Knowledge:
-    """It grows as the mesh opens, at each load, and when a save is refused."""
+    """The saves that a script has been told of: by a look that succeeded as its mesh opened, by a
+    load that returned, or by a refusal that reached it. Nothing else may be noted here."""
+
+    has_looked = True  # False if the store could not be read as the mesh opened
 
     def __init__(self, own: str = "", clock: Callable[[], int] = lambda: time.time_ns()) -> None:
         self._lock = threading.RLock()  # A signal's handler may save.
@@ -78,6 +83,7 @@ class Call:
     seen: Seen
     commit_id: str
     tag: str = ""  # of its name's record as the mesh opened, if that has yet to be read
+    unseen: Collection[Document] = ()  # the entries for which it was refused
 
     def learn(self, entries: Collection[Document]) -> None:
         """Take in the record's entry, if it still has the `tag`, and so is as it was before this
@@ -89,3 +95,29 @@ class Call:
 
     def raised(self, bar: str) -> str:
         return self.knowledge.raised(self, bar)
+
+    def refusal(self, entries: Collection[Document], message: str) -> "Forestalled":
+        """Return the error that refuses this save for these entries. It gives no leave to replace
+        them yet, since another error may take its place on the way to the script."""
+        self.unseen = entries
+        return Forestalled(message, self)
+
+
+class Forestalled(StoreError):
+    """The name has a save that this one did not know of, and so must not replace."""
+
+    def __init__(self, message: str, call: Call) -> None:
+        super().__init__(message)
+        self.call = call
+
+
+@contextlib.contextmanager
+def telling_refusals() -> Iterator[None]:
+    """Wrap the whole of a script's save. A refusal that gets this far reaches the script, whose
+    next save may then replace what this one had not seen."""
+    try:
+        yield
+    except Forestalled as refusal:
+        call = refusal.call
+        call.knowledge.note(call.key, call.unseen)
+        raise StoreError(*refusal.args) from None

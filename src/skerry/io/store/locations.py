@@ -21,7 +21,7 @@ from skerry.cluster import helpers
 from skerry.errors import StoreError
 from skerry.io.store import kinds, links, owners
 from skerry.io.store.access import Access, nonce
-from skerry.io.store.catalog import Catalog, Forestalled, Interrupted
+from skerry.io.store.catalog import Catalog, Interrupted
 from skerry.io.store.disks import mounts
 from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import DiskAddress, Links
@@ -31,7 +31,7 @@ from skerry.io.store.disks.stragglers import HURRIED
 from skerry.io.store.format.keys import BUCKETS, CHECKPOINTS, VERSION, split_version
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
-from skerry.io.store.knowledge import Call, Knowledge
+from skerry.io.store.knowledge import Call, Forestalled, Knowledge
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.protocol.terms import Awaited, NoQuorum
@@ -61,9 +61,7 @@ _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 # as its load does: to do without one that is only late would cost far more.
 _REMOVED_LATER = 64 * MiB
 _LAST_CHANCE = 300.0  # seconds
-_AT_OPENING = 1.0  # seconds that a new mesh waits for a store which is in trouble
-_SILENT_AT_OPENING = 4.0  # and for a bucket that says nothing
-_SELDOM = 15.0  # seconds between its later looks, at most
+_AT_OPENING = 4.0  # seconds that a new mesh waits for a store which is in trouble
 _PATIENCE = 2.0  # seconds for killed servers to go
 _log = logging.getLogger("skerry")
 
@@ -92,7 +90,7 @@ class Store:
         self.unfit: dict[str, float] = {}  # disks that could not take the records, and until when
         self._groups: tuple[tuple[str, ...], ...] = ()  # of disks, at the latest load
         self.committed: dict[str, str] = {}  # by key, the latest version that was settled from here
-        self.knowledge, self._closing = Knowledge(), threading.Event()
+        self.knowledge = Knowledge()
         self._advice = ""
         self._links = Links()
         self._recollection: Recollection | None = None
@@ -269,25 +267,25 @@ class Store:
 
         Whoever may start the save again passes one list of `commit_ids` each time, and so the save
         keeps its place among others of that name. Given its `call`, it replaces only what the mesh
-        knew of then. If it is refused for that, it keeps the arrays under another name.
+        knew of then. If it is refused for that, it keeps the arrays under another name, and
+        raises `Forestalled`; see `knowledge.telling_refusals`.
         `machines_now` shows which machines have lost their ranks, and perhaps their disks, since.
         """
         save = partial(self._save, specs, machines, machines_now, write, check, copies, labels)
         try:
             return save(name, [] if commit_ids is None else commit_ids, call)
         except Forestalled as refusal:
-            if not call:
-                raise
-            kept = f"{name}-refused-{call.commit_id[-17:]}"
+            kept = f"{name}-refused-{refusal.call.commit_id[-17:]}"
             try:
                 save(kept, [], None)
             except StoreError as error:
                 outcome = f"Nor could your arrays be kept under another name ({error})"
             else:
                 outcome = f"Your arrays have been saved as {kept!r} instead"
-            raise StoreError(
+            raise Forestalled(
                 f"{refusal}. {outcome}. To use that name even so, save it again. Scripts that run "
-                f"at once should each have names of their own"
+                f"at once should each have names of their own",
+                refusal.call,
             ) from None
 
     def _save(
@@ -392,15 +390,15 @@ class Store:
 
     def watch(self) -> None:
         """Note what is saved as a mesh opens, since its saves may replace that, and start on the
-        work in the background."""
+        work in the background. It never looks later, when it could not tell those saves from the
+        ones that other scripts had made since."""
         try:
             self.need_begun()
         except StoreError as error:
             _log.warning("skerry: this mesh's saves and checkpoints will be refused: %s", error)
-            in_background(self._note_saves_later)  # Its drive may yet be mounted.
+            self.knowledge.has_looked = False  # Its drive may yet be mounted.
         else:
-            if not self._note_saves(_AT_OPENING):
-                in_background(self._note_saves_later)
+            self.knowledge.has_looked = self._note_saves(_AT_OPENING)
         if not self.is_repaired_by_daemons:
             self._scrubber = Scrubber(self.catalog, grace=0.0)
 
@@ -414,13 +412,7 @@ class Store:
             return True
         return False
 
-    def _note_saves_later(self) -> None:
-        pause = 0.25
-        while not (self._closing.wait(pause) or self._note_saves()):
-            pause = min(2 * pause, _SELDOM)
-
     def close(self) -> None:
-        self._closing.set()
         self.pins.close()
         for removal in self._removals:
             removal.join()  # it gives up by itself if a disk gets nowhere
@@ -592,7 +584,7 @@ class Shared(InFolder):
             if patience and silence.expired():
                 raise TimeoutError
 
-        silence = Watchdog(_SILENT_AT_OPENING)
+        silence = Watchdog(_AT_OPENING)
         with contextlib.suppress(OSError, RuntimeError):
             bucket = Bucket(self._root, retrying=patience)
             leases = attended(partial(bucket.names, "leases"), poll)  # a short list
