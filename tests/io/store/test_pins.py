@@ -20,6 +20,7 @@ from skerry.layout.tiles import extent, whole
 from skerry.tools.cli import main
 from skerry.worker.context import Worker
 from tests.io.store.support import SHAPE, chunk_files, eventually, field, same_bits, version_folders
+from tests.io.store.test_crashes import save
 from tests.support.lab import PIPES, run_in_lab, script
 from tests.support.stores import begun
 
@@ -115,9 +116,29 @@ def test_a_pin_from_another_machine_lasts_for_as_long_as_it_is_renewed(tmp_path,
         (file.parent / f"{mesh._store.find('x').folder}{file.suffix}").touch()
         sk.save(sk.ones(3), "x")
         assert len(version_folders(tmp_path)) == 2
-        os.utime(next(file.parent.iterdir()), (0, 0))
-        tidy(mesh._store)
-        assert len(version_folders(tmp_path)) == 1
+        os.utime(silent := next(file.parent.iterdir()), (0, 0))
+        for hours in 0, 23, 25:  # since it was first found silent
+            for notice in {*file.parent.iterdir()} - {silent}:
+                os.utime(notice, (time.time() - 3600 * hours,) * 2)
+            tidy(mesh._store)
+            assert len(version_folders(tmp_path)) == (2 if hours < 24 else 1)
+        assert not any(file.parent.iterdir())
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_notice_from_an_earlier_silence_does_not_count(tmp_path, monkeypatch, is_renewed):
+    def age(path, days):
+        os.utime(path, (time.time() - 86400 * days,) * 2)
+
+    monkeypatch.setattr("skerry.io.store.retention.is_holder_alive", lambda pin: None)
+    save(store := open_store(begun(tmp_path)), 1)
+    pin = tmp_path / ".skerry/pins" / pin_name(store.find("x").folder, "1" * 8, "ann")
+    pin.parent.mkdir(exist_ok=True), pin.touch(), age(pin, 8)
+    save(store, 2)
+    (notice,) = {*pin.parent.iterdir()} - {pin}
+    age(notice, 20), age(pin, 10 if is_renewed else 28)
+    save(store, 3)
+    assert len(version_folders(tmp_path)) == 1 + is_renewed
 
 
 def test_a_pin_from_a_silent_machine_is_kept_and_shown_until_somebody_says_otherwise(

@@ -287,6 +287,27 @@ def test_repair_does_not_set_back_a_link_that_a_job_has_moved(tmp_path, monkeypa
         assert load(job) == 2 and (tmp_path / "x").readlink().name == job.find("x").folder
 
 
+@pytest.mark.parametrize("is_first", [False, True])
+@pytest.mark.parametrize("number", [errno.ENOSPC, errno.EPERM])
+def test_a_save_says_if_its_link_was_left_behind(tmp_path, monkeypatch, number, is_first):
+    def refuse(*_, **__):
+        raise OSError(number, os.strerror(number))
+
+    store = open_store(begun(tmp_path))
+    if not is_first:
+        save(store, 1)
+    with monkeypatch.context() as patches:
+        patches.setattr(os, "symlink", refuse)
+        if is_first and number == errno.EPERM:  # This file system has no links.
+            save(store, 2)
+        else:
+            with pytest.raises(sk.StoreError, match=r"is saved, and sk\.load gives it"):
+                save(store, 2)
+    assert load(store) == 2 and (is_first or (tmp_path / "x/a/c.0").exists())
+    assert main(["store", "repair", str(tmp_path)]) == 0
+    assert (tmp_path / "x").readlink().name == store.find("x").folder
+
+
 @pytest.mark.parametrize("takes_pins", [True, False])
 def test_verify_ends_beside_a_job_that_saves_faster(tmp_path, monkeypatch, capsys, takes_pins):
     def overtaken(*arguments, **options):

@@ -7,9 +7,10 @@ the version that it led to is removed, so it never leads to a part of one.
 import contextlib
 import logging
 import os
+from functools import partial
 
 from skerry.io.store.disks.documents import StoredDocuments
-from skerry.io.store.disks.volume import Folder, atomically
+from skerry.io.store.disks.volume import FULL, Folder, atomically
 from skerry.io.store.format.keys import VERSION, checked, key_of, version_folder
 from skerry.io.store.format.labels import MOST_ATTRIBUTES
 from skerry.io.store.format.schema import name_in_header
@@ -28,20 +29,29 @@ def shown(root: str, name: str) -> str | None:
 
 
 def publish(root: str, name: str, expected: str | None) -> None:
-    """Unless it leads to the version that is `expected`, make it say what the record does now."""
+    """Unless it leads to the version that is `expected`, make it say what the record does now.
 
-    def move() -> None:
+    Raises `OSError` if it is left on an earlier version, or is missing for want of room. It may
+    also be missing because something else has its name, or the file system has no links.
+    """
+
+    def move(staged_write: str) -> None:
         record = (StoredDocuments(disk).get(key) or {}).get("record") or NOTHING
         folder = version_folder(key, record["version"])
         target = None if record["arrays"] is None else checked(VERSION, folder)
-        with disk.staged_write_in_turn() as staged_write:
-            Folder(root).link(name, target, f"{INSIDE}/versions", f"{INSIDE}/{staged_write}")
+        Folder(root).link(name, target, f"{INSIDE}/versions", f"{INSIDE}/{staged_write}")
 
-    if shown(root, name) != expected or not expected:
-        disk, key = Folder(f"{root}/{INSIDE}"), key_of(name)
+    if shown(root, name) == expected and expected:
+        return
+    disk, key = Folder(f"{root}/{INSIDE}"), key_of(name)
+    try:
         _set_copy_aside(Folder(root), name)
         if disk.names("records"):  # Taking the lock must not make a store that has gone.
-            atomically(disk, move)
+            atomically(disk, partial(disk.write_in_turn, move))
+    except OSError as error:
+        left = shown(root, name) or ""
+        if expected and left < expected and (left.startswith(key) or error.errno in FULL):
+            raise
 
 
 def _set_copy_aside(root: Folder, name: str) -> None:

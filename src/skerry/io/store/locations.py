@@ -162,7 +162,7 @@ class Store:
         return False
 
     def surely_lapsed(self, pins: set[str]) -> set[str]:
-        """Of all those that have, by their files' dates."""
+        """Of all those whose notice has run out, by their files' dates."""
         return pins
 
     def check_kind(self, disk_pool: DiskPool) -> None:
@@ -376,9 +376,10 @@ class Store:
     def _own_disks(self, machines: Machines) -> dict[int, str]:
         return {rank: disk for rank, machine in machines.items() if (disk := self.disk_of(machine))}
 
-    def publish(self, name: str, folder: str | None) -> None:
+    def publish(self, name: str, folder: str | None) -> OSError | None:
         """Show other programs which version is current, if this kind of store can. `folder` is the
-        one that was, a moment ago."""
+        one that was, a moment ago. Returns the error that kept them from seeing it, if any."""
+        return None
 
     def shows_another(self, version: Version) -> bool:
         """Whether other programs are shown another version of that name."""
@@ -603,12 +604,15 @@ class Shared(InFolder):
     def location(self, folder: str) -> str:
         return f"{self._where}/versions/{folder}"
 
-    def publish(self, name: str, folder: str | None) -> None:
-        """The link is a convenience that no load relies on. It never replaces anything else."""
+    def publish(self, name: str, folder: str | None) -> OSError | None:
+        """No load relies on the link. It never replaces anything else."""
         first, is_nested, _ = name.partition("/")
         if not (self._is_bucket or (is_nested and STAND_IN.fullmatch(first))):
-            with contextlib.suppress(OSError):
+            try:
                 unless_hung(partial(links.publish, self._root, name, folder))
+            except OSError as error:
+                return error
+        return None
 
 
 class StandIns(InFolder):

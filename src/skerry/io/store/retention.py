@@ -13,6 +13,7 @@ from skerry.io.store.format.keys import (
     is_holder_alive,
     kept_key,
     key_of,
+    notice_to,
     pinned_version,
     split_version,
     this_holder,
@@ -25,6 +26,8 @@ from skerry.io.store.protocol.terms import (
     NoQuorum,
 )
 from skerry.io.store.versions import NoManifest, Unreadable, Version, read_manifest
+
+_NOTICE = 24 * 3600.0  # seconds for which a pin stays once it has been found to have lapsed
 
 
 class Retention(Access):
@@ -40,8 +43,8 @@ class Retention(Access):
         pinned = self.pinned() if outdated else {}
         unused = {folder for _, _, folder in outdated if folder not in pinned}
         unused = {folder for folder in unused if not self._is_set_aside(folder)}
-        if unused and self._is_whole(key, latest.record):
-            self.publish(key, latest.record)
+        # A link that could not be moved must not lead to a part of a version.
+        if unused and self._is_whole(key, latest.record) and not self.publish(key, latest.record):
             self.disk_pool.each([call for call in outdated if call[2] in unused])
 
     def _is_whole(self, key: str, record: Document) -> bool:
@@ -70,12 +73,13 @@ class Retention(Access):
                 return False
         return True
 
-    def publish(self, key: str, record: Document) -> None:
+    def publish(self, key: str, record: Document) -> OSError | None:
         """Anybody may have written the record, so only a name that has this key is believed."""
         with contextlib.suppress(ValueError):
             if key_of(name := str(record.get("name", ""))) == key:
                 folder = version_folder(key, record["version"])
-                self.store.publish(name, None if record["arrays"] is None else folder)
+                return self.store.publish(name, None if record["arrays"] is None else folder)
+        return None
 
     def _is_set_aside(self, folder: str) -> bool:
         if not (membership := self.view().membership).ancestors:
@@ -157,19 +161,40 @@ class Retention(Access):
             raise NoQuorum("too few disks answered to tell which versions are being read")
         for name, age in (item for reply in replies.values() for item in reply.items()):
             ages[name] = min(age, ages.get(name, age))
+        notices = {name: ages.pop(name) for name in list(ages) if name == notice_to(name)}
         alive = {name: is_holder_alive(name) for name in ages}
         silent = {name for name in ages if alive[name] is None and ages[name] >= self.pin_lapses}
         if self.pin_lapses == PIN_LAPSES:  # Otherwise a person has said when they lapse.
-            silent = self.store.surely_lapsed(silent)
+            silent = self._past_their_notice({x: ages[x] for x in silent}, notices, list(replies))
         lapsed = []
         for name in sorted(ages, key=ages.__getitem__):
             if alive[name] is False or name in silent:
                 lapsed.append(name)
             else:
                 versions.setdefault(pinned_version(name), ages[name])
+        lapsed += notices.keys() - map(notice_to, ages.keys() - lapsed)
         if lapsed:
             self.disk_pool.ask(list(replies), "unpin", lapsed)
         return versions
+
+    def _past_their_notice(
+        self, silent: Mapping[str, float], notices: Mapping[str, float], disks: Sequence[str]
+    ) -> set[str]:
+        """Give notice to these pins, and return those whose notice has run out. Both come with
+        their ages.
+
+        A clock that jumps makes every pin look old, so one reading of it must remove none. A notice
+        is a further pin in the holder's name, which a holder that is alive soon removes.
+        """
+        given = {  # One that is not far younger than its pin is from an earlier silence.
+            name: notices[notice]
+            for name, age in silent.items()
+            if age - notices.get(notice := notice_to(name), math.inf) > _NOTICE
+        }
+        due = sorted({notice_to(name) for name in silent.keys() - given.keys()})
+        if due and not self.person.is_guest:
+            self.disk_pool.ask(disks, "pin", due)
+        return self.store.surely_lapsed({name for name, age in given.items() if age >= _NOTICE})
 
     def doubtfully_pinned(self) -> dict[str, list[str]]:
         """The pins of each version that has only pins which a majority of the voters lack.

@@ -159,7 +159,7 @@ def verify(store: Store, catalog: Catalog, names: list[str]) -> int:
 @main.command("repair")
 @_on_a_store
 @option("--forget", multiple=True, metavar="DISK", help="It is gone for good, and has no vote.")
-@option("--unpin-after", type=float, metavar="MINUTES", help="By default, a week.")
+@option("--unpin-after", type=float, metavar="MINUTES", help="By default, a week and a day.")
 def mend(
     store: Store, catalog: Catalog, names: list[str], forget: list[str], unpin_after: float | None
 ) -> int:

@@ -250,8 +250,7 @@ class Folder(Tree):
 
         if turn := getattr(self._here, "turn", None):
             self._here.largest = max(self._here.largest, len(data))
-            with _in_turn():
-                self._using_ballast(partial(write, f"{turn}/draft"))
+            self.write_in_turn(write)
         else:
             write(staged_write_of(key, secrets.token_hex(4)))
         with self._entry(key) as (folder, _):
@@ -407,11 +406,11 @@ class Folder(Tree):
         if not target:
             self._prune(names)
 
-    @contextlib.contextmanager
-    def staged_write_in_turn(self) -> Iterator[str]:
-        """Within `locked`, a key that can be used only for as long as the lock is held."""
+    def write_in_turn(self, write: Callable[[str], None]) -> None:
+        """Within `locked`, give `write` a key that can be used only for as long as the lock is
+        held. On a full disk it is called again, with the ballast's room."""
         with _in_turn():
-            yield f"{self._here.turn}/draft"
+            self._using_ballast(partial(write, f"{self._here.turn}/draft"))
 
     def _prune(self, names: Sequence[str]) -> None:
         """Remove the folders that a link has left empty, which would keep out a shorter name's."""

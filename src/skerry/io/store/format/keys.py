@@ -92,6 +92,13 @@ def pin_name(version: str, nonce: str, person: str) -> str:
     return f"{version}{this_holder()}{nonce}-{_hash(person)}"
 
 
+def notice_to(pin: str) -> str:
+    """Return the name of the pin that marks when this one was found silent. Its nonce is zero."""
+    version, _, rest = pin.partition(".")
+    machine, pid, start, _, *person = rest.split("-")
+    return f"{version}.{'-'.join([machine, pid, start, '0' * 8, *person])}"
+
+
 def this_holder() -> str:
     """The part that the names of all this process's pins have in common."""
     return f".{_machine()}-{os.getpid()}-{_start_of(os.getpid())}-"
