@@ -83,10 +83,8 @@ def save(
         raise TypeError("the keys of a saved dict must be strings; got None")
     given: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
     arrays = {_plain(label): _bare(array) for label, array in given.items()}
-    times = {label: dtype for label, array in arrays.items() if (dtype := time_dtype(array))}
-    ticks = {label: ticks_of(array) for label, array in arrays.items()}
     with telling_refusals():
-        _save(ticks, name, times, call, copies, description)
+        _save(arrays, name, call, copies, description)
 
 
 def _is_labelled(x: object) -> bool:
@@ -112,12 +110,14 @@ def _call(x: Any, name: str) -> Call | None:
 def _save(
     arrays: dict[Any, Any],
     name: str,
-    times: saving.Times,
     call: Call | None,
     copies: int | None,
     description: Description | None,
 ) -> None:
-    values = {label: value_of(asarray(x) if is_dasks(x) else x) for label, x in arrays.items()}
+    # Only now have other libraries' arrays been computed, perhaps in other dtypes than they stated.
+    arrays = {k: in_native_order(asarray(x) if is_dasks(x) else x) for k, x in arrays.items()}
+    times = {label: dtype for label, x in arrays.items() if (dtype := time_dtype(x))}
+    values = {label: value_of(ticks_of(x)) for label, x in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
     program, name = running(), _plain(name)
@@ -132,15 +132,16 @@ def _save(
 
 
 def _bare(x: Any) -> Any:
-    """The array in one of xarray's, and times in this machine's byte order."""
-    return in_native_order(x.data if hasattr(type(x), "dims") else x)
+    """The array in one of xarray's."""
+    return x.data if hasattr(type(x), "dims") else x
 
 
 def _refuse_labels(x: Any) -> None:
     """Refuse a tree, a bare variable or a dict's entry that has labels, which would be lost."""
     if not any(kind.__module__.startswith("xarray.") for kind in type(x).__mro__):
         return
-    if lost := [name for name in ("coords", "attrs", "children") if getattr(x, name, None)]:
+    lost = [name for name in ("coords", "attrs", "children") if getattr(x, name, None)]
+    if lost := lost or ["dimensions"] * hasattr(x, "children"):
         raise TypeError(
             f"the {' and '.join(lost)} of this {type(x).__name__} would be lost, since sk.save "
             f"keeps those only of one Dataset or DataArray. Make one, as with "

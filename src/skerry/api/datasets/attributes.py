@@ -9,6 +9,8 @@ import numpy as np
 
 _SCALARS = type(None), bool, int, float, str
 _SEQUENCES = {"list": list, "tuple": tuple, "set": set}
+# An encoding, or a dtype's metadata, may name one of these.
+_TYPES = {kind.__name__: kind for kind in (bool, int, float, complex, str, bytes, object)}
 
 
 def exact(x: Any) -> Any:
@@ -21,9 +23,11 @@ def exact(x: Any) -> Any:
         return ["dict", *([exact(key), exact(value)] for key, value in x.items())]
     if type(x) is bytes:
         return ["bytes", _base64(x)]
-    if isinstance(x, np.dtype) and x.kind in "biufcmMSU":
-        return ["dtype", x.str]
-    if type(x) is np.ndarray or isinstance(x, np.generic):
+    if isinstance(x, type) and x in _TYPES.values():
+        return ["type", x.__name__]
+    if isinstance(x, np.dtype) and x.kind != "V" and np.dtype(name := name_of(x)) == x:
+        return ["dtype", name, exact(x.metadata)] if x.metadata else ["dtype", name]
+    if (type(x) is np.ndarray or isinstance(x, np.generic)) and not x.dtype.hasobject:
         kind, array = "array" if type(x) is np.ndarray else "scalar", np.asarray(x)
         return [kind, exact(array.dtype), array.shape, _base64(array.tobytes())]
     raise TypeError(f"a save cannot hold {x!r:.60}")
@@ -40,10 +44,19 @@ def restored(x: Any) -> Any:
             return base64.b64decode(text)
         case ["dtype", name]:
             return np.dtype(name)
+        case ["dtype", name, metadata]:  # which has the names of an enumeration
+            return np.dtype(name, metadata=restored(metadata))
+        case ["type", name]:
+            return _TYPES[name]
         case ["array" | "scalar" as kind, dtype, shape, text]:
             array = np.frombuffer(base64.b64decode(text), restored(dtype)).reshape(shape).copy()
             return array if kind == "array" else array[()]
     return x
+
+
+def name_of(dtype: np.dtype) -> str:
+    """Return the text from which NumPy makes this dtype, but for its metadata."""
+    return "T" if dtype.kind == "T" else dtype.str
 
 
 def for_zarr(attributes: Mapping[Any, Any]) -> dict[str, Any]:

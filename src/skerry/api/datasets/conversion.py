@@ -3,7 +3,6 @@
 This module imports xarray, so it is imported only when such an object is met.
 """
 
-import contextlib
 import json
 from collections.abc import Mapping
 from typing import Any
@@ -12,6 +11,7 @@ import numpy as np
 import xarray as xr
 from xarray.indexes import PandasIndex
 
+from skerry.api import dtype_metadata
 from skerry.api.array import Array
 from skerry.api.datasets import attributes, elements
 from skerry.api.time_array import in_native_order
@@ -27,6 +27,9 @@ _OF_THE_SOURCE = {
     *("source", "original_shape", "preferred_chunks", "chunks", "shards", "chunksizes"),
     *("compressors", "filters", "serializer"),
 }
+# These decide the values that a later writer gives its file. Any other only advises it.
+_OF_THE_VALUES = {"dtype", "_FillValue", "missing_value", "scale_factor", "add_offset"}
+_OF_THE_VALUES |= {"units", "calendar", "_Unsigned", "_Encoding"}
 
 
 def taken_apart(x: xr.Dataset | xr.DataArray) -> tuple[dict[str, Any], Description]:
@@ -46,8 +49,9 @@ def taken_apart(x: xr.Dataset | xr.DataArray) -> tuple[dict[str, Any], Descripti
         name = str.__str__(name)
         try:
             arrays[name], variables[name], whole["variables"][name] = _encoded(x, name, variable)
-        except TypeError as error:
-            raise TypeError(f"cannot save the variable {name!r}: {error}") from None
+        except (TypeError, elements.Altered) as error:
+            kind = TypeError if isinstance(error, TypeError) else ValueError
+            raise kind(f"cannot save the variable {name!r}: {error}") from None
     whole |= _metadata(x)
     shown = attributes.for_zarr(x.attrs)
     if others := [member_name(str(name)) for name in x.coords if name not in x.dims]:
@@ -63,10 +67,7 @@ def put_together(arrays: Mapping[Label, Array], description: Description) -> Any
     labels, held = description
     whole, variables, indexes = json.loads(labels.xarray), dict[Any, Any](), dict[Any, Any]()
     for name, own in whole["variables"].items():
-        data: Any = held[name] if name in held else arrays[name]
-        data = elements.decoded(data, own["form"]) if own["form"] else data
-        metadata = (attributes.restored(own[x]) for x in ("attrs", "encoding"))
-        variables[name] = variable = xr.Variable(own["dims"], data, *metadata)
+        variables[name] = variable = _decoded(held[name] if name in held else arrays[name], own)
         if name in whole["indexes"]:
             indexes[name] = PandasIndex.from_variables({name: variable}, options={})
             variables |= indexes[name].create_variables({name: variable})
@@ -78,6 +79,17 @@ def put_together(arrays: Mapping[Label, Array], description: Description) -> Any
     array = x[whole["array"][0]]
     array.name = attributes.restored(whole["array"][1])
     return array
+
+
+def _decoded(data: Any, own: Mapping[str, Any]) -> xr.Variable:
+    """Return a variable, given its array and the labels that `_encoded` made for xarray."""
+    if own["form"]:
+        data = elements.decoded(data, own["form"])
+    elif "metadata" in own:
+        dtype = np.dtype(data.dtype.str, metadata=attributes.restored(own["metadata"]))
+        data = dtype_metadata.given(data, dtype) if isinstance(data, Array) else data.view(dtype)
+    metadata = (attributes.restored(own[x]) for x in ("attrs", "encoding"))
+    return xr.Variable(own["dims"], data, *metadata)
 
 
 def _indexed(x: xr.Dataset | xr.DataArray) -> list[Any]:
@@ -106,6 +118,8 @@ def _encoded(x: xr.Dataset, name: str, variable: Any) -> tuple[Any, Variable, di
         shown.pop("_FillValue", None)
     elif "_FillValue" in shown:
         shown["_FillValue"] = attributes.fill_value_for_zarr(variable.attrs["_FillValue"], dtype)
+    if dtype.kind in "biufc" and dtype.metadata:  # It may name the members of an enumeration.
+        metadata["metadata"] = attributes.exact(dtype.metadata)
     if not (is_on_mesh or form) and dtype.kind in "biufc" and variable.ndim:
         is_on_mesh = name not in x.coords
     data = in_native_order(data if is_on_mesh else np.asarray(data))
@@ -118,22 +132,30 @@ def _encoded(x: xr.Dataset, name: str, variable: Any) -> tuple[Any, Variable, di
 
 
 def _metadata(x: Any) -> dict[str, Any]:
-    """Return the attributes and encoding of a dataset or a variable. An encoding only advises a
-    later writer, so what JSON cannot hold of it is left out."""
-    encoding: dict[Any, Any] = {}
-    for key, value in x.encoding.items():
-        if isinstance(value, type) and issubclass(value, np.number):
-            value = np.dtype(value)
-        with contextlib.suppress(TypeError):
-            attributes.exact(value)
-            encoding |= {} if key in _OF_THE_SOURCE else {key: value}
-    for key, value in x.attrs.items():
+    """Return the attributes and encoding of a dataset or a variable. Advice to a later writer that
+    JSON cannot hold, such as a compressor, is left out."""
+
+    def can_hold(value: Any, place: str, is_needed: bool) -> bool:
         try:
             attributes.exact(value)
         except TypeError as error:
-            raise TypeError(
-                f"{error}, in the attribute {key!r}. Make it a string or a number, or delete it"
-            ) from None
+            if is_needed:
+                raise TypeError(
+                    f"{error}, in the {place}. Make it a string or a number, or delete it"
+                ) from None
+            return False
+        return True
+
+    encoding: dict[Any, Any] = {}
+    for key, value in x.encoding.items():
+        if isinstance(value, type) and issubclass(value, np.generic):
+            value = np.dtype(value)
+        if key not in _OF_THE_SOURCE and can_hold(
+            value, f"encoding {key!r}", key in _OF_THE_VALUES
+        ):
+            encoding[key] = value
+    for key, value in x.attrs.items():
+        can_hold(value, f"attribute {key!r}", is_needed=True)
     return {"attrs": attributes.exact(x.attrs), "encoding": attributes.exact(encoding)}
 
 
