@@ -29,8 +29,7 @@ from skerry.io.store.format.keys import (
     version_folder,
 )
 from skerry.io.store.format.manifest import Index, Saved
-from skerry.io.store.format.schema import is_header_of
-from skerry.io.store.format.zarr3 import metadata_files
+from skerry.io.store.format.zarr3 import checks, metadata_files
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.reconfiguration import View
 from skerry.io.store.protocol.terms import NoQuorum
@@ -152,9 +151,7 @@ def _well_recorded(catalog: Catalog, versions: Sequence[Version]) -> list[str]:
     headers = [item for version in versions for item in _headers(catalog, version).items()]
     asked = dict.fromkeys(view.voter_states if headers else (), tuple((key,) for key, _ in headers))
     for texts in disk_pool.ask_many("get", asked).values():
-        bad = (
-            key for (key, x), text in zip(headers, texts) if not (text and is_header_of(x, text))
-        )
+        bad = (key for (key, passes), text in zip(headers, texts) if not (text and passes(text)))
         doubtful.update(key.partition("/")[0] for key in bad)
     alike = [
         version
@@ -167,12 +164,11 @@ def _well_recorded(catalog: Catalog, versions: Sequence[Version]) -> list[str]:
     return [x.folder for x in alike] if neediest and not catalog.record_risk(neediest) else []
 
 
-def _headers(catalog: Catalog, version: Version) -> dict[str, Saved | None]:
-    """Each `zarr.json` that other programs would read, with the array that it describes."""
+def _headers(catalog: Catalog, version: Version) -> dict[str, Callable[[object], bool]]:
+    """Each `zarr.json` that other programs would read, with the test of its text."""
     if not catalog.store.location(version.folder):
         return {}
-    nodes = {version.folder: None} | {saved.folder: saved for saved in version.arrays.values()}
-    return {f"{folder}/zarr.json": saved for folder, saved in nodes.items()}
+    return checks(version.folder, list(version.arrays.values()), version.labels)
 
 
 def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
@@ -184,7 +180,7 @@ def bad_metadata(catalog: Catalog, version: Version) -> dict[str, object]:
     return {
         key: text
         for (_, _, key), text in zip(calls, catalog.disk_pool.each(calls))
-        if isinstance(text, OSError) or not is_header_of(described[key], text)
+        if isinstance(text, OSError) or not described[key](text)
     }
 
 

@@ -5,14 +5,15 @@ It is written here, since importing zarr-python takes a fifth of a second. A tes
 
 import json
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.format.schema import CHARACTER
+from skerry.io.store.format.schema import CHARACTER, is_header_of
 
 _Document = dict[str, Any]
 _FILL_VALUES = {"b": False, "f": 0.0, "c": [0.0, 0.0], "M": -(2**63), "m": -(2**63)}
@@ -43,6 +44,31 @@ def metadata_files(
         files[f"{member}/zarr.json"] = _array(member, saved)
     own = _labelled_fields(name, labels) if labels else {}
     return {f"{version}/{k}": json.dumps(x | own.get(k, {}), indent=2) for k, x in files.items()}
+
+
+def checks(
+    version: str, arrays: Sequence[Saved], labels: Labels | None
+) -> dict[str, Callable[[Any], bool]]:
+    """Return a test for each `zarr.json` of a version, by its path: whether some bytes say all
+    that it should. Earlier releases had Zarr write those of bare arrays, in forms of its own."""
+    if labels:
+        written = metadata_files("", version, arrays, labels)
+        return {path: partial(_says_all_of, text) for path, text in written.items()}
+    nodes = {version: None} | {saved.folder: saved for saved in arrays}
+    return {f"{folder}/zarr.json": partial(is_header_of, saved) for folder, saved in nodes.items()}
+
+
+def _says_all_of(written: str, header: Any) -> bool:
+    """Its owner may have added attributes, and a version that was set aside has another name."""
+    wanted = json.loads(written)
+    wanted["attributes"].pop("skerry_name", None)
+    try:
+        found = json.loads(bytes(header))
+        found["attributes"] = {key: found["attributes"][key] for key in wanted["attributes"]}
+        found.pop("consolidated_metadata", None)
+    except (ValueError, LookupError, TypeError, RecursionError):
+        return False
+    return json.dumps(found, sort_keys=True) == json.dumps(wanted, sort_keys=True)  # as NaN is
 
 
 def _labelled_fields(name: str, labels: Labels) -> dict[str, dict[str, Any]]:
