@@ -24,6 +24,7 @@ OWN_ERRORS = {"MeshError", "StoreError"}
 PAUSES = "pause", "freeze", "pause_process", "pause_writer", "oversleep"
 SLOW = "keeping the others waiting"  # A machine that is starved of cores may be, at any time.
 FORESTALLED = "has not seen that version", "was made and removed"
+UNREAD = "could not read the store as it opened"
 RULES = []
 
 
@@ -222,13 +223,11 @@ def old_machines_bring_back_every_save(history):
 
 @rule
 def restorable(history):
-    """A load may be refused while a fault is fresh, or while more than one machine is out."""
+    """A load may be refused only while more than one machine is out."""
     for load in history.where("load", "error") + history.where("read_held", "error"):
-        changes = [x for x in history.faults_near(load) if x.get("touches_store")]
-        is_fresh = history.are_many_out(load) or any(
-            load["t"] - SETTLED < x["t"] or x["end"] < load["end"] + SETTLED for x in changes
-        )
-        if load.get("is_last") or ("StoreError" in load["kinds"] and not is_fresh):
+        if load.get("is_last") or (
+            "StoreError" in load["kinds"] and not history.are_many_out(load)
+        ):
             yield "P5" if load["op"] == "load" else "P46", load, "refused"
     for audit in history.of["audit"] if history.of["end"] else ():
         saved = {x["name"] for x in history.where("save", "ok")}
@@ -243,7 +242,7 @@ def store_tools(history):
     """Nothing is lost, so no tool may say so. At rest, and after a repair, all must be whole."""
     for tool in history.of["tool"]:
         lost = [x for x in tool["output"].splitlines() if "LOST" in x]
-        if lost and not history.are_many_out({"t": tool["began"], "end": tool["t"]}):
+        if lost:
             yield "P50", tool, f"{len(lost)} such as {lost[0]}"
         elif tool["status"] is None:
             yield "P7", tool, "it did not end"
@@ -382,15 +381,24 @@ def was_overtaken_by_a_removal(history, save):
 
 
 def last_looks(history, save):
-    """The calls by which a save's mesh had last learnt of its name: its opening, and then its saves
-    and loads. It is empty if the store may have been out of reach as the mesh opened."""
+    """The calls by which a save's mesh had last learnt of its name: its opening, and then the saves
+    and loads that returned and the refusals that reached the script. No other error is a look."""
     own = [x for x in history.calls if x["who"] == save["who"] and x["t"] < save["t"]]
-    opened = next((x for x in reversed(own) if x["op"] == "open"), None)
-    if not opened or any(
-        x.get("touches_store") or x.get("may_fail") for x in history.faults_near(opened, before=0)
-    ):
+    if not (opened := next((x for x in reversed(own) if x["op"] == "open"), None)):
         return []
-    return [opened, *(x for x in own if x["t"] > opened["t"] and x.get("name") == save["name"])]
+    # A call goes on to read what it was shown, and may fail in that.
+    shown = [x["t"] for x in history.of["shown"] if x["who"] == save["who"]]
+    same = (x for x in own if x["t"] > opened["t"] and x.get("name") == save["name"])
+    return [opened] + [
+        x
+        for x in same
+        if x["op"] != "remove"
+        if x["event"] == "ok" or is_refusal(x) or any(x["t"] < t < x["end"] for t in shown)
+    ]
+
+
+def is_refusal(call):
+    return "StoreError" in call["kinds"] and any(x in call["text"] for x in FORESTALLED)
 
 
 def rivals_of(history, save):
@@ -403,12 +411,17 @@ def rivals_of(history, save):
 
 def was_forestalled(history, save):
     """Whether a save was rightly refused for another that its mesh may not have seen."""
-    if "name" not in save or not any(x in save["text"] for x in FORESTALLED):
+    if "name" not in save or not is_refusal(save):
         return False
     if "have been saved as" not in save["text"]:
         return False  # To keep nothing takes a fault.
     looks = last_looks(history, save)
-    shown = [x for x in looks if x["event"] == "ok" or "have been saved as" in x.get("text", "")]
+    shown = [x for x in looks if x["event"] == "ok" or is_refusal(x)]
+    if looks and UNREAD in save["text"]:
+        near = history.faults_near(looks[0], before=0)
+        if not any(x.get("touches_store") or x.get("may_fail") for x in near):
+            return False
+        shown = shown[1:]
     # A load shows only saves that were committed. One that failed may have reached only some disks.
     by_loads = max((x["t"] for x in shown if x.get("number", 0) is not None), default=-math.inf)
     by_others = max((x["t"] for x in shown if x["op"] != "load"), default=-math.inf)
@@ -473,7 +486,7 @@ def errors_have_causes(history):
         elif "StoreError" in kinds and not history.are_many_out(call):
             if history.recovers[who]:
                 yield "P14", call, "the job did not carry on"
-            elif not may_fail:
+            else:
                 yield "P47", call, "refused, with at most one disk away"
 
 

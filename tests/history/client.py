@@ -3,6 +3,7 @@
 It judges nothing: with each value it records the digests that would be right, from NumPy.
 """
 
+import contextlib
 import faulthandler
 import gc
 import importlib
@@ -28,7 +29,7 @@ import zarr
 import skerry as sk
 from tests.history import jobs
 from tests.history.record import Record
-from tests.support.stores import checking_what_is_kept
+from tests.support.stores import checking_what_is_kept, kept_by
 
 WIDE = "wide"
 DECK = {
@@ -279,10 +280,18 @@ class Client:
             want = jobs.digest(*arrays.values())
             self.call("save", work, name=name, number=number, digest=want)
 
+    @contextlib.contextmanager
     def keeping(self, want):
-        return checking_what_is_kept(
-            self.mesh, lambda kept: jobs.digest(*(kept[x].to_numpy() for x in sorted(kept))) == want
-        )
+        def is_right(kept):
+            return jobs.digest(*(kept[x].to_numpy() for x in sorted(kept))) == want
+
+        with checking_what_is_kept(self.mesh, is_right):
+            try:
+                yield
+            except sk.StoreError as error:
+                if kept_by(error):
+                    self.record.add("shown", who=self.who)
+                raise
 
     def save_wide(self):
         """It has a name of its own, as a mesh with little memory could not hold it."""
@@ -306,6 +315,7 @@ class Client:
                 loaded = sk.load(name, placements=None if has_labels else placements)
             except FileNotFoundError:
                 return {"number": None}
+            self.record.add("shown", who=self.who)
             found, number = time.monotonic(), int(loaded["number"].to_numpy().flat[0])
             if has_labels:
                 self.record.add("path", who=self.who, name=f"loaded a {type(loaded).__name__}")

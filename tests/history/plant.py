@@ -69,6 +69,11 @@ class Forger:
         self.add("gone", who="heir", worker=ends)
         self.add("gone", 60, who="heir", worker=stays)
 
+    def rivals_save(self):
+        save = {"op": "save", "name": "seen", "number": 21, "digest": "21"}
+        self.add("invoke", who="rival", call="rival/0", **save)
+        self.add("ok", who="rival", call="rival/0")
+
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
         return {"number": save["number"], "got": save["digest"]}
@@ -85,9 +90,52 @@ def is_cold(call):
 @plants("P45")
 def a_save_replaces_one_that_its_mesh_has_not_seen(f):
     f.call("open")
-    f.add("invoke", who="rival", call="rival/0", op="save", name="seen", number=21, digest="21")
-    f.add("ok", who="rival", call="rival/0")
+    f.rivals_save()
     f.call("save", name="seen", number=22, digest="22")
+
+
+@plants("P45")
+def a_save_that_lost_a_worker_passes_for_a_look(f):
+    f.call("open")
+    f.rivals_save()
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("save", "error", name="seen", number=22, digest="22", kinds=["MeshError"])
+    f.call("save", name="seen", number=23, digest="23")
+
+
+@plants("P45")
+def a_mesh_that_opened_in_an_outage_replaces_a_later_save(f):
+    f.add("fault", kind="split", touches_store=True, number=-1)
+    f.call("open")
+    f.add("healed", number=-1)
+    f.rivals_save()
+    f.call("save", name="seen", number=22, digest="22")
+
+
+@plants("P47")
+def a_refusal_that_blames_an_outage_which_never_was(f):
+    f.rivals_save()
+    f.call("open")
+    text = f"{check.FORESTALLED[0]}, since it {check.UNREAD}. Your arrays have been saved as 'k'"
+    f.call("save", "error", name="seen", number=22, digest="22", kinds=["StoreError"], text=text)
+
+
+@plants("P47")
+def a_save_that_is_refused_as_one_machine_is_lost(f):
+    f.fault("kill", touches_store=True, may_fail=True)
+    f.call("save_own", "error", kinds=["StoreError"])
+
+
+@plants("P5")
+def a_load_that_is_refused_as_one_disk_is_lost(f):
+    f.fault("empty_disk", touches_store=True)
+    f.call("load", "error", name="hot", kinds=["StoreError"])
+
+
+@plants("P50")
+def a_name_that_is_called_lost_while_machines_are_away(f):
+    f.fault("split")
+    f.add("tool", tool="ls", began=f.now, status=1, output="hot LOST")
 
 
 @plants("P1")

@@ -108,6 +108,16 @@ def test_a_save_may_be_refused_only_for_a_removal_that_it_met(sound, name, overl
     assert (not list(check.errors_have_causes(check.History(sound.events)))) == passes
 
 
+def test_a_load_that_was_shown_its_version_is_a_look_though_its_read_fails(sound):
+    sound.call("open")
+    sound.rivals_save()
+    sound.add("invoke", call="forged/load", op="load", name="seen")
+    sound.add("shown")
+    sound.add("error", call="forged/load", kinds=["MeshError"], text="")
+    sound.call("save", name="seen", number=22, digest="22")
+    assert not list(check.replaces_only_what_was_seen(check.History(sound.events)))
+
+
 @pytest.mark.parametrize("is_refused", [False, True])
 @pytest.mark.parametrize("before", ["rival open", "open rival", "open rival load", "open"])
 def test_a_save_is_refused_just_if_its_mesh_has_not_seen_another(before, is_refused):
