@@ -20,6 +20,7 @@ from tests.driver.recovery.test_replacements import (
     paths,
     until,
 )
+from tests.driver.recovery.test_shelf import secure
 from tests.support.stores import begun
 
 
@@ -53,6 +54,21 @@ def test_no_epoch_begins_at_a_save_that_another_mesh_has_replaced(
             lose(mesh, 1)
             assert bits(stir(x)) == calm(3, 2) and paths(mesh) == (1, 0)
         assert sk.load("x").shape == (3,)
+
+
+def test_a_checkpoint_that_a_restart_has_read_stays_for_a_replacement(tmp_path, monkeypatch):
+    """The job has since made another, and so has discarded that one, but no epoch has begun."""
+    monkeypatch.setattr(checkpoints, "_SMALL", 0)
+    with recovering(2, 2, store=begun(tmp_path)) as mesh:
+        x = stir(start())
+        assert mesh.release()
+        x = stir(x)
+        mesh.wait()
+        assert secure(mesh)
+        restarts = mesh.recovery_counts["restarts"]
+        lose(mesh, 1)
+        assert bits(stir(x)) == calm(3, 2) and paths(mesh) == (1, restarts)
+    assert not list(tmp_path.glob("*/versions/*")) and not list(tmp_path.glob("*/pins/*"))
 
 
 @pytest.mark.parametrize("why", ["cancelled", "long"])

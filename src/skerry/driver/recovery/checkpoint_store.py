@@ -61,7 +61,10 @@ class _Joined(Mapping[Label, Value]):
             starts = cuts.sum(axis=0)[:-1] + lengths.cumsum(axis=0) - lengths
             for member, own in zip(members, starts):
                 layout, where = self.specs[member].layout, own if members[1:] else None
-                yield member, saving.stored(version, label, layout, pin, starts=where)
+                # A discard ends this pin, so an epoch that reads the version must take its own.
+                source = saving.stored(version, label, layout, None, starts=where)
+                source.pin = pin
+                yield member, source
 
     def _cuts(self, label: Label) -> np.ndarray:
         return np.array([self.specs[x].layout.dims[0].cuts for x in self.members[label]])
