@@ -13,7 +13,6 @@ Model testers reported these at d390d9e2 and after. None has a case.
 | `s.add(x, fill_value=0)` raises for a Series, as do ufuncs with `dtype=`, `out=` or `where=`. `np.clip(s, x, 9)` gives no Series | Run |
 | `np.unstack` of big-endian times keeps their byte order | Run |
 | h5py's `create_dataset(dtype="i1")` wraps our array of no dimensions, where it clips NumPy's | Run |
-| `store="link/../st"` goes beside the link, where `sk.to_zarr` follows it | Run |
 | A `memory_limit` within 200 MiB of `ulimit -d` can give less room than a smaller one | Run |
 | Zarr does not open over FTP, and `to_dask_dataframe` raises a bare `AttributeError` | Run |
 | An append into a chunk that is partly filled fails that chunk's open readers | Run |

@@ -23,3 +23,13 @@ def test_so_is_a_files_that_names_a_machine(tmp_path, monkeypatch, host):
     with pytest.raises(ValueError, match="leave the host out"), sk.Mesh(1, store=url):
         sk.save(sk.ones(3), "x")
     assert not list(tmp_path.iterdir())
+
+
+def test_two_dots_follow_a_link_as_the_system_does(tmp_path):
+    (tmp_path / "far/inner").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("far/inner")
+    sk.init_store(where := f"{tmp_path}/link/../lab")
+    assert (tmp_path / "far/lab/.skerry").is_dir() and not (tmp_path / "lab").exists()
+    sk.init_store(tmp_path / "lab")  # as an earlier release would have begun it
+    with pytest.raises(ValueError, match="earlier releases"):
+        sk.init_store(where)

@@ -744,7 +744,7 @@ def open_store(
             f"leave the host out of {text!r}, as in file:///path. If you mean the folder {host} "
             f"in this one, where earlier releases saved, give 'file://{os.path.abspath(rest)}'"
         )
-    root = os.path.abspath(os.path.expanduser(rest if is_url else text))
+    root = _absolute(os.path.expanduser(rest if is_url else text))
     if is_url and not _in_time(os.path.isdir, root):  # Earlier releases took escapes literally.
         root = unquote(root)
     is_own = local and not is_url
@@ -755,6 +755,24 @@ def open_store(
     if idle or not local:  # Other machines could not reach servers on this one's loopback.
         return InFolder(root, Kind.STAND_INS, partial(_unserved, root))
     return StandIns(root, machines if machines > 1 else 0, may_change)
+
+
+def _absolute(path: str) -> str:
+    """Return the folder that the system would find at `path`, where `..` follows any link before
+    it. Other links stay in the name, since a mount may come and go behind them."""
+    parts, literal = Path(path).parts, os.path.abspath(path)
+    if ".." not in parts:
+        return literal
+    split = len(parts) - parts[::-1].index("..")
+    root = os.path.join(_in_time(os.path.realpath, os.path.join(*parts[:split])), *parts[split:])
+    if _in_time(os.path.realpath, literal) == _in_time(os.path.realpath, root):
+        return literal
+    if _in_time(kinds.kind_of, literal):
+        raise ValueError(
+            f"{path!r} leads through a link to {root!r}, but earlier releases took it for the "
+            f"store at {literal!r}. Give the one of those two that you mean"
+        )
+    return root
 
 
 def _unserved(root: str) -> list[DiskAddress]:
