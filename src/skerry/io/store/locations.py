@@ -21,7 +21,7 @@ from skerry.cluster import helpers
 from skerry.errors import StoreError
 from skerry.io.store import kinds, links, owners
 from skerry.io.store.access import Access, nonce
-from skerry.io.store.catalog import Catalog, Forestalled, Interrupted
+from skerry.io.store.catalog import Catalog, Interrupted
 from skerry.io.store.disks import mounts
 from skerry.io.store.disks.disk_pool import DiskPool
 from skerry.io.store.disks.link import DiskAddress, Links
@@ -31,7 +31,7 @@ from skerry.io.store.disks.stragglers import HURRIED
 from skerry.io.store.format.keys import BUCKETS, CHECKPOINTS, VERSION, split_version
 from skerry.io.store.format.labels import Labels
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
-from skerry.io.store.knowledge import Call, Knowledge
+from skerry.io.store.knowledge import Call, Forestalled, Knowledge
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.protocol.terms import Awaited, NoQuorum
@@ -61,9 +61,7 @@ _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 # as its load does: to do without one that is only late would cost far more.
 _REMOVED_LATER = 64 * MiB
 _LAST_CHANCE = 300.0  # seconds
-_AT_OPENING = 1.0  # seconds that a new mesh waits for a store which is in trouble
-_SILENT_AT_OPENING = 4.0  # and for a bucket that says nothing
-_SELDOM = 15.0  # seconds between its later looks, at most
+_AT_OPENING = 4.0  # seconds that a new mesh waits for a store which is in trouble
 _PATIENCE = 2.0  # seconds for killed servers to go
 _log = logging.getLogger("skerry")
 
@@ -92,7 +90,7 @@ class Store:
         self.unfit: dict[str, float] = {}  # disks that could not take the records, and until when
         self._groups: tuple[tuple[str, ...], ...] = ()  # of disks, at the latest load
         self.committed: dict[str, str] = {}  # by key, the latest version that was settled from here
-        self.knowledge, self._closing = Knowledge(), threading.Event()
+        self.knowledge = Knowledge()
         self._advice = ""
         self._links = Links()
         self._recollection: Recollection | None = None
@@ -164,7 +162,7 @@ class Store:
         return False
 
     def surely_lapsed(self, pins: set[str]) -> set[str]:
-        """Of all those that have, by their files' dates."""
+        """Of all those whose notice has run out, by their files' dates."""
         return pins
 
     def check_kind(self, disk_pool: DiskPool) -> None:
@@ -269,25 +267,25 @@ class Store:
 
         Whoever may start the save again passes one list of `commit_ids` each time, and so the save
         keeps its place among others of that name. Given its `call`, it replaces only what the mesh
-        knew of then. If it is refused for that, it keeps the arrays under another name.
+        knew of then. If it is refused for that, it keeps the arrays under another name, and
+        raises `Forestalled`; see `knowledge.telling_refusals`.
         `machines_now` shows which machines have lost their ranks, and perhaps their disks, since.
         """
         save = partial(self._save, specs, machines, machines_now, write, check, copies, labels)
         try:
             return save(name, [] if commit_ids is None else commit_ids, call)
         except Forestalled as refusal:
-            if not call:
-                raise
-            kept = f"{name}-refused-{call.commit_id[-17:]}"
+            kept = f"{name}-refused-{refusal.call.commit_id[-17:]}"
             try:
                 save(kept, [], None)
             except StoreError as error:
                 outcome = f"Nor could your arrays be kept under another name ({error})"
             else:
                 outcome = f"Your arrays have been saved as {kept!r} instead"
-            raise StoreError(
+            raise Forestalled(
                 f"{refusal}. {outcome}. To use that name even so, save it again. Scripts that run "
-                f"at once should each have names of their own"
+                f"at once should each have names of their own",
+                refusal.call,
             ) from None
 
     def _save(
@@ -378,9 +376,10 @@ class Store:
     def _own_disks(self, machines: Machines) -> dict[int, str]:
         return {rank: disk for rank, machine in machines.items() if (disk := self.disk_of(machine))}
 
-    def publish(self, name: str, folder: str | None) -> None:
+    def publish(self, name: str, folder: str | None) -> OSError | None:
         """Show other programs which version is current, if this kind of store can. `folder` is the
-        one that was, a moment ago."""
+        one that was, a moment ago. Returns the error that kept them from seeing it, if any."""
+        return None
 
     def shows_another(self, version: Version) -> bool:
         """Whether other programs are shown another version of that name."""
@@ -392,15 +391,15 @@ class Store:
 
     def watch(self) -> None:
         """Note what is saved as a mesh opens, since its saves may replace that, and start on the
-        work in the background."""
+        work in the background. It never looks later, when it could not tell those saves from the
+        ones that other scripts had made since."""
         try:
             self.need_begun()
         except StoreError as error:
             _log.warning("skerry: this mesh's saves and checkpoints will be refused: %s", error)
-            in_background(self._note_saves_later)  # Its drive may yet be mounted.
+            self.knowledge.has_looked = False  # Its drive may yet be mounted.
         else:
-            if not self._note_saves(_AT_OPENING):
-                in_background(self._note_saves_later)
+            self.knowledge.has_looked = self._note_saves(_AT_OPENING)
         if not self.is_repaired_by_daemons:
             self._scrubber = Scrubber(self.catalog, grace=0.0)
 
@@ -414,13 +413,7 @@ class Store:
             return True
         return False
 
-    def _note_saves_later(self) -> None:
-        pause = 0.25
-        while not (self._closing.wait(pause) or self._note_saves()):
-            pause = min(2 * pause, _SELDOM)
-
     def close(self) -> None:
-        self._closing.set()
         self.pins.close()
         for removal in self._removals:
             removal.join()  # it gives up by itself if a disk gets nowhere
@@ -592,7 +585,7 @@ class Shared(InFolder):
             if patience and silence.expired():
                 raise TimeoutError
 
-        silence = Watchdog(_SILENT_AT_OPENING)
+        silence = Watchdog(_AT_OPENING)
         with contextlib.suppress(OSError, RuntimeError):
             bucket = Bucket(self._root, retrying=patience)
             leases = attended(partial(bucket.names, "leases"), poll)  # a short list
@@ -611,12 +604,15 @@ class Shared(InFolder):
     def location(self, folder: str) -> str:
         return f"{self._where}/versions/{folder}"
 
-    def publish(self, name: str, folder: str | None) -> None:
-        """The link is a convenience that no load relies on. It never replaces anything else."""
+    def publish(self, name: str, folder: str | None) -> OSError | None:
+        """No load relies on the link. It never replaces anything else."""
         first, is_nested, _ = name.partition("/")
         if not (self._is_bucket or (is_nested and STAND_IN.fullmatch(first))):
-            with contextlib.suppress(OSError):
+            try:
                 unless_hung(partial(links.publish, self._root, name, folder))
+            except OSError as error:
+                return error
+        return None
 
 
 class StandIns(InFolder):
@@ -748,7 +744,7 @@ def open_store(
             f"leave the host out of {text!r}, as in file:///path. If you mean the folder {host} "
             f"in this one, where earlier releases saved, give 'file://{os.path.abspath(rest)}'"
         )
-    root = os.path.abspath(os.path.expanduser(rest if is_url else text))
+    root = _absolute(os.path.expanduser(rest if is_url else text))
     if is_url and not _in_time(os.path.isdir, root):  # Earlier releases took escapes literally.
         root = unquote(root)
     is_own = local and not is_url
@@ -759,6 +755,24 @@ def open_store(
     if idle or not local:  # Other machines could not reach servers on this one's loopback.
         return InFolder(root, Kind.STAND_INS, partial(_unserved, root))
     return StandIns(root, machines if machines > 1 else 0, may_change)
+
+
+def _absolute(path: str) -> str:
+    """Return the folder that the system would find at `path`, where `..` follows any link before
+    it. Other links stay in the name, since a mount may come and go behind them."""
+    parts, literal = Path(path).parts, os.path.abspath(path)
+    if ".." not in parts:
+        return literal
+    split = len(parts) - parts[::-1].index("..")
+    root = os.path.join(_in_time(os.path.realpath, os.path.join(*parts[:split])), *parts[split:])
+    if _in_time(os.path.realpath, literal) == _in_time(os.path.realpath, root):
+        return literal
+    if _in_time(kinds.kind_of, literal):
+        raise ValueError(
+            f"{path!r} leads through a link to {root!r}, but earlier releases took it for the "
+            f"store at {literal!r}. Give the one of those two that you mean"
+        )
+    return root
 
 
 def _unserved(root: str) -> list[DiskAddress]:
