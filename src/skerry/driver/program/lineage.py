@@ -2,14 +2,16 @@
 
 import pickle
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.driver.program.graph import Graph, Node, Value, ancestors
+from skerry.driver.program.graph import Node, Value, ancestors
 from skerry.driver.program.program import Program
+from skerry.driver.program.residency import note_gaps
 from skerry.driver.program.sending import may_read_anything
 from skerry.driver.verdicts import Application
+from skerry.system import signals
 from skerry.units import MiB
 from skerry.worker.error_votes import runs_users_code
 
@@ -37,7 +39,11 @@ class Source:
 
 def is_safe(node: Node) -> bool:
     """Whether it has a source that nobody can take away by saving over a name."""
-    return any((x.name is None or x.pin) and not x.is_doubted for x in node.sources)
+    return any(map(_lasts, node.sources))
+
+
+def _lasts(source: Source) -> bool:
+    return bool(source.name is None or source.pin) and not source.is_doubted
 
 
 def reads_files(node: Node, by_functions: bool = False) -> bool:
@@ -65,8 +71,8 @@ class Lineage:
     """It is the graph itself, which Python frees as it becomes unreachable. This only measures it,
     and remembers the checkpoints that must be removed from the store when they go."""
 
-    def __init__(self, graph: Graph) -> None:
-        self._graph = graph
+    def __init__(self, program: Program) -> None:
+        self._program, self._graph = program, program.graph
         self.length = self.nbytes = 0  # at most; `measure` makes them exact
         self._measured = 0, 0
         self.offers = 0  # how many sources have been added so far
@@ -104,12 +110,30 @@ class Lineage:
         if source.discard:
             self._checkpoints.append(source)
 
-    def cut(self, node: Node, source: Source | None) -> None:
-        """Forget every other way to a stored value."""
-        node.cut()
-        node.sources = ()
-        if source:
-            self.offer(node, source)
+    def give_up(self, ways: Mapping[Node, Sequence[Source]], keeps_operands: bool = False) -> None:
+        """Leave each node with only these sources, and forget its operands unless told otherwise.
+
+        Nothing else takes a way back from a value, and no signal comes between the steps of this.
+        A node that would be left with no way that lasts gains the new sources, and loses nothing.
+        So does one that has been evicted since it was copied, as it holds its operands again.
+        """
+        with signals.held_back():
+            has_gaps = False
+            for node, sources in ways.items():
+                for source in (x for x in reversed(sources) if x not in node.sources):
+                    self.offer(node, source)
+                is_stored = node.name is not None
+                has_way = any(map(_lasts, sources)) or (is_stored and node in self._graph.pinned)
+                if keeps_operands:
+                    if has_way or not node.is_truncated:
+                        node.sources = tuple(sources)
+                elif not is_stored:
+                    has_gaps = True
+                elif has_way:
+                    node.sources = tuple(sources)
+                    node.cut()
+            if has_gaps:
+                note_gaps(self._program)
 
     def withdraw(self, name: str) -> None:
         """A saved array has been replaced."""

@@ -8,7 +8,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
@@ -34,6 +34,9 @@ from skerry.system import signals
 from skerry.system.threads import attended
 from skerry.units import MiB, format_bytes
 from skerry.worker.chunked import Read
+
+if TYPE_CHECKING:
+    from skerry.driver.program.program import Program
 
 _T = TypeVar("_T")
 Poll = Callable[[], object]
@@ -229,11 +232,17 @@ def _evict_behind_passed(graph: Graph, inside: set[Node], small: int) -> bool:
             for node in large:
                 graph.evict(node)
             graph.collect()
-            graph.gaps = gaps_in(graph)
+            graph.gaps = _gaps_in(graph)
     return bool(large)
 
 
-def gaps_in(graph: Graph) -> list[Node]:
+def note_gaps(program: "Program") -> None:
+    """Have later batches look for pending values that cannot simply be computed."""
+    program.graph.gaps = _gaps_in(program.graph)
+    program.may_have_gaps = True
+
+
+def _gaps_in(graph: Graph) -> list[Node]:
     return [x for x in graph.pending if x.is_truncated or x.sources or x.lacks_source]
 
 

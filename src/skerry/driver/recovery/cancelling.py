@@ -11,7 +11,7 @@ from skerry.driver.program import sites
 from skerry.driver.program.graph import Node, Value, ancestors, next_serial
 from skerry.driver.program.lineage import is_safe
 from skerry.driver.program.program import Program
-from skerry.driver.program.residency import gaps_in
+from skerry.driver.program.residency import note_gaps
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError
 from skerry.plan.instructions import Inventory
@@ -59,11 +59,6 @@ def leave_out(program: Program, nodes: Sequence[Node], why: str) -> None:
             "raise if it is used, as will any other that has the same trouble",
             *(sites.describe(nodes[0].site), why),
         )
-
-
-def note_gaps(program: Program) -> None:
-    program.graph.gaps = gaps_in(program.graph)
-    program.may_have_gaps = True
 
 
 def _past_lost_sources(
@@ -179,7 +174,7 @@ def _fetch(program: Program, node: Node) -> str | None:
             with signals.held_back():
                 program.graph.hand_over(clone.node, node)
                 source.is_doubted = False
-                if node.is_passed and is_safe(node):  # Nothing behind it was ever computed.
-                    node.cut()
+                if node.is_passed and program.checkpoints:  # Nothing behind it was ever computed.
+                    program.checkpoints.lineage.give_up({node: node.sources})
             return None
     return reason

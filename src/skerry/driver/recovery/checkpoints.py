@@ -70,8 +70,12 @@ def checkpoint(
                 errors[lot[0].node] = error.with_traceback(None)
                 return
         else:
-            for value, source in zip(lot, sources, strict=True):
-                (use or lineage.cut)(value.node, source)
+            copies = {x.node: source for x, source in zip(lot, sources, strict=True)}
+            if use:
+                for node, source in copies.items():
+                    use(node, source)
+            else:
+                lineage.give_up({node: [source] for node, source in copies.items()})
             return
         copy(lot[::2], to)
         copy(lot[1::2], to)

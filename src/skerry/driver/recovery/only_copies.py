@@ -38,7 +38,7 @@ class OnlyCopies:
                 self._graph.pin(node)
                 if forget_lineage:
                     node.came_from_files = reads_files(node)
-                    node.cut()
+                    self._lineage.give_up({node: node.sources})
             self._needs, self._has_grown = {}, True
             self._review_later()
 

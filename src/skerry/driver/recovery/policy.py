@@ -71,7 +71,7 @@ class CheckpointPolicy:
             supervisor,
             write_checkpoint,
         )
-        self.lineage = Lineage(program.graph)
+        self.lineage = Lineage(program)
         self.only_copies = OnlyCopies(program, self.lineage)
         self.restartable = supervisor.restartable
         self._on_full = partial(self.restartable, self._bound)
@@ -96,7 +96,7 @@ class CheckpointPolicy:
 
         def attempt() -> Value:
             value, most = put(data, self._program), lineage.MOST_BYTES
-            self.lineage.cut(value.node, None)
+            value.node.cut()  # Its step would only make room for the data.
             if job := self._program.job:
                 job.note_upload(value.node, data)
             if data.nbytes <= min(most, 2 * most - self.lineage.nbytes):
@@ -119,7 +119,7 @@ class CheckpointPolicy:
         def attempt() -> Value:
             value = fill()
             self._program.wait()
-            self.lineage.cut(value.node, None)
+            value.node.cut()  # Its step would only make room for the data.
             if self._copy_persisted(value.node):
                 self.only_copies.pin([value.node])
             return value
@@ -189,9 +189,9 @@ class CheckpointPolicy:
         self._program.approach([value.node for value in values])
         sources = self.restartable(attempt)
         self.lineage.withdraw(name)
-        for value, source in zip(values, sources, strict=True):
-            if value.node.name is not None and not value.layout.partial:  # which is saved reduced
-                (self.lineage.cut if source.pin else self.lineage.offer)(value.node, source)
+        # A partial is saved reduced, so its save is not the same value.
+        saved = {x.node: [y] for x, y in zip(values, sources, strict=True) if not x.layout.partial}
+        self.lineage.give_up({x: own for x, own in saved.items() if x.name is not None})
         self._measure()
         if all(is_small(x.spec) for x in self._unsourced()):
             self._supervisor.current.note_secured()
@@ -330,8 +330,9 @@ class CheckpointPolicy:
         if is_kept := bool(nodes) and self._timed(session, nodes, copy):
             session.note_secured()
             needed = set(ancestors([*self.lineage.stored(), *self._program.graph.pending], is_safe))
-            for node in set(self.lineage.nodes()) - needed:
-                node.sources = tuple(x for x in node.sources if not x.is_halfway)
+            passed = (x for x in self.lineage.nodes() if x.sources and x not in needed)
+            left = {node: [x for x in node.sources if not x.is_halfway] for node in passed}
+            self.lineage.give_up(left, keeps_operands=True)
             self._measure()
         return is_kept
 
@@ -481,8 +482,7 @@ class CheckpointPolicy:
         # Small sources on the driver are checkpoints already, but there may be too many of them.
         elsewhere = [x for x in own.stored() if is_safe(x) and not _size(x)]
         self._checkpoint([x for x in own.stored() if x not in elsewhere and not x.rereadable])
-        for node in elsewhere:
-            node.cut()
+        own.give_up({node: node.sources for node in elsewhere})
         self._measure()
         self._move_copies_to_disk()
         if own.fullness > 0.75:
@@ -500,7 +500,8 @@ class CheckpointPolicy:
         for node in self._with_spare_copies():
             if own.nbytes > 0.75 * lineage.MOST_BYTES and node.name is not None:
                 self.only_copies.pin([node])
-                own.nbytes, node.sources = own.nbytes - _size(node), ()
+                own.nbytes -= _size(node)
+                own.give_up({node: []}, keeps_operands=True)
 
     def _move_copies_to_disk(self) -> None:
         own = self.lineage
@@ -508,7 +509,8 @@ class CheckpointPolicy:
             for old in node.sources:
                 is_full = own.nbytes > 0.75 * lineage.MOST_BYTES
                 if is_full and old.move_to_disk and (new := old.move_to_disk()):
-                    node.sources = tuple(new if x is old else x for x in node.sources)
+                    moved = [new if x is old else x for x in node.sources]
+                    own.give_up({node: moved}, keeps_operands=True)
                     own.nbytes -= old.nbytes
         self._measure()
 

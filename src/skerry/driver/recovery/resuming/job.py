@@ -15,8 +15,9 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_split
 from skerry.driver.program.lineage import Source, reads_files
 from skerry.driver.program.program import BATCH_LENGTH, Program
+from skerry.driver.program.residency import note_gaps
 from skerry.driver.program.sending import may_read_anything
-from skerry.driver.recovery import cancelling, checkpoints
+from skerry.driver.recovery import checkpoints
 from skerry.driver.recovery.resuming import keys
 from skerry.driver.recovery.resuming.claim import Claim, last_reserved
 from skerry.driver.recovery.resuming.record import Record
@@ -31,7 +32,6 @@ from skerry.io.store.versions import Label, Version
 from skerry.layout import Spec
 from skerry.layout.defaults import default_layout
 from skerry.plan.steps import Allocate, Step
-from skerry.system import signals
 from skerry.units import KiB, MiB
 from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
@@ -154,7 +154,7 @@ class Job:
         earlier, was_asked = node.sources, node.is_asked
         try:
             self._lineage.offer(node, source)
-            cancelling.note_gaps(program)
+            note_gaps(program)
             with contextlib.suppress(PlanError):
                 program.compute([value], alone=True)
         finally:
@@ -245,12 +245,8 @@ class Job:
             small = {x.key: copy.shards.tobytes() for x, copy in copies.items()}
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
                 return self._give_up_name()
-            with signals.held_back():
-                for node, source in (
-                    copies | {x: _in_store(pin, x) for x in large if pin.is_held}
-                ).items():
-                    if node.name is not None:
-                        self._lineage.cut(node, source)
+            copies |= {x: _in_store(pin, x) for x in large if pin.is_held}
+            self._lineage.give_up({x: [y] for x, y in copies.items() if x.name is not None})
         finally:
             held.clear()
         if len(self._calls) >= len(self._earlier.calls):
@@ -293,7 +289,7 @@ class Job:
         if record := Record.decoded(data, self._root):
             self._earlier, self._earlier_pin, calls = record, pin, record.calls
             self._passed = {calls[k : k + _PREFIX] for k in range(0, len(calls), _PREFIX)}
-            cancelling.note_gaps(program)
+            note_gaps(program)
             _log.info(
                 "skerry: %r has a checkpoint after %d calls", self._name, len(calls) // _PREFIX
             )

@@ -54,6 +54,11 @@ class Archive(ABC):
         """Raise `StoreError` if any of these elements may have changed."""
 
     @property
+    def is_taken_on_trust(self) -> bool:
+        """Whether `verify` has no version to compare, and so may pass though the file has gone."""
+        return False
+
+    @property
     def piece(self) -> int:
         """The elements that are decoded at once, however few are wanted."""
         return self.hidden * math.prod(self.grain)
@@ -150,6 +155,10 @@ class Watched(Archive):
         self.verify(window)  # afterwards, so that a change during the read is seen too
         return block
 
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return not self._file_versions.any()
+
     def verify(self, window: Window) -> None:
         if not self._is_checked:
             if file := vars(self).get("file"):
@@ -230,6 +239,10 @@ class Cut(Archive):
         own._whole, own.is_listed = self._whole.listed(tuple(inner)), True
         return own
 
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return self._whole.is_taken_on_trust
+
     def verify(self, window: Window) -> None:
         self._whole.verify(tuple(self._inner(tuple(map(span, window)))))
 
@@ -308,6 +321,10 @@ class Joined(Archive):
         own._files = [wanted.get(x) or Unreadable(x, "it was not listed") for x in self._files]
         own._open, own.is_listed = own._files[0], True
         return own
+
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return any(file.is_taken_on_trust for file in self._files)
 
     def verify(self, window: Window) -> None:
         for file, inner in self._pieces(tuple(map(span, window))):

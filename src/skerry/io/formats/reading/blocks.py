@@ -133,7 +133,7 @@ def settle(arguments: Sequence[Any], poll: Callable[[], object] = lambda: None) 
 
 
 def is_unchanged(file: bytes, window: Window) -> bool:
-    """Whether a worker could still read it, as far as the driver can see."""
+    """Whether the driver sees that a worker could still read it. With no version, it cannot."""
     archive: Archive = pickle.loads(file)
     try:
         archive.verify(window)
@@ -141,7 +141,7 @@ def is_unchanged(file: bytes, window: Window) -> bool:
         return False
     finally:
         archive.close()
-    return True
+    return not archive.is_taken_on_trust
 
 
 def read_shard(
