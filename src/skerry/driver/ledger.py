@@ -1,7 +1,8 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
+import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from skerry.cluster.launcher import MemoryPlan
 from skerry.driver.passes import decoding
@@ -21,6 +22,7 @@ class Ledger(MemoryPlan):
         self._granted, self.is_one_machine = limit, is_one_machine
         self._ceiling = math.inf  # see `lower_limit`
         self.needed = 0  # the limit after `raise_limit`
+        self._stretch = 0  # see `stretched`
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
@@ -30,7 +32,7 @@ class Ledger(MemoryPlan):
     def limit(self) -> int | None:
         """The bytes that batches are planned for: what the workers were granted, or less."""
         lowered = max(min(self._ceiling, self.room), self.needed)
-        return self._granted and int(min(self._granted, lowered))
+        return self._granted and int(min(self._granted, lowered)) + self._stretch
 
     @limit.setter
     def limit(self, granted: int | None) -> None:
@@ -70,10 +72,19 @@ class Ledger(MemoryPlan):
 
     def raise_limit(self) -> bool:
         """Double a lowered limit, for work that does not fit. Return False if it is not lowered."""
-        if not (limit := self.limit) or limit == self._granted:
+        if not (limit := self.limit) or limit - self._stretch == self._granted:
             return False
         self.needed = min(2 * limit, self._granted or 0)
         return True
+
+    @contextlib.contextmanager
+    def stretched(self, nbytes: int) -> Iterator[None]:
+        """Plan this block's batches for a limit that is so much higher."""
+        try:
+            self._stretch = nbytes
+            yield
+        finally:
+            self._stretch = 0
 
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk, self.is_one_machine)

@@ -121,8 +121,8 @@ _streamed: weakref.WeakKeyDictionary[Node, frozenset[_Repeatable]] = weakref.Wea
 
 
 def _is_given(node: Node) -> bool:
-    """Whether a batch starts from it. After a cancellation, a copy of it may be fetched first."""
-    return node.name is not None or node.is_truncated or bool(node.sources)
+    """Whether a batch starts from it. After a cancellation, it may be fetched or made first."""
+    return node.name is not None or node.is_truncated or bool(node.sources) or node.is_undone
 
 
 def _target_of(node: Node) -> Node | None:

@@ -33,7 +33,7 @@ _COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike
 _MOST_TARGETS = 1024  # Older writes are over, and have changed their files' stamps.
 _serials = itertools.count()
 next_serial = _serials.__next__
-by_serial = attrgetter("serial")
+by_serial, _batch_of = attrgetter("serial"), attrgetter("batch")
 
 
 class Node:
@@ -53,6 +53,7 @@ class Node:
     is_truncated = False  # its lineage has been forgotten
     came_from_files = False  # that lineage read files, and no copy has taken its place
     lacks_source = False  # a recovery has left it out, since a file has changed or gone
+    is_undone = False  # a cancellation has taken it from the workers, and it is not yet back
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `program.lineage`
     key = b""  # a digest of all that decides its bits, if it has one; see `recovery.resuming`
@@ -230,6 +231,8 @@ class Graph:
         """The workers are about to compute it, and keep it."""
         if node.batch < 0:
             node.batch = batch
+        elif node.is_undone:
+            node.is_undone = False
         assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
@@ -288,6 +291,12 @@ def ancestors(roots: Iterable[Node], is_given: Callable[[Node], bool]) -> list[N
                     found.add(operand)
                     left.append(operand)
     return sorted(found, key=by_serial)
+
+
+def by_batch(nodes: Iterable[Node]) -> list[list[Node]]:
+    """Group them by the batch that first stored them, in order. Leave out those that none did."""
+    stored = sorted((x for x in nodes if x.batch >= 0), key=_batch_of)
+    return [list(own) for _, own in itertools.groupby(stored, _batch_of)]
 
 
 def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node], tuple[Call, ...]]:

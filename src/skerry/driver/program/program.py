@@ -117,7 +117,7 @@ class Program:
         self.store: Store | None = None
         self.is_cancelling = False  # from `cancel` until `finish_cancelling`
         self.cancellations = 0  # by the user
-        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.cancelling`
+        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.gaps`
         self._disks_of_loads: object = {}
         self.most_fresh = math.inf  # calls that may wait to be sent, which `short_batches` sets
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
@@ -615,8 +615,9 @@ class Program:
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
-        required, fitted = [node for node in required if node.name is None], None
+        fitted = None
         while not fitted:
+            required = [node for node in required if node.name is None]
             optional = [node for node in optional if node.holds and node.name is None]
             nodes, calls = extract(required + optional, self.policy.tile, began)
             places = frozenset(map(nodes.index, required))
@@ -624,7 +625,13 @@ class Program:
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
             if self.session:  # A dry run writes nothing.
                 self._plans.recall(first)
-            fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            try:
+                fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            except PlanError:
+                supervisor = self.supervisor if self.may_have_gaps else None
+                if not (supervisor and supervisor.gaps.make_way(required)):
+                    raise
+                self.collect()
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
@@ -662,7 +669,7 @@ class Program:
             later = [node for node in fresh if node.serial > began]
             optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
         if self.may_have_gaps and self.supervisor:
-            optional = self.supervisor.fill_gaps(required, [x for x in optional if x.holds])
+            optional = self.supervisor.gaps.fill(required, [x for x in optional if x.holds])
             self.graph.collect()
         if self.job:
             self.job.send_ahead(required + optional, lambda nodes: self._flush([], nodes))

@@ -243,7 +243,8 @@ def note_gaps(program: "Program") -> None:
 
 
 def _gaps_in(graph: Graph) -> list[Node]:
-    return [x for x in graph.pending if x.is_truncated or x.sources or x.lacks_source]
+    pending = graph.pending
+    return [x for x in pending if x.is_truncated or x.sources or x.lacks_source or x.is_undone]
 
 
 def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, poll: Poll) -> bool:

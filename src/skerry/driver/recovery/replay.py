@@ -3,14 +3,14 @@
 import contextlib
 from collections import Counter
 from collections.abc import Sequence
-from itertools import groupby
-from operator import attrgetter
 
 from skerry.cluster.session import Session
+from skerry.driver.passes.spilling import SLACK
 from skerry.driver.program import sites
-from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.graph import Node, Value, ancestors, by_batch
 from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
+from skerry.driver.program.residency import usable_limit
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.system import signals
@@ -21,7 +21,9 @@ _FORGOTTEN = (
     "(with store=, such arrays are checkpointed instead)"
 )
 _REFUSED = "the mesh cannot be recovered, "
-_by_batch = attrgetter("batch")
+# So few of the job's are first tried as one, which may skip much of their work. More could take
+# minutes to refuse.
+_FEW_BATCHES = 8
 
 
 class SourceGone(Exception):
@@ -78,8 +80,10 @@ class Replay:
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         main.renew_loads(program)
         try:
+            batches, is_first = self._jobs_batches(), True
             in_steps = main.checkpoints and main.checkpoints.keeps_progress
-            batches, is_first = self._jobs_batches() if in_steps else [self._wanted], True
+            if len(batches) <= _FEW_BATCHES and not in_steps:
+                batches = [self._wanted]
             while True:
                 try:
                     clones = self._repeat(program, batches)
@@ -156,9 +160,7 @@ class Replay:
     def _jobs_batches(self) -> list[list[Node]]:
         """What each batch of the job stored, of all that is to be computed again. A value that has
         a source waits until it is needed, or each batch that has left one would be sent again."""
-        computed = (x for x in self.nodes if x.batch >= 0 and not self._source(x))
-        stored = sorted(computed, key=_by_batch)
-        return [*(list(own) for _, own in groupby(stored, _by_batch)), self._wanted]
+        return [*by_batch(x for x in self.nodes if not self._source(x)), self._wanted]
 
     def _repeat(self, program: Program, batches: list[list[Node]]) -> dict[Node, Value]:
         """Each batch but the last is sent as soon as it has been repeated."""
@@ -185,7 +187,7 @@ class Replay:
         """The node's equal in the second program, which holds it."""
         program.begin(node.site)
         if source := self._source(node):
-            value = fetched(source, program)
+            value = fetched(source, program, node.nbytes)
             program.graph.hold(value.node)
             return value.node
         clone = Node(node.step, tuple(clones[x] for x in node.operands), node.arguments, node.site)
@@ -200,9 +202,18 @@ class Replay:
         return next((source for source in node.sources if source not in self._gone), None)
 
 
-def fetched(source: Source, program: Program) -> Value:
+def fetched(source: Source, program: Program, nbytes: int = 0) -> Value:
+    """If the value's `nbytes` are given and fit, then the buffers that read it may pass the limit.
+    The job may have filled that since the lineage was given up for this source."""
     try:
-        value = source.fetch(program)
+        try:
+            value = source.fetch(program)
+        except PlanError:
+            (graph := program.graph).collect()
+            if not nbytes or graph.nbytes + nbytes > usable_limit(graph, program.ledger):
+                raise
+            with program.ledger.stretched(max(SLACK, nbytes // 4)):
+                value = source.fetch(program)
     except (MeshError, PlanError, Unanswered):
         raise
     except Exception as error:

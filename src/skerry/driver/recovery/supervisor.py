@@ -15,11 +15,12 @@ from skerry.cluster import pace
 from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
-from skerry.driver.program.graph import Node, ancestors
+from skerry.driver.program.graph import ancestors
 from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.recovery.cancelling import fill_gaps, leave_out, roll_back, unsure_origins
+from skerry.driver.recovery.cancelling import leave_out, roll_back, unsure_origins
 from skerry.driver.recovery.ceiling import Ceiling
+from skerry.driver.recovery.gaps import Gaps
 from skerry.driver.recovery.intervals import Uptimes
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
@@ -45,7 +46,7 @@ class Supervisor:
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._new_session, self.automatic = program, start, automatic
-        self._ceiling = Ceiling(program.ledger)
+        self._ceiling, self.gaps = Ceiling(program.ledger), Gaps(program)
         self._replayed = 0.0  # the current session's seconds of work, when it had caught up
         self._failed_replacements = 0  # as of the last restart
         self._heeded: Session | None = None  # the last whose failure has been counted
@@ -246,10 +247,6 @@ class Supervisor:
         if session.failure is None:
             with self._program.aside():
                 self._program.flush()  # which frees what only some ranks have
-
-    def fill_gaps(self, required: list[Node], optional: list[Node]) -> list[Node]:
-        """Fetch what these nodes lack, and return the optional ones that can be computed."""
-        return fill_gaps(self._program, required, optional)
 
     def _check_replaceable(self, on_trust: bool) -> None:
         """`on_trust` takes it that files are still there, and that users' functions repeat."""
