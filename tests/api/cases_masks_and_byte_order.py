@@ -98,10 +98,9 @@ def the_usual_recipe_makes_big_endian_data_native():
         assert np.array_equal(x.to_numpy(), DATA)
 
 
-@known_bug
 @case("promise")
 def an_opened_file_whose_save_a_rerun_skipped_outlives_that_file():
-    """P30. A first run goes on, and a rerun raises. Cause: `Job._read_back` skips `is_loaded`."""
+    """P30. A rerun goes on without the file, as a first run does."""
     data = _file()
     for is_last in (False, True) if TRIGGER else (True,):
         with (

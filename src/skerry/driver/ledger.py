@@ -1,6 +1,7 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
 import contextlib
+import copy
 import math
 from collections.abc import Iterator, Sequence
 
@@ -39,6 +40,11 @@ class Ledger(MemoryPlan):
         self._granted = granted
 
     @property
+    def highest_limit(self) -> int | None:
+        """What `raise_limit` could bring the limit to."""
+        return self._granted and self._granted + self._stretch
+
+    @property
     def high_water(self) -> int:
         return min(self.peak, self.limit or self.peak)
 
@@ -72,7 +78,7 @@ class Ledger(MemoryPlan):
 
     def raise_limit(self) -> bool:
         """Double a lowered limit, for work that does not fit. Return False if it is not lowered."""
-        if not (limit := self.limit) or limit - self._stretch == self._granted:
+        if not (limit := self.limit) or limit == self.highest_limit:
             return False
         self.needed = min(2 * limit, self._granted or 0)
         return True
@@ -89,22 +95,28 @@ class Ledger(MemoryPlan):
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk, self.is_one_machine)
 
+    def at_highest(self) -> "Ledger":
+        """Return a copy whose limit has been raised as far as it goes."""
+        highest = copy.copy(self)
+        highest.needed = self._granted or 0
+        return highest
+
     def can_spill(self, step: Step, large: int) -> bool:
         """Whether it could run with its results on disk. Spill is no way to give every worker a
         whole `large` array."""
-        if self.disk is None or self.limit is None:
+        if self.disk is None or (limit := self.highest_limit) is None:
             return False
-        if step.scratch_when_spilled(self.limit) > self.limit + SLACK:
+        if step.scratch_when_spilled(limit) > limit + SLACK:
             return False
         copied = (x for x in step.results if x.layout.size == x.layout.largest)
-        if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, self.limit) for x in copied):
+        if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, limit) for x in copied):
             return False
         return sum(x.shard_bytes for x in step.results) <= self.disk
 
     def refusal(self, step: Step, needed: int, held: int, has_others: bool = True) -> PlanError:
         """Why a step cannot run, if a worker that holds `held` now would then hold `needed`.
         Unless it `has_others`, the work itself needs all that is held."""
-        limit, making, advice = self.limit or 1, "this operation", []
+        limit, making, advice = self.highest_limit or 1, "this operation", []
         for spec in step.results[:1]:
             making = f"making {spec}"
             share = spec.nbytes // math.prod(spec.layout.mesh)

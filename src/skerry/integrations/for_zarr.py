@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.files import are_read_from, held_by_functions
+from skerry.api.files import are_read_from, held_by_functions, outlast
 from skerry.driver.data.sinks import IN_A_FUNCTION
 from skerry.integrations.wrapping import Function, array_in, sk, wraps
 from skerry.io.formats.base import span
@@ -29,6 +29,7 @@ def _assign(original: Function, self: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not isinstance(x := _bare(x), Array):
         return original(self, key, x, **kwargs)
     if _is_small(x, self):
+        outlast([x], stores.location(self.store_path))
         return original(self, key, x.to_numpy(), **kwargs)
     _spare_source(x, self.store_path)
     if original.__name__ in ("set_basic_selection", "set_orthogonal_selection"):
@@ -91,6 +92,7 @@ def _spare_source(x: Array, place: Any) -> None:
             f"zarr would overwrite {place} before all that comes from it had been "
             f"read. Use dask.array.store after sk.compat.enable(), or assign x.to_numpy()"
         )
+    outlast([x], location)
 
 
 def _read(x: Any) -> Any:

@@ -85,18 +85,20 @@ def store(
 def _spare_open_files(sources: Sequence[Array], targets: Sequence[Any]) -> None:
     """A file that the script has open is written in place, and nothing more can be read from it
     after the first block."""
-    if len(sources) == 1 and sources[0].nbytes <= files._THROUGH_DRIVER:
-        return
+    is_one_block = len(sources) == 1 and sources[0].nbytes <= files._THROUGH_DRIVER
     for target in targets:
         if hasattr(type(target), "get_dims"):  # netCDF4's, or else h5py's or h5netcdf's
             path = target.group().filepath()
         else:
             path = getattr(getattr(target, "file", getattr(target, "_root", None)), "filename", "")
-        if isinstance(path, str) and path and files.are_read_from(sources, location_of_file(path)):
+        if not (isinstance(path, str) and path):
+            continue
+        if not is_one_block and files.are_read_from(sources, location_of_file(path)):
             raise ValueError(
                 f"this would change {path} before all that comes from it had been read; persist "
                 f"the data first, or write to another file"
             )
+        files.outlast(sources, location_of_file(path))
 
 
 def postponed(

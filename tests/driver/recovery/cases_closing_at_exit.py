@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 
 @case("promise")
@@ -47,7 +47,6 @@ def close_in_an_excepthook_keeps_the_checkpoint():
     assert is_kept([hook * TRIGGER, "raise OSError('a mistake')"])
 
 
-@known_bug
 @case("promise")
 def exit_stack_that_an_excepthook_closes_keeps_the_checkpoint():
     close = "stack.close()" if TRIGGER else "mesh.close()"

@@ -10,7 +10,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 from tests.support.stores import begun
 
 DATA = np.arange(500 * 2000.0).reshape(500, 2000)
@@ -140,18 +140,15 @@ def recovers_from_its_save(formula):
         assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
 
 
-@known_bug
 @case("promise")
 def replay_starts_from_the_save_of_a_sum_over_a_file():
-    """P30, and "Save as you go". A partial gets no source from its save. Nor is it copied with the
-    small arrays, since work on a file is still pending when `saving` looks for those."""
+    """P30. A partial is saved reduced, so its terms are copied beside the save."""
     recovers_from_its_save(lambda x: x.sum(0) if TRIGGER else x + 1)
 
 
-@known_bug
 @case("promise")
 def replay_starts_from_the_save_of_a_view():
-    """P30, likewise. A view is not stored, so neither it nor its base gets a source."""
+    """P30, likewise. A view is not stored, so it is fetched in place of its base."""
     recovers_from_its_save(lambda x: (x + 1)[1:].T if TRIGGER else x + 1)
 
 

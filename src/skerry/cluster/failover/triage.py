@@ -11,6 +11,7 @@ from skerry.cluster.failover.notices import Notices
 from skerry.cluster.failover.replacements import Replacements
 from skerry.cluster.failover.states import GivenUp, Leaving, OnTrial, Replacement, Suspect
 from skerry.cluster.failover.stragglers import Stragglers, Trial
+from skerry.cluster.helpers import MAYBE_FOR_MEMORY
 from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Heartbeat, Reading, Start
 from skerry.cluster.tree import BEAT, QUIET, describe, ranks_from
 
@@ -145,6 +146,8 @@ class Triage:
         assert report.about
         if report.secondhand and own.is_promoted and report.ends[1:2] == report.about[:1]:
             return False  # A peer's link to it has broken, and the cause may yet be reported.
+        if MAYBE_FOR_MEMORY in report.reason:
+            self._emit(do.Count("killed successors"))
         is_sick = self.sick_machine(report) is not None
         if (report.suspect == report.about[0] or is_sick) and not (report.secondhand or obstacle):
             self._end_trials(but=own)

@@ -308,14 +308,12 @@ class Program:
     ) -> list[Value]:
         """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
         nodes = [x.node for x in operands]
-        while (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+        if (limit := self.ledger.highest_limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
             # A selection of what comes from a file may need only a little of the result.
             pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
             can_spill = self.ledger.can_spill(step, self.policy.large)
-            if can_spill or any(x.step.is_file for x in pending):
-                break
-            if not self.ledger.raise_limit():
+            if not (can_spill or any(x.step.is_file for x in pending)):
                 self.graph.collect()
                 raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
@@ -335,13 +333,13 @@ class Program:
         later batches are planned under a limit that is smaller by that much."""
         if library in self.graph.libraries:
             return
-        while (limit := self.ledger.limit) is not None and nbytes > limit:
-            if self.ledger.raise_limit():
-                continue
+        if (limit := self.ledger.highest_limit) is not None and nbytes > limit:
             raise PlanError(
                 f"for this, each worker must import {library}, which needs a memory_limit of "
                 f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
             )
+        while nbytes > (self.ledger.limit or math.inf):
+            self.ledger.raise_limit()
         self.graph.libraries[library] = nbytes
 
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
@@ -615,7 +613,7 @@ class Program:
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
-        fitted = None
+        fitted, needed = None, self.ledger.needed
         while not fitted:
             required = [node for node in required if node.name is None]
             optional = [node for node in optional if node.holds and node.name is None]
@@ -628,9 +626,11 @@ class Program:
             try:
                 fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
             except PlanError:
+                self.ledger.needed = needed  # A limit that was raised in vain comes down again.
                 supervisor = self.supervisor if self.may_have_gaps else None
                 if not (supervisor and supervisor.gaps.make_way(required)):
                     raise
+                needed = self.ledger.needed
                 self.collect()
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:

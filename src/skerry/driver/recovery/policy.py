@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from skerry.cluster.session import Session
-from skerry.driver.program import lineage
+from skerry.driver.program import lineage, sites
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
 from skerry.driver.program.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
 from skerry.driver.program.program import Program
@@ -146,6 +146,27 @@ class CheckpointPolicy:
                 raise _no_copy(node, error, is_optional=must_copy)
             self.only_copies.pin([node])
 
+    def outlasting(self, at_risk: Callable[[], list[Node]]) -> None:
+        """A write is about to change the files behind these stored values, so copy them. It goes
+        ahead though one has no room for a copy, as it may be what saves the job's result."""
+
+        def attempt() -> None:
+            program = self._program
+            values = [Value(program, node) for node in at_risk()]  # Another thread may drop one.
+            try:
+                if values:
+                    self._discard_outlived()
+                    room = self._write_checkpoint and self._has_room(2 * _bytes_of(values))
+                    self._checkpoint([x.node for x in values], large=bool(room))
+                for node in (x.node for x in values if not is_safe(x.node)):
+                    if not self._has_deferred_error(node) and (error := self._copy_persisted(node)):
+                        _log.warning("skerry: %s", _only_copy(node, error))
+                        self.only_copies.pin([node])
+            finally:
+                values.clear()
+
+        self.restartable(attempt)
+
     def _fits_store(self, node: Node, times: int) -> bool:
         is_tiny = is_small(node.spec)
         return bool(self._write_checkpoint) and (
@@ -177,6 +198,7 @@ class CheckpointPolicy:
 
         def attempt() -> list[Source]:
             saved = {value.node for value in values if not value.layout.partial}
+            self._load([x for x in self.unpinned() if any(y.name == name for y in x.sources)])
             self._program.flush()
             others = [x for x in self.lineage.stored() if x not in saved and not x.sources]
             budget = max(_LEAST_COPIED, sum(value.spec.nbytes for value in values) // 4)
@@ -192,9 +214,19 @@ class CheckpointPolicy:
         # A partial is saved reduced, so its save is not the same value.
         saved = {x.node: [y] for x, y in zip(values, sources, strict=True) if not x.layout.partial}
         self.lineage.give_up({x: own for x, own in saved.items() if x.name is not None})
+        for node, (source,) in saved.items():
+            if _is_view_of_stored(node) and reads_files(node):
+                self.lineage.offer(node, source)
+        if partials := [x.node for x in values if x.layout.partial and reads_files(x.node)]:
+            self.restartable(partial(self._copy_terms, partials))
         self._measure()
         if all(is_small(x.spec) for x in self._unsourced()):
             self._supervisor.current.note_secured()
+
+    def _copy_terms(self, partials: list[Node]) -> None:
+        """These have been saved, so their files may go. Their terms decide later results' bits."""
+        if stored := [x for x in partials if x.name is not None]:
+            self._checkpoint(stored, all(self._fits_store(x, 2 * len(stored)) for x in stored))
 
     def waited(self) -> None:
         """The workers have just caught up, so a few small reads cost little."""
@@ -209,7 +241,7 @@ class CheckpointPolicy:
 
     def release(self, keeps_machines: bool = False) -> bool:
         """End the workers, if every live value can then be had again."""
-        self.restartable(self._load_unpinned)
+        self.restartable(lambda: self._load(self.unpinned()))
         self.restartable(self._forget_unreadable)
         if ready := self.secure():
             self._supervisor.release(keeps_machines)
@@ -236,10 +268,11 @@ class CheckpointPolicy:
     def unpinned(self) -> list[Node]:
         """What a cancellation has left pending, and resting on a save that anyone can replace."""
         (graph := self._program.graph).collect()
-        return [x for x in graph.pending if x.sources and not (is_safe(x) or x.is_passed)]
+        gaps = (x for x in graph.gaps if x in graph.pending)
+        return [x for x in gaps if x.sources and not (is_safe(x) or x.is_passed)]
 
-    def _load_unpinned(self) -> None:
-        for node in self.unpinned():
+    def _load(self, pending: list[Node]) -> None:
+        for node in pending:
             with contextlib.suppress(PlanError, StoreError), self._program.aside():
                 self._program.compute([Value(self._program, node)], alone=True)
 
@@ -586,6 +619,23 @@ def _no_copy(node: Node, error: Exception, is_optional: bool = True) -> PlanErro
         f"unharmed, and still needs its files. Give the mesh a store= that has room for it, or "
         f"{other}"
     )
+
+
+def _is_view_of_stored(node: Node) -> bool:
+    route = [x for x in ancestors([node], lambda x: x.name is not None) if x.name is None]
+    return bool(route) and all(x.step.view for x in route)
+
+
+def _only_copy(node: Node, error: Exception) -> str:
+    return (
+        f"this write changes the files behind the array made at\n  {sites.describe(node.site)}\n"
+        f"  and no copy of that could be kept ({error}), so it would not outlast a worker. Open "
+        f"the files again, or give the mesh a store= that has room for it"
+    )
+
+
+def _bytes_of(values: Iterable[Value]) -> int:
+    return sum(x.spec.nbytes for x in values)
 
 
 def _check(fetch: Callable[[Program], Value], program: Program) -> None:

@@ -7,10 +7,10 @@ from collections.abc import Sequence
 from skerry.cluster.session import Session
 from skerry.driver.passes.spilling import SLACK
 from skerry.driver.program import sites
-from skerry.driver.program.graph import Node, Value, ancestors, by_batch
+from skerry.driver.program.graph import Node, Value, ancestors, by_batch, by_serial
 from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
-from skerry.driver.program.residency import usable_limit
+from skerry.driver.program.residency import note_gaps, usable_limit
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.system import signals
@@ -48,6 +48,8 @@ class Replay:
         self._main, self._gone = main, gone
         # A copy of a file is read again when it is next needed, unless it has been saved since.
         self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
+        behind_views = self._behind_saved_views()
+        self._wanted = [x for x in self._wanted if x not in behind_views]
         self._wanted.sort(key=lambda node: node.name or 0)  # as the job stored them
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
         self._undigested: dict[Node, Node] = {}  # each with its clone, which may get the digests
@@ -79,6 +81,7 @@ class Replay:
         program = self._blank(session, main.next_name)
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         main.renew_loads(program)
+        needed = main.ledger.needed
         try:
             batches, is_first = self._jobs_batches(), True
             in_steps = main.checkpoints and main.checkpoints.keeps_progress
@@ -99,6 +102,7 @@ class Replay:
                 batches, is_first = self._jobs_batches(), False
             _check_files(program, list(clones.values()))
         except PlanError as error:
+            main.ledger.needed = needed  # The limit was raised in vain.
             raise misuse(
                 f"the machines that are left have too little memory for this job; add a machine, "
                 f"then call recover(). For {error}"
@@ -125,6 +129,15 @@ class Replay:
             main.graph.drops = [name for name in unsound if name is not None]
             main.next_name = program.next_name
             main.forget_workers()
+            note_gaps(main)
+
+    def _behind_saved_views(self) -> set[Node]:
+        """The values that are held only for pending views which can be fetched instead."""
+        graph, uses = self._main.graph, Counter[Node]()
+        for node in sorted(graph.pending, key=by_serial, reverse=True):
+            if node.step.view and (self._source(node) or uses[node] == node.holds):
+                uses.update(node.operands)
+        return {x for x, count in uses.items() if count == x.holds}
 
     def _try_others(self, program: Program, gone: Source) -> None:
         """Sources seldom go alone, and each that the next replay met would cost new workers too."""

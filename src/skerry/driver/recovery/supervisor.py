@@ -48,7 +48,7 @@ class Supervisor:
         self._program, self._new_session, self.automatic = program, start, automatic
         self._ceiling, self.gaps = Ceiling(program.ledger), Gaps(program)
         self._replayed = 0.0  # the current session's seconds of work, when it had caught up
-        self._failed_replacements = 0  # as of the last restart
+        self._killed_replacements = 0  # as of the last restart
         self._heeded: Session | None = None  # the last whose failure has been counted
         self.current, self.is_replaying = self._first_start(), False
         self._recoveries = self.last_site = 0
@@ -289,9 +289,9 @@ class Supervisor:
 
     def _heed(self, cause: str | None, worked: float = 0.0) -> bool:
         """Returns whether the next workers will be given less memory than these had."""
-        counts, before = self.current.coordinator.counts, self._failed_replacements
-        self._failed_replacements = counts["failed successors"]
-        rounds = 1 + (self._failed_replacements > before)
+        counts, before = self.current.coordinator.counts, self._killed_replacements
+        self._killed_replacements = counts["killed successors"]
+        rounds = 1 + (self._killed_replacements > before)
         if is_lowered := self._ceiling.note_failure(cause, rounds, worked):
             counts["lowered limits"] += 1
         return is_lowered

@@ -22,6 +22,7 @@ from xarray.backends.zarr import _choose_default_mode
 from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.files import (
+    outlast,
     refuse_a_template_over_a_source,
     refuse_to_clear_a_source,
     template_over_a_source,
@@ -175,6 +176,7 @@ def _write_at(
             _spare_sources([data], overwritten)
         # Dask's variables are filled after ours, and would read our new values.
         _spare_sources([data], *(stores.location(x.store_path) for x, _ in store.unfilled))
+        outlast(arrays, *store.changed())
         store.commit()
     return result
 
@@ -252,6 +254,7 @@ def _replace_zarr(
         if consolidates and is_root:
             zarr.consolidate_metadata(staged_write, zarr_format=version)
         store.commit(staged_write.path)
+        outlast(arrays, stores.location(target))
         new.swap_in(lambda: None, finish)
     if not call["compute"]:
         return result
@@ -447,6 +450,8 @@ def _staged_write_of(path: Any, mode: str, datasets: Any) -> Iterator[Any]:
         ) as staged_write,
     ):
         yield staged_write
+        if file_staged_writes.is_local(path):
+            outlast(arrays_of(list(datasets)), location_of_file(path))
 
 
 class _Delayed:

@@ -146,7 +146,7 @@ class Job:
     def _read_back(self, value: Value, source: Source) -> None:
         """A real save leaves its array on the workers if there is room, and its files may go."""
         program, node, graph = self._program, value.node, self._program.graph
-        if node.name is not None or node.is_loaded or value.layout.partial or not reads_files(node):
+        if node.name is not None or value.layout.partial or not reads_files(node):
             return
         graph.collect()
         if graph.nbytes + node.nbytes > (program.ledger.limit or math.inf):

@@ -122,6 +122,10 @@ class MetadataLast(Holding):
                     f"first call zarr.consolidate_metadata on the store"
                 )
 
+    def changed(self) -> list[str]:
+        """The locations of all the arrays that a commit will write to."""
+        return [stores.location(x.array.store_path) for x in self._staged_writes.values()]
+
     def overwritten(self) -> list[str]:
         """The locations of the arrays, other than coordinates, whose old elements will change."""
         staged_writes = (
