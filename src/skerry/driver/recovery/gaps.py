@@ -52,7 +52,7 @@ class Gaps:
     def make_way(self, required: list[Node]) -> bool:
         """After a batch has been refused, make what it was left to. Return whether any was made."""
         # Any source that this batch could use has been fetched by now.
-        if self._is_redoing or not (batches := _undone_behind(required, lambda _: False)):
+        if self._is_redoing or not (batches := _undone_behind(required, _has_only_sources)):
             return False
         if not self._redo(batches, most_refusals=1):
             self._redo_through(batches[-1])
@@ -61,7 +61,7 @@ class Gaps:
     def _redo_through(self, last: list[Node]) -> None:
         """Follow the job's whole course up to a batch. Its other results, while they are pending,
         hold operands that the job had freed by then."""
-        batches = _undone_behind([x for x in self._graph.pending if x.is_undone], _has_source)
+        batches = _undone_behind([x for x in self._graph.pending if x.is_undone], _has_only_sources)
         self._redo([x for x in batches if x[0].batch <= last[0].batch], _MOST_REFUSALS)
 
     def _redo(self, batches: list[list[Node]], most_refusals: int) -> bool:
@@ -83,6 +83,10 @@ class Gaps:
 
 def _has_source(node: Node) -> bool:
     return bool(node.sources)
+
+
+def _has_only_sources(node: Node) -> bool:
+    return node.is_truncated and bool(node.sources)
 
 
 def _undone_behind(wanted: list[Node], is_fetched: Callable[[Node], bool]) -> list[list[Node]]:
