@@ -84,7 +84,7 @@ class RemoteLauncher(Launcher):
         self.instruction_set = request.instruction_set
         self.balance.min_cores, self.is_elastic = request.least, bool(request.least)
         self._makes_do = False  # It has given machines up to get others, so it waits for none.
-        self._machines, self._known = request.machines, set[str]()  # as asked for; ids so far
+        self._unscaled, self._known = request, set[str]()  # before any `want`; ids so far
         self._cores_wanted, self._lacks_since = request.slots, 0.0
         self._asked_for_idle = 0.0
 
@@ -176,8 +176,9 @@ class RemoteLauncher(Launcher):
 
     def want(self, cores: int) -> int:
         request, workers = self._request, self._request.workers
-        then, now = -(-workers // request.slots), -(-workers // cores)  # workers to a core
-        memory, machines = request.memory * min(then, now) // then, min(self._machines, cores)
+        first = self._unscaled  # Each later request would otherwise divide the memory again.
+        then, now = -(-workers // first.slots), -(-workers // cores)  # workers to a core
+        memory, machines = first.memory * min(then, now) // then, min(first.machines, cores)
         self._request = request._replace(slots=cores, machines=machines, memory=memory)
         self._makes_do, self._cores_wanted = True, cores
         if self._failed:  # The machines that it has kept are of another number.
@@ -522,6 +523,8 @@ class RemoteLauncher(Launcher):
         each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
         if not (self._request.least or self._makes_do or self.balance.speeds):
             self._request = self._request._replace(memory=min(self._request.memory, each))
+            if self._request.slots == self._unscaled.slots:
+                self._unscaled = self._unscaled._replace(memory=self._request.memory)
         working = {offer.id for offer in self._working}
         self.hosts = Spares(
             [(own, x, self._links.get(x.id)) for own, x in zip(settings, self._working)],

@@ -58,9 +58,8 @@ class Mover:
         launcher = self._launcher
         present, asked = launcher.hosts.cores(), launcher.want(cores)
         try:
-            is_nearer = cores < min(present, asked) or (
-                cores > present and launcher.could_have_more()
-            )
+            had = min(present, asked)  # Workers that need much memory have more cores than asked.
+            is_nearer = cores < had or (cores > had and launcher.could_have_more())
             if is_nearer and not self._restart(keeps_machines=False):
                 raise PlanError(f"the mesh keeps its {present} cores, since {_NO_CHECKPOINT}")
         except (MeshError, PlanError):
