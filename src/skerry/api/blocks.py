@@ -259,7 +259,7 @@ def _refuse_large_blocks(call: Blocks, arrays: Sequence[Array]) -> None:
         sides = ([x.itemsize, *(cuts.get(d, max(own[d])) for d in dims)] for x, dims, own in parts)
         return sum(map(math.prod, sides))
 
-    limit, cuts = arrays[0]._program.ledger.granted, dict[Hashable, int]()
+    limit, cuts = arrays[0]._program.ledger.highest_limit, dict[Hashable, int]()
     if not limit or _COPIES_OF_A_BLOCK * size({}) <= limit + SLACK:
         return
     kept = {d for own in call.results for d in own.dims if call.grid.get(d) == call.result_grid[d]}

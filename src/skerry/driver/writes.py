@@ -121,8 +121,8 @@ _streamed: weakref.WeakKeyDictionary[Node, frozenset[_Repeatable]] = weakref.Wea
 
 
 def _is_given(node: Node) -> bool:
-    """Whether a batch starts from it. After a cancellation, a copy of it may be fetched first."""
-    return node.name is not None or node.is_truncated or bool(node.sources)
+    """Whether a batch starts from it. After a cancellation, it may be fetched or made first."""
+    return node.name is not None or node.is_truncated or bool(node.sources) or node.is_undone
 
 
 def _target_of(node: Node) -> Node | None:
@@ -239,6 +239,7 @@ def _plan_from(program: Program, result: Node, is_given: Callable[[Node], bool])
     graph.hold(wanted := clones[result])
     nodes, calls = extract([wanted], program.policy.tile, math.inf)
     batch = Batch(calls, frozenset([nodes.index(wanted)]), program.policy, program.fuse)
-    batch = residency.with_resources(graph, program.ledger, batch, nodes, program.has_deferred)
-    residency.make_room(graph, program.ledger, batch, nodes, program.poll)
+    ledger = program.ledger.at_highest()  # The real batch will raise a lowered limit, if it must.
+    batch = residency.with_resources(graph, ledger, batch, nodes, program.has_deferred)
+    residency.make_room(graph, ledger, batch, nodes, program.poll)
     return len(calls)

@@ -116,7 +116,7 @@ class Program:
         self.store: Store | None = None
         self.is_cancelling = False  # from `cancel` until `finish_cancelling`
         self.cancellations = 0  # by the user
-        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.cancelling`
+        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.gaps`
         self._disks_of_loads: object = {}
         self.most_fresh = math.inf  # calls that may wait to be sent, which `short_batches` sets
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
@@ -307,14 +307,12 @@ class Program:
     ) -> list[Value]:
         """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
         nodes = [x.node for x in operands]
-        while (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+        if (limit := self.ledger.highest_limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
             # A selection of what comes from a file may need only a little of the result.
             pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
             can_spill = self.ledger.can_spill(step, self.policy.large)
-            if can_spill or any(x.step.is_file for x in pending):
-                break
-            if not self.ledger.raise_limit():
+            if not (can_spill or any(x.step.is_file for x in pending)):
                 self.graph.collect()
                 raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
@@ -334,13 +332,13 @@ class Program:
         later batches are planned under a limit that is smaller by that much."""
         if library in self.graph.libraries:
             return
-        while (limit := self.ledger.limit) is not None and nbytes > limit:
-            if self.ledger.raise_limit():
-                continue
+        if (limit := self.ledger.highest_limit) is not None and nbytes > limit:
             raise PlanError(
                 f"for this, each worker must import {library}, which needs a memory_limit of "
                 f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
             )
+        while nbytes > (self.ledger.limit or math.inf):
+            self.ledger.raise_limit()
         self.graph.libraries[library] = nbytes
 
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
@@ -614,14 +612,23 @@ class Program:
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
-        required, fitted = [node for node in required if node.name is None], None
+        fitted, needed = None, self.ledger.needed
         while not fitted:
+            required = [node for node in required if node.name is None]
             optional = [node for node in optional if node.holds and node.name is None]
             nodes, calls = extract(required + optional, self.policy.tile, began)
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            try:
+                fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            except PlanError:
+                self.ledger.needed = needed  # A limit that was raised in vain comes down again.
+                supervisor = self.supervisor if self.may_have_gaps else None
+                if not (supervisor and supervisor.gaps.make_way(required)):
+                    raise
+                needed = self.ledger.needed
+                self.collect()
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
@@ -658,7 +665,7 @@ class Program:
             later = [node for node in fresh if node.serial > began]
             optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
         if self.may_have_gaps and self.supervisor:
-            optional = self.supervisor.fill_gaps(required, [x for x in optional if x.holds])
+            optional = self.supervisor.gaps.fill(required, [x for x in optional if x.holds])
             self.graph.collect()
         if self.job:
             self.job.send_ahead(required + optional, lambda nodes: self._flush([], nodes))
