@@ -290,8 +290,8 @@ class Joined(Archive):
         """It goes by each file's own chunks, which may be much smaller than those of the join."""
         out = np.empty(list(map(len, _window_of(key))), self.dtype) if out is None else out
         rest = out
-        for file, inner in self._pieces(key):
-            if file is not self._open:
+        for index, inner in self._pieces(key):
+            if (file := self._files[index]) is not self._open:
                 self.close()
                 self._open = file
             window = _window_of(inner)
@@ -304,27 +304,30 @@ class Joined(Archive):
 
     def listed(self, window: Window) -> Archive:
         pieces, own = self._pieces(tuple(map(span, window))), copy.copy(self)
-        wanted = {file: file.listed(_window_of(inner)) for file, inner in pieces}
-        own._files = [wanted.get(x) or Unreadable(x, "it was not listed") for x in self._files]
+        wanted = {k: self._files[k].listed(_window_of(inner)) for k, inner in pieces}
+        own._files = [
+            wanted.get(k) or Unreadable(x, "it was not listed") for k, x in enumerate(self._files)
+        ]
         own._open, own.is_listed = own._files[0], True
         return own
 
     def verify(self, window: Window) -> None:
-        for file, inner in self._pieces(tuple(map(span, window))):
-            file.verify(_window_of(inner))
+        for index, inner in self._pieces(tuple(map(span, window))):
+            self._files[index].verify(_window_of(inner))
 
     def read_ahead(self, key: Key) -> None:
-        for file, inner in self._pieces(key):
-            file.read_ahead(inner)
+        for index, inner in self._pieces(key):
+            self._files[index].read_ahead(inner)
 
-    def _pieces(self, key: Key) -> Iterator[tuple[Archive, Key]]:
+    def _pieces(self, key: Key) -> Iterator[tuple[int, Key]]:
+        """Yield the index of each file that has some of `key`, and the key within it."""
         axis, side = self._axis, key[self._axis]
         position = side.start
         while position < side.stop:
             index = bisect_right(self._starts, position) - 1
             file, start = self._files[index], self._starts[index]
             inner = range(position - start, min(side.stop - start, file.shape[axis]), side.step)
-            yield file, (*key[:axis], span(inner), *key[axis + 1 :])
+            yield index, (*key[:axis], span(inner), *key[axis + 1 :])
             position += len(inner) * side.step
 
     def close(self) -> None:
