@@ -60,10 +60,15 @@ class Captured:
 
     @classmethod
     def of(
-        cls, function: Callable[..., Any], name: str | None = None, kind: Kind = "user's"
+        cls,
+        function: Callable[..., Any],
+        name: str | None = None,
+        kind: Kind = "user's",
+        imports: Sequence[str] = (),  # as if the mesh had declared them too
     ) -> Self:
-        name = name or name_of(function)
-        blob, sources, has_users_code, reach = _pickled(function, name, cls.declared())
+        name, declared = name or name_of(function), cls.declared()
+        declared = declared._replace(modules=(*declared.modules, *imports)) if imports else declared
+        blob, sources, has_users_code, reach = _pickled(function, name, declared)
         closed = not has_users_code and (kind != "user's" or is_closed(function))
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
