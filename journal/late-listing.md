@@ -135,6 +135,8 @@ Any other engine's were at first not checked, so a control file's data could be 
 A file that has been replaced, deleted or added since then raises. The listings of the data's folder, the current one and home go with the array if they have up to 500 entries, so an output beside the input is no change.
 Three GRIB files through cfgrib took 0.47 s with the watcher and 0.48 s without. On a kernel that allows no watcher, only the named file is checked.
 
+Both were taken back, as they gave [wrong answers](bugs/other-engines-lost-the-scripts-state.md). Another engine is again read at once.
+
 ## Hundreds of variables
 
 A worker opened a NetCDF file anew for each variable that has no chunks, and the library describes all the variables each time. Keeping a handle would have left the file locked.

@@ -1,4 +1,4 @@
-"""A local file that another engine of xarray's opens is read by the workers, and is watched."""
+"""A local file that another engine of xarray's opens is read at once, unless it is vouched for."""
 
 import os
 import threading
@@ -12,6 +12,7 @@ from numpy.testing import assert_array_equal
 from xarray.core import indexing
 
 import skerry as sk
+from skerry.driver.data import transfers
 
 SKERRY = {"chunks": {}, "chunked_array_type": "skerry"}
 SHAPE = 40, 256, 512
@@ -35,15 +36,31 @@ def opened(path, lock=None, **options):
 
 
 @pytest.mark.parametrize("is_chunked_later", [False, True])
-def test_workers_read_only_the_maps_that_are_used(mesh, tmp_path, is_chunked_later):
-    path = tmp_path / "a.grib"
-    v = opened(path).chunk(**SKERRY) if is_chunked_later else opened(path, **SKERRY)
+def test_workers_read_only_the_used_maps_if_it_is_unchanging(mesh, tmp_path, is_chunked_later):
+    v = opened(tmp_path / "a.grib", unchanging=True, **({} if is_chunked_later else SKERRY))
+    v = v.chunk(**SKERRY) if is_chunked_later else v
     before = mesh.stats().bytes_read
     assert float(v[7].max()) != os.getpid()
     assert 0 < mesh.stats().bytes_read - before <= v.nbytes // 4
-    path.write_text("other maps")
+
+
+def test_any_other_is_read_on_its_line(mesh, tmp_path):
+    v = opened(tmp_path / "a.grib", **SKERRY)
+    (tmp_path / "a.grib").unlink()
+    assert isinstance(v.data, sk.Array) and v.min() == v.max() == os.getpid()
+
+
+def test_or_is_refused_if_it_is_too_large(mesh, tmp_path, monkeypatch):
+    monkeypatch.setattr(transfers, "_driver_room", lambda: 2**20)
+    with pytest.raises(sk.PlanError, match="unchanging=True"):
+        opened(tmp_path / "a.grib", **SKERRY)
+
+
+def test_a_named_file_that_changes_before_it_is_chunked_raises(mesh, tmp_path):
+    v = opened(tmp_path / "a.grib")
+    (tmp_path / "a.grib").write_text("other maps")
     with pytest.raises(sk.StoreError, match="since it was opened"):
-        float(v[30].max())
+        v.chunk(**SKERRY)
 
 
 def test_an_array_that_cannot_be_pickled_is_read_at_once(mesh, tmp_path):
@@ -84,21 +101,16 @@ def write_day(path, value):
 
 @pytest.mark.parametrize("is_chunked_later", [False, True])
 @pytest.mark.parametrize("change", ["replaced", "deleted", "added", "another"])
-def test_the_other_files_that_an_engine_reads_are_watched(mesh, tmp_path, change, is_chunked_later):
+def test_a_change_to_an_engines_other_files_does_no_harm(mesh, tmp_path, change, is_chunked_later):
     (tmp_path / "a.ctl").write_text("three days")
     write_day(tmp_path / "0.nc", 1), write_day(tmp_path / "1.nc", 2)
-    v = described(tmp_path, **({} if is_chunked_later else SKERRY))
+    v = described(tmp_path).chunk(**SKERRY) if is_chunked_later else described(tmp_path, **SKERRY)
+    assert v[0].max() == 1
     if change == "deleted":
         os.remove(tmp_path / "1.nc")
     else:
         write_day(tmp_path / {"replaced": "1.nc", "added": "2.nc"}.get(change, "out.nc"), 7)
-    v = v.chunk(**SKERRY) if is_chunked_later else v
-    assert v[0].max() == 1
-    if change == "another":
-        assert_array_equal(v.max(["y", "x"]), [1, 2, 0])
-    else:
-        with pytest.raises(sk.StoreError, match=r"needs .*[12]\.nc, which has changed"):
-            v[1:].max().compute()
+    assert_array_equal(v.max(["y", "x"]), [1, 2, 0])
     now = {"replaced": [1, 7, 0], "deleted": [1, 0, 0], "added": [1, 2, 7]}.get(change, [1, 2, 0])
     assert_array_equal(described(tmp_path, **SKERRY).max(["y", "x"]), now)
 
@@ -121,7 +133,7 @@ WAYS = {
 @pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
 @pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("name", ["a.tif", "mosaic.vrt"])
-def test_a_raster_is_read_lazily_and_watched(mesh, tmp_path, way, name):
+def test_a_raster_keeps_the_values_of_its_opening(mesh, tmp_path, way, name):
     import rasterio.shutil
 
     values = write_raster(tmp_path / "a.tif", 0)
@@ -130,7 +142,6 @@ def test_a_raster_is_read_lazily_and_watched(mesh, tmp_path, way, name):
         used, unread = WAYS[way](tmp_path / name), WAYS[way](tmp_path / name)
         assert isinstance(used.data, sk.Array)
         assert_array_equal(used.squeeze(), values[0])
-        values = write_raster(tmp_path / "a.tif", 1)
-        with pytest.raises(sk.StoreError, match="since it was opened"):
-            unread.compute()
-        assert_array_equal(WAYS[way](tmp_path / name).squeeze(), values[0])
+        later = write_raster(tmp_path / "a.tif", 1)
+        assert_array_equal(unread.squeeze(), values[0])
+        assert_array_equal(WAYS[way](tmp_path / name).squeeze(), later[0])

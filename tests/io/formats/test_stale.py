@@ -416,7 +416,6 @@ def test_so_is_a_file_that_another_engine_reads(mesh, tmp_path):
     assert used.sst.sum() == 6
     unchunked = xr.open_dataset(path, engine=Engine)
     np.zeros(6).tofile(path)
-    with pytest.raises(sk.StoreError, match="since it was opened"):
-        float(unread.sst.sum())
+    assert unread.sst.sum() == 6
     with pytest.raises(sk.StoreError, match="since it was opened"):
         unchunked.chunk(**SKERRY)

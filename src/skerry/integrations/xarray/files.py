@@ -1,7 +1,8 @@
 """The file behind one of xarray's lazy variables, as workers read it.
 
 The usual layers are turned into our own decoders, so that workers need not import xarray. Any other
-stack is sent to them as it is.
+stack of xarray's own is sent to them as it is. Another engine may depend on any file and on any of
+the script's state, so it has no version, and is sent only if the user vouches for it.
 """
 
 import contextlib
@@ -26,12 +27,10 @@ from skerry.integrations.xarray.layers import (
 )
 from skerry.io.formats import versions
 from skerry.io.formats.base import (
-    ANYWHERE,
     Decoder,
     File,
     Key,
     contiguous_grain,
-    location_of_file,
     span,
 )
 from skerry.io.formats.netcdf import hdf5_sources
@@ -43,7 +42,9 @@ from skerry.io.formats.versions import NoVersion
 from skerry.io.formats.zarr import plain, stores
 from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.layout.tiles import tiles
-from skerry.shipping.checks.files import engines
+from skerry.shipping.capture import Captured
+from skerry.shipping.packages import LISTED
+from skerry.shipping.pickling import owners
 from skerry.units import MiB
 
 _MOST_AT_ONCE = 128 * MiB  # from the sandbox
@@ -76,8 +77,6 @@ class Wrapped(Sliced):
         if isinstance(source, ZarrFile):  # The script's own store may not be fit to send.
             self.array = xarray_layers.layers_over(type(innermost(array))(source.array), array)
         self.is_relative = not isinstance(source, ZarrFile) or source.is_relative
-        if isinstance(source, _Foreign) and not _is_fit_to_send(array):
-            raise NoVersion(f"{self.name} can be read only by this process")
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[Any]:
@@ -96,10 +95,8 @@ class Wrapped(Sliced):
     def read(self, key: Key) -> np.ndarray:
         if self.may_crash:
             return self._read_in_sandbox(key)
-        source = self._source and self._source.file
-        opening = source.opening if isinstance(source, _Foreign) else None
         try:
-            with self.reading() as array, engines.unchanged_since(opening, self.name):
+            with self.reading() as array:
                 return numbers_of(array, key)
         finally:
             self._verify_read(key)
@@ -162,40 +159,24 @@ class _Remote(File):
         return versions.of_answers([now, *self._answered])
 
 
-class _Foreign(File):
-    """The local files that another engine was given, such as one of GRIB. They are only watched.
-    A raster tells its other files, and the kernel tells which any other engine reads."""
+class _Shipped:
+    """Another engine's array, which goes to workers with the script's state, as functions do."""
 
-    is_local = True
+    def __init__(self, array: Any, name: str) -> None:
+        self.shape, self.dtype = array.shape, array.dtype
+        home = type(innermost(array)).__module__
+        is_installed = home != "__main__" and not owners.is_users(home)
+        imports = [home] if is_installed and owners.package_of(home) not in LISTED else []
+        self._read = Captured.of(lambda key: np.asanyarray(array[key]), name, imports=imports)
 
-    def __init__(self, paths: tuple[str, ...], backend: Any) -> None:
-        self.paths, self.name = (*paths, *(parts := xarray_layers.parts_of(backend))), paths[0]
-        self.opening = None if parts else records.moment_of(backend)
-        self.shape, self.dtype = backend.shape, backend.dtype
-        self.grain = self.part_shape
-        self.locations = (*map(location_of_file, self.paths), ANYWHERE)  # It may read others too.
-
-    def read(self, key: Key) -> np.ndarray:
-        raise NotImplementedError
-
-    def file_version(self, part: tuple[int, ...]) -> int:
-        found = list(map(versions.of_path, self.paths))
-        return found[0] and versions.version_of(None, found)
+    def __getitem__(self, key: Key) -> Any:
+        return self._read(key)
 
 
 def _note_handle(backend: Any, paths: tuple[str, ...]) -> None:
     """xarray is about to read these files, which it opens if need be."""
     if not handles.is_open(manager := xarray_layers.handle_of(backend)):
         handles.opened(paths, lambda: manager)
-
-
-def _is_fit_to_send(array: Any) -> bool:
-    """Another engine's array may hold an open file or a thread's lock, or its very elements."""
-    try:
-        size = len(cloudpickle.dumps(array))
-    except Exception:
-        return False
-    return size <= max(MiB, math.prod(innermost(array).shape) // 8)
 
 
 def _read_there(number: int, pickled: bytes, key: Key) -> np.ndarray:
@@ -215,8 +196,7 @@ def source_of(data: Any, unchanging: bool) -> File | None:
     if xarray_layers.is_zarrs(backend := innermost(data)):
         return plain.file_of(backend.get_array())
     if not xarray_layers.is_known(backend):
-        paths = () if unchanging else records.files_given_to(backend)
-        return _Foreign(paths, backend) if paths else None
+        return None
     if path := path_behind(backend):
         place = xarray_layers.path_within(backend)
         described = place, backend.shape, backend.dtype, _chunks(backend)
@@ -240,6 +220,8 @@ def _chunks(backend: Any) -> Any:
 
 def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[File, Any]:
     """A file, and the basic index that gives `data` from it."""
+    if xarray_layers.has_foreign_code(data):
+        return _foreign_file(data, chunks or contiguous_grain(data.shape), unchanging), ...
     *layers, backend = layers_of(data)
     source, key, decoders = source_of(data, unchanging), None, []
     # A complex number is a compound type, which only xarray's own handle knows to convert.
@@ -260,11 +242,18 @@ def file_behind(data: Any, chunks: tuple[int, ...], unchanging: bool) -> tuple[F
             file.dtype, file.decoders = np.dtype(data.dtype), decoders
             return file, ... if _is_whole(data) else (*(key or ()), ...)
     grain = file.grain if file and _is_whole(data) else chunks or contiguous_grain(data.shape)
-    if isinstance(source, _Foreign):
-        grain = _in_whole_maps(grain, data.dtype.itemsize)
     wrapped = Wrapped(data, grain, source, unchanging)
     wrapped.may_crash = bool(data.shape) and _may_crash(backend, source)
     return wrapped, ...
+
+
+def _foreign_file(data: Any, grain: tuple[int, ...], unchanging: bool) -> File:
+    name = xarray_layers.name_of(innermost(data))
+    if not unchanging:
+        raise NoVersion(f"{name} has no version")
+    file = Sliced(_Shipped(data, name), _in_whole_maps(grain, data.dtype.itemsize))
+    file.name, file.more_copies = name, Wrapped.more_copies
+    return file
 
 
 def _in_whole_maps(grain: tuple[int, ...], itemsize: int) -> tuple[int, ...]:

@@ -110,6 +110,16 @@ def is_known(backend: Any) -> bool:
     return is_zarrs(backend) or type(backend) in _NETCDF
 
 
+def has_foreign_code(data: Any) -> bool:
+    """Whether a lazy array is read or decoded by an engine that is not xarray's own."""
+    *layers, backend = layers_of(data)
+    if isinstance(backend, Guarded) or not is_lazy_array(data):
+        return False
+    decoders = (getattr(x.func, "func", x.func) for x in layers if hasattr(x, "func"))
+    homes = (str(getattr(x, "__module__", "")).partition(".")[0] for x in decoders)
+    return not is_known(backend) or any(x not in ("numpy", "skerry", "xarray") for x in homes)
+
+
 def handle_of(backend: Any) -> Any:
     """An object that belongs to one opening of its source, and that its copies share."""
     if is_zarrs(backend):
@@ -163,13 +173,6 @@ def path_of(store: Any) -> str | None:
 
 def path_behind(backend: Any) -> str | None:
     return path_of(getattr(backend, "datastore", None))
-
-
-def parts_of(backend: Any) -> list[str]:
-    """The local files of one of rioxarray's rasters, such as its mask or a mosaic's tiles."""
-    if type(backend) is not getattr(sys.modules.get("rioxarray._io"), "RasterioArrayWrapper", None):
-        return []
-    return list(filter(None, map(local_file, backend.manager.acquire().files)))
 
 
 def remote_file_of(store: Any) -> Any:

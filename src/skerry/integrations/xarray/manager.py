@@ -78,7 +78,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         integrations.for_xarray.turn_on(for_good=True)
         if type(chunks) is tuple:  # xarray gives its length for a dimension that was left out.
             chunks = [Unchosen([n]) if own == n else own for own, n in zip(chunks, data.shape)]
-        with opening.chunking(bool(kwargs.get("unchanging"))):
+        with opening.chunking(bool(kwargs.get("unchanging"))), records.in_folder_of(data):
             array = self._from_array(data, chunks, kwargs)
         return marked(array) if isinstance(array, Array) else array
 

@@ -208,10 +208,17 @@ def recorded(call: Callable[[], Any], source: Any, unchanging: bool) -> Any:
     for variable in (x for group in _groups_of(opened) for x in group.variables.values()):
         backend = layers.backend_of(variable)
         if isinstance(backend, BackendArray) and not layers.is_known(backend):
-            scope.describe_foreign(backend)
+            scope.describe_foreign(backend, _is_relative(source))
     for group in _groups_of(opened):
         records.note_labels(group)
     return opened
+
+
+def _is_relative(source: Any) -> bool:
+    if not isinstance(source, (str, os.PathLike)):
+        return False
+    name = os.path.expanduser(os.fsdecode(source))
+    return not os.path.isabs(name) and "://" not in name
 
 
 @wraps(f"{_BACKENDS}.api:open_mfdataset", applies=lambda _, kwargs: is_for_a_mesh(kwargs))

@@ -10,7 +10,6 @@ import contextlib
 import copy
 import hashlib
 import itertools
-import os
 import pickle
 import threading
 import warnings
@@ -18,7 +17,7 @@ import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
-from functools import cached_property, partial
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,13 +28,12 @@ from skerry.integrations.xarray import layers, unrecorded
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf import reader as netcdf
-from skerry.io.formats.reading import reader_process, web
+from skerry.io.formats.reading import reader_process, web, working_folder
 from skerry.io.formats.reading.timeouts import unless_silent
 from skerry.io.formats.versions import REPLACED, Changed, NoVersion
 from skerry.io.formats.zarr import listing, stores
 from skerry.io.formats.zarr.arrays import Snapshot
 from skerry.shipping import current_folder
-from skerry.shipping.checks.files.moment import Moment
 
 _TOO_EARLY = (
     "{} was opened before any mesh was, and may have been replaced since it was opened. Open it "
@@ -71,7 +69,7 @@ class Record:
     reads: list[_Read] = field(default_factory=list)
     labels: set[Any] = field(default_factory=set)  # the places of its coordinates and scalars
     looks: dict[Any, _Read] = field(default_factory=dict)  # the script's own reads of those
-    moment: Moment | None = None  # at which another engine had opened it
+    folder: str | None = None  # the working one, if another engine was given a relative path
 
 
 class _Use(NamedTuple):
@@ -120,19 +118,11 @@ class Scope:
             {layers.place_of(x): x for x in backends}
         )
 
-    def describe_foreign(self, backend: Any) -> None:
+    def describe_foreign(self, backend: Any, is_relative: bool) -> None:
         """Of another engine's array we know only the file that the engine was given."""
         path, version = next(iter(self.noted.items()), (None, None))
-        attach(backend, Record(next(_clock), self.unchanging, path, version, moment=self.moment))
-
-    @cached_property
-    def moment(self) -> Moment | None:
-        """When another engine had opened the noted file, by the clock that dates that file."""
-        if not self.noted:
-            return None
-        moment = Moment({os.path.dirname(os.path.realpath(x)) for x in self.noted})
-        moment.mark = moment.mark_of(next(iter(self.noted)))
-        return moment
+        folder = working_folder.current() if is_relative else None
+        attach(backend, Record(next(_clock), self.unchanging, path, version, folder=folder))
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)
@@ -299,19 +289,12 @@ def use(data: Any) -> bool:
     return False
 
 
-def files_given_to(backend: Any) -> tuple[str, ...]:
-    """Return the local files that another engine was given to make this array, if their versions
-    were noted beforehand. `use` has them checked."""
-    scope, record = current.get(), record_of(backend)
-    noted = scope.noted if scope and scope.is_opening else {}
-    own = [record.path] if record.path and record.version is not None else []
-    return tuple(dict.fromkeys([*noted, *own])) if layers.is_unguarded(backend) else ()
-
-
-def moment_of(backend: Any) -> Moment | None:
-    """Return when another engine had made an array, for which `files_given_to` has some."""
-    scope = current.get()
-    return record_of(backend).moment or (scope.moment if scope else None)
+def in_folder_of(data: Any) -> contextlib.AbstractContextManager[None]:
+    """For a block in which another engine may open a relative path again."""
+    record = _records.get(id(layers.innermost(data)))
+    if record and record.folder and record.folder != working_folder.current():
+        return working_folder.visiting(record.folder)
+    return contextlib.nullcontext()
 
 
 def inspection_of(path: str, variable: str, unchanging: bool) -> netcdf.Inspection | None:
