@@ -7,7 +7,6 @@ from skerry.net.connections import Address
 from skerry.net.logged import Choice
 from skerry.net.message_log import Tally
 from skerry.net.transport import Endpoint
-from skerry.shipping.checks.files.log import Entries
 from skerry.shipping.current_folder import OpenFolder
 from skerry.worker.repeating import Note
 
@@ -87,6 +86,7 @@ class Start(NamedTuple):
     spill: str | None = None  # a folder, or empty for the default
     awaits_links: bool = False  # see `failover.partitions`
     setup: bytes = b""  # the snapshot of a function that each worker runs first
+    added_setups: tuple[bytes, ...] = ()  # those that the mesh has been given since it opened
     keeps_logs: bool = False  # see `failover.replacements`
     # These are for a replacement.
     disk: str | None = None  # see `Worker.disk`
@@ -233,4 +233,4 @@ class Stop(NamedTuple):
 
 
 FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Overdue | Paused | Promote | Handover
-FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced | Entries
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop | Overdue | Fenced

@@ -43,8 +43,7 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkBroke, LinkFault, LinkPartitioned, Peers, Transport
 from skerry.net.wire import frame
-from skerry.shipping.checks.files import watcher
-from skerry.shipping.snapshots import Snapshot
+from skerry.shipping.checks.files import leftovers, watcher
 from skerry.system.linux import (
     Semaphore,
     allow_descendants_of,
@@ -57,6 +56,7 @@ from skerry.worker import interrupts, replicas
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
+from skerry.worker.setups import require_setups
 from skerry.worker.shields import cap_on_data
 from skerry.worker.spill import default_folder, spill
 
@@ -159,9 +159,8 @@ def _serve(
                     standby = Standby(worker, worker.transport, settings.generation, aside, report)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
-                shows_files = int(watcher.prepare(channel.sock))
-                if message.setup:
-                    _run_setup(message.setup)
+                shows_files = int(watcher.prepare())
+                require_setups(message.added_setups, message.setup)
                 mappable = 0 if message.spill is None else spill.mappable()
                 room = free // len(settings.ranks), mappable, cap_on_data(), shows_files
                 channel.send(frame(Done(message.number, {rank: values.encode(room)})))
@@ -197,20 +196,13 @@ def _run_batch(worker: Worker, executor: Executor, standby: Standby | None, work
     return Done(work.number, replies, notes)
 
 
-def _run_setup(blob: bytes) -> None:
-    try:
-        with (snapshot := Snapshot(blob)).entered():
-            snapshot.function()
-    except (Exception, SystemExit) as error:
-        raise misuse(f"the mesh's setup raised {type(error).__name__}: {error}") from None
-
-
 def _transport(
     worker: Worker, start: Start, settings: AgentSettings, listeners: Listeners, bell: Semaphore
 ) -> Transport:
     by_rank = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
+    leftovers.is_the_meshs = partial(_joins_workers, peers, start.transport)
     worker.time_to_doubt = TIME_TO_DOUBT if start.awaits_links and start.agents[1:] else 0.0
     # A replacement has only its peers' messages, and none of the pages that they share.
     replicas.machines[:] = [] if start.keeps_logs else [x.machine for x in endpoints]
@@ -237,6 +229,11 @@ def _transport(
     turns = ctypes.c_int64.from_buffer(worker.board, Slot.TURNS * worker.board.itemsize)
     transport.answer_pings(Responder(code, bell, ctypes.addressof(turns)))
     return transport
+
+
+def _joins_workers(peers: Peers, transport: str, *ports: int) -> bool:
+    """MPI chooses its own ports."""
+    return transport != "tcp" or any(x.tcp[1] in ports for x in peers.endpoints)
 
 
 def _log_file(sharers: int, board: memoryview) -> LogFile:

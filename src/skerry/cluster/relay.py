@@ -24,7 +24,6 @@ from skerry.cluster.runtime import REAL, Runtime
 from skerry.cluster.tree import QUIET, agents_below, describe, ranks_from
 from skerry.net.channel import Channel
 from skerry.net.wire import Bytes, Garbled, frame
-from skerry.shipping.checks.files.log import Entries
 from skerry.system.watchdog import TICK, Watchdog, retry_in_time
 
 
@@ -144,7 +143,7 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue | Fenced | Entries]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered | Overdue | Fenced]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)

@@ -33,7 +33,6 @@ from skerry.cluster.runtime import REAL, Runtime
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.net.wire import Garbled
-from skerry.shipping.checks.files.log import Entries
 from skerry.system import watchdog
 from skerry.system.signals import held_back
 from skerry.system.threads import in_background
@@ -91,7 +90,6 @@ class Session:
         self.last_calls: Sequence[int] = ()  # to users' code, in the newest batch
         self._is_awaited = False  # The script is waiting for the workers.
         self.on_wait: Callable[[], object] = bool  # It may raise, to leave a long wait.
-        self.on_entries: Callable[[Entries], object] = bool
         self.is_auditing: Callable[[], bool] = bool  # New workers would have that done again too.
         self._thread = runtime.thread(target=self._listen, name="skerry-session", daemon=True)
         launcher.end_last_session()
@@ -415,7 +413,7 @@ class Session:
         handle, finished = self.coordinator.handle, child.finished
         try:
             for message in self._relay.hear(child):
-                self.on_entries(message) if isinstance(message, Entries) else handle(message)
+                handle(message)
                 if isinstance(message, Done):
                     self._replies = message.replies
                     self._ring()

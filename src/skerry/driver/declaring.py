@@ -7,7 +7,7 @@ from skerry.driver.program.program import Program
 from skerry.errors import PlanError
 from skerry.shipping.capture import pickled_setup
 from skerry.shipping.packages import Declared
-from skerry.worker.setups import RUN_SETUPS
+from skerry.worker.setups import REQUIRE_SETUPS, RUN_SETUPS
 
 
 def extended(
@@ -25,4 +25,6 @@ def extended(
         program.compute_all()  # Earlier functions are to meet the packages as they were.
         for error in filter(None, program.ask(RUN_SETUPS, (), (declared.setups,)).values()):
             raise PlanError(f"setup raised {error} on a worker, so nothing has been declared")
+        # A replacement repeats both steps, but nobody hears its reply to the first.
+        program.ask(REQUIRE_SETUPS, (), (declared.setups,))
     return declared

@@ -18,9 +18,10 @@ from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 from skerry.driver import hooks
-from skerry.driver.old_files import EVENTS, OldFiles
+from skerry.driver.old_files import OldFiles
 from skerry.driver.program.graph import next_serial
 from skerry.errors import PlanError
+from skerry.system.audit_events import EVENTS
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh

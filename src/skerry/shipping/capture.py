@@ -17,7 +17,6 @@ import numpy as np
 from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
-from skerry.shipping.checks.files import watcher
 from skerry.shipping.closed import is_closed
 from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
@@ -69,7 +68,7 @@ class Captured:
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
         blob = earlier.blob if (earlier := _latest.get(blob)) else blob
-        captured = cls(name, blob, kind, closed, reach, cls.declared().is_pure)
+        captured = cls(name, blob, kind, closed, reach, bool(cls.declared().is_pure))
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources))
         return captured
@@ -324,8 +323,7 @@ class Looped:
         outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
         scalar = None if more or dtype.kind in "mM" or not self.broadcasts else dtype.type
-        calls = watcher.count_of_calls()
-        for calls[0], place in enumerate(itertools.product(*map(range, places))):
+        for place in itertools.product(*map(range, places)):
             # A scalar cannot be written to, and checking costs more than a small function does.
             returned = function(*[x[place].copy() if core else x[place] for x, core in whole])
             if type(returned) is scalar:

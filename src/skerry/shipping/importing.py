@@ -21,6 +21,7 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any, NamedTuple, NoReturn
 
+from skerry.shipping.checks.files.watcher import unwatched
 from skerry.shipping.packages import Declared
 from skerry.shipping.pickling.fingerprints import version_of
 from skerry.shipping.pickling.owners import is_users_file, package_of
@@ -42,6 +43,7 @@ class Imports(NamedTuple):
     versions: dict[str, str | None]  # of each package that it has imported
     accelerators: dict[str, bool]  # whether each is installed
     uses_ctypes: bool = False  # in the function's own code
+    sources: tuple[str, ...] = ()  # the files that its code came from
 
 
 class Importer:
@@ -81,7 +83,11 @@ class Importer:
 
     def require_version(self, module: str) -> None:
         scripts = self._imports.versions.get(module)
-        if scripts and module in sys.modules and (ours := version_of(module)) != scripts:
+        if not (scripts and module in sys.modules):
+            return
+        with unwatched():
+            ours = version_of(module)
+        if ours != scripts:
             refuse(
                 f"{module} has {scripts} in the script, but {ours or 'no version'} on a worker, "
                 f"which imports it for itself. Have one version everywhere, reload an edited "
@@ -130,7 +136,8 @@ class Importer:
 
     def _spec_of(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))
-        return next(filter(None, (x.find_spec(name, path, target) for x in others)), None)
+        with unwatched():
+            return next(filter(None, (x.find_spec(name, path, target) for x in others)), None)
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
         """It is the loader that refuses, since anyone may ask whether a package is installed."""

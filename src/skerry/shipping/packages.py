@@ -49,12 +49,12 @@ class Declared(NamedTuple):
 
     modules: tuple[str, ...] = ()
     setups: tuple[bytes, ...] = ()  # the snapshots of those that `add_imports` has been given
-    is_pure: bool = False  # the mesh's `pure=`
+    is_pure: bool | None = None  # the mesh's `pure=`
 
     @classmethod
-    def of(cls, imports: Iterable[str], is_pure: bool = False) -> Self:
-        if not isinstance(is_pure, bool):
-            raise TypeError(f"pure must be True or False; got {is_pure!r}")
+    def of(cls, imports: Iterable[str], is_pure: bool | None = None) -> Self:
+        if not isinstance(is_pure, bool | None):
+            raise TypeError(f"pure must be True, False or None; got {is_pure!r}")
         is_list = isinstance(imports, Iterable) and not isinstance(imports, str)
         names = tuple(imports) if is_list else ()
         if not (is_list and all(isinstance(name, str) for name in names)):

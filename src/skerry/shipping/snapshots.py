@@ -22,6 +22,8 @@ import numpy as np
 import skerry.booting
 from skerry.errors import PlanError
 from skerry.shipping import refusals, trial_imports
+from skerry.shipping.checks.files import leftovers, trials, watcher
+from skerry.shipping.checks.files.places import Places
 from skerry.shipping.environment import options, transforms
 from skerry.shipping.environment.option_table import Options, is_simple
 from skerry.shipping.environment.surroundings import Surroundings
@@ -92,8 +94,7 @@ class Snapshot:
         file = io.BytesIO(blob)
         imports: Imports = pickle.load(file)
         opening: Opening = pickle.load(file)
-        if skerry.booting.is_worker:
-            run_setups(imports.declared.setups)
+        self._source_files = imports.sources
         self._surroundings = opening.surroundings
         self._by_value, self._declared = imports.by_value, imports.declared
         self._options: dict[str, Options] = {}
@@ -107,7 +108,7 @@ class Snapshot:
         self._filters: list[Any] = []
         self._backends: Any = None
         self._imports_own = False
-        with self.entered():
+        with self.entered(), watcher.unwatched():
             importlib.invalidate_caches()
             for name in imports.first:
                 importer.load(name)
@@ -129,7 +130,8 @@ class Snapshot:
         self._filters = [*filters, _FLOAT_WARNINGS]
         if closing.script:
             self._patches.append((sys.modules, "__main__", closing.script))
-        imported = list(filter(is_users, imports.first))
+        with watcher.unwatched():
+            imported = list(filter(is_users, imports.first))
         self.sources = [(x, state_of(x)) for x in (*closing.sources, *_sources_in(imported))]
         self.uses_random = closing.uses_random or bool(imported)
 
@@ -174,6 +176,8 @@ class Snapshot:
             undo.enter_context(decimal.localcontext(self._surroundings.decimals))
             return
         self._surroundings.enter(undo)
+        if own := watcher.running():
+            own.use(self._places, self._declared)
         # The worker may have imported some of the user's modules for other ends.
         hidden = {name: sys.modules[name] for name in self._by_value if name in sys.modules}
         undo.callback(self._put_modules_away, hidden)
@@ -191,6 +195,10 @@ class Snapshot:
             attributes = owner if owner is sys.modules else vars(owner)
             undo.callback(_put, owner, name, attributes.get(name, _MISSING))
             _put(owner, name, value)
+
+    @functools.cached_property
+    def _places(self) -> Places:
+        return Places.here(self._source_files, self._declared)
 
     def _is_in_place(self) -> bool:
         return (
@@ -210,12 +218,16 @@ _setups_run: set[tuple[int, bytes]] = set()
 
 
 def run_setups(setups: Sequence[bytes]) -> None:
-    """Run those that this worker has not. They go with every function, so new workers get them."""
+    """Run those of `add_imports` that this worker has not."""
     for key in enumerate(setups):
         if key not in _setups_run:
-            with (snapshot := Snapshot(key[1])).entered():
-                snapshot.function()
+            run_setup(key[1])
             _setups_run.add(key)
+
+
+def run_setup(blob: bytes) -> None:
+    with leftovers.noted(), (snapshot := Snapshot(blob)).entered():
+        snapshot.function()
 
 
 class _Copy(Snapshot):
@@ -253,7 +265,7 @@ class Trial(_Copy):
             self._is_tried = True
             self._watch()
             try:
-                with self.entered():
+                with self.entered(), trials.of(self._name):
                     result = self.function(*operands, **keywords)
             finally:
                 if self._was_stopped:
@@ -294,7 +306,7 @@ class Trial(_Copy):
             was_changed = self.has_changed()
             if not self._declared.allows(module):
                 has_overwritten = trial_imports.watch(dict(self._stand_ins), may_grow=True)
-            with loads.noting(self._declared):
+            with loads.noting(self._declared), trials.of(None):
                 yield
         finally:
             try:
@@ -381,9 +393,10 @@ def _switch_to(snapshot: Snapshot | None) -> None:
     """An error may have broken in at any point, so it begins by undoing whatever is left."""
     global _current, _thread
     _current = None
-    _undo.close()
-    if snapshot:
-        snapshot._enter(_undo)
+    with watcher.unwatched():
+        _undo.close()
+        if snapshot:
+            snapshot._enter(_undo)
     _current, _thread = snapshot, threading.get_ident()
 
 

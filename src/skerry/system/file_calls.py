@@ -1,11 +1,11 @@
-"""The system calls that use a file's name, and what each does to that file."""
+"""The system calls that reach outside a process, and what each is about to use."""
 
 import contextlib
 import ctypes
 import os
 import platform
+import re
 import socket
-import struct
 import sys
 from collections.abc import Iterator
 from enum import Enum, auto
@@ -15,101 +15,91 @@ from skerry.system.seccomp import Notice
 
 
 class Use(Enum):
-    TEST = auto()  # whether it exists, and what kind it is
-    READ = auto()
-    LIST = auto()
-    OPEN = auto()  # It is one of the others, by its flags.
-    UPDATE = auto()  # opened for reading and writing, which shows neither
-    TOUCH = auto()  # Its times, mode or number of links change.
-    EDIT = auto()  # Some of its bytes may remain.
-    REPLACE = auto()  # or remove
-    MAKE = auto()  # unless it exists
+    TEST = auto()  # whether a file exists, and what kind it is
+    OPEN = auto()
+    ADD = auto()  # opened only to be written, and not anew, as a log is
+    CHANGE = auto()
     CONNECT = auto()
+    START = auto()  # a process or a thread
 
 
-# Each use has the places among the arguments of its folder's descriptor and its name, if it has
-# those, and whether a link at the end is followed.
-_Uses = tuple[tuple[Use, int | None, int | None, bool], ...]
-_RENAME_AT: _Uses = (Use.READ, 0, 1, False), (Use.REPLACE, 0, 1, False), (Use.REPLACE, 2, 3, False)
-_RENAME: _Uses = tuple((use, None, (name or 0) // 2, False) for use, _, name, _ in _RENAME_AT)
+# A use, and for each name the places among the arguments of its folder's descriptor and of itself.
+_Call = tuple[Use, tuple[tuple[int | None, int], ...]]
+_AT, _PLAIN = ((0, 1),), ((None, 0),)
 # The calls' numbers on x86-64 and on 64-bit ARM, which lacks the older ones.
-_TABLE: list[tuple[tuple[int, ...], tuple[int, ...], _Uses]] = [
-    ((257, 437), (56, 437), ((Use.OPEN, 0, 1, True),)),  # openat, openat2
-    ((2,), (), ((Use.OPEN, None, 0, True),)),  # open
-    ((262, 269, 332, 439), (48, 79, 291, 439), ((Use.TEST, 0, 1, True),)),  # stat and access
-    ((4, 6, 21), (), ((Use.TEST, None, 0, True),)),  # stat, lstat, access
-    ((267,), (78,), ((Use.TEST, 0, 1, False),)),  # readlinkat
-    ((89,), (), ((Use.TEST, None, 0, False),)),  # readlink
-    ((59,), (221,), ((Use.READ, None, 0, True),)),  # execve
-    ((78, 217), (61,), ((Use.LIST, 0, None, True),)),  # getdents
-    ((268, 280), (53, 88), ((Use.TOUCH, 0, 1, True),)),  # fchmodat, utimensat
-    ((90,), (), ((Use.TOUCH, None, 0, True),)),  # chmod
-    ((18,), (68,), ((Use.EDIT, 0, None, True),)),  # pwrite, as SQLite and HDF5 use
-    ((76,), (45,), ((Use.EDIT, None, 0, True),)),  # truncate
-    ((85,), (), ((Use.REPLACE, None, 0, True),)),  # creat
-    ((263,), (35,), ((Use.REPLACE, 0, 1, False),)),  # unlinkat
-    ((84, 87), (), ((Use.REPLACE, None, 0, False),)),  # rmdir, unlink
-    ((264, 316), (38, 276), _RENAME_AT),
-    ((82,), (), _RENAME),
-    ((258, 259), (33, 34), ((Use.MAKE, 0, 1, False),)),  # mkdirat, mknodat
-    ((83,), (), ((Use.MAKE, None, 0, False),)),  # mkdir
-    ((266,), (36,), ((Use.MAKE, 1, 2, False),)),  # symlinkat
-    ((88,), (), ((Use.MAKE, None, 1, False),)),  # symlink
-    ((265,), (37,), ((Use.READ, 0, 1, True), (Use.MAKE, 2, 3, False))),  # linkat
-    ((86,), (), ((Use.READ, None, 0, True), (Use.MAKE, None, 1, False))),  # link
-    ((42,), (203,), ((Use.CONNECT, None, 1, False),)),
+_TABLE: list[tuple[tuple[int, ...], tuple[int, ...], _Call]] = [
+    ((257, 437), (56, 437), (Use.OPEN, _AT)),  # openat, openat2
+    ((2, 80), (49,), (Use.OPEN, _PLAIN)),  # open, chdir
+    # stat, readlink and access
+    ((262, 267, 269, 332, 439), (48, 78, 79, 291, 439), (Use.TEST, _AT)),
+    ((4, 6, 21, 89), (), (Use.TEST, _PLAIN)),
+    # mkdirat, mknodat, unlinkat, fchmodat, utimensat
+    ((258, 259, 263, 268, 280), (33, 34, 35, 53, 88), (Use.CHANGE, _AT)),
+    # truncate, mkdir, rmdir, creat, unlink, chmod
+    ((76, 83, 84, 85, 87, 90), (45,), (Use.CHANGE, _PLAIN)),
+    ((264, 265, 316), (37, 38, 276), (Use.CHANGE, ((0, 1), (2, 3)))),  # renameat, linkat
+    ((82, 86), (), (Use.CHANGE, ((None, 0), (None, 1)))),  # rename, link
+    ((266,), (36,), (Use.CHANGE, ((1, 2),))),  # symlinkat
+    ((88,), (), (Use.CHANGE, ((None, 1),))),  # symlink
+    ((191, 192), (8, 9), (Use.TEST, _PLAIN)),  # getxattr
+    ((42,), (203,), (Use.CONNECT, ())),
+    ((56, 57, 58, 435), (220, 435), (Use.START, ())),  # clone, fork, vfork, clone3
 ]
 _IS_ARM = platform.machine() != "x86_64"
-CALLS = {code: uses for x86, arm, uses in _TABLE for code in (arm if _IS_ARM else x86)}
-_AT_FDCWD, _LONGEST_PATH, _OPENAT2 = -100, 4096, 437
-_SYSTEMS_SOCKETS = b"/run/", b"/var/", b"/dev/"  # as for accounts and logs
+CALLS = {code: call for x86, arm, call in _TABLE for code in (arm if _IS_ARM else x86)}
+_AT_FDCWD, _LONGEST_PATH, _CLONE_THREAD = -100, 4096, 0x10000
+_OPENAT, _CLONE, _CLONE3 = *((56, 220) if _IS_ARM else (257, 56)), 435
+_OF_THE_CALLER = re.compile(r"^/proc/(thread-)?self(?=/)|^/dev(?=/fd/)")
 
 
-def uses_in(notice: Notice) -> Iterator[tuple[Use, str, bool]]:
-    """Yield what a held call is about to do, to which absolute path, and if it follows a link.
+def uses_in(notice: Notice) -> Iterator[tuple[Use, str]]:
+    """Yield what a held call is about to do, with a file's absolute path or else a description.
 
-    Raises `PermissionError` if the kernel hides the caller's memory, as Yama does a program's.
+    Raises `PermissionError` if the kernel hides the caller's memory.
     """
     _, thread, code, arguments = notice
-    if code not in CALLS:
-        raise PermissionError("it is a program for another processor")
-    for use, folder, name, follows in CALLS[code]:
-        data = b"" if name is None else _memory(thread, arguments[name])
-        if use is Use.CONNECT:
-            family = int.from_bytes(data[:2], sys.byteorder)
-            is_unix = family == socket.AF_UNIX and not data[2:].startswith(_SYSTEMS_SOCKETS)
-            if is_unix or family in (socket.AF_INET, socket.AF_INET6):
-                yield use, "", False
-            return
-        path = os.fsdecode(data.partition(b"\0")[0])
-        if name is not None and not path:  # It asks about a file that is open already.
-            return
-        if not path.startswith("/"):
+    use, names = CALLS[code]
+    if use is Use.CONNECT:
+        yield from ((use, x) for x in _server_at(_memory(thread, arguments[1])))
+    elif use is Use.START:
+        flags = _number(_memory(thread, arguments[0])[:8]) if code == _CLONE3 else arguments[0]
+        if not (code in (_CLONE, _CLONE3) and flags & _CLONE_THREAD):
+            yield use, "another process"
+    elif code == _OPENAT and arguments[2] & os.O_TMPFILE == os.O_TMPFILE:  # It has no name.
+        return
+    elif code == _OPENAT and arguments[2] & (os.O_ACCMODE | os.O_TRUNC | os.O_EXCL) == os.O_WRONLY:
+        use = Use.ADD
+    for folder, name in names:
+        # With no name, the call asks about a file that is open already.
+        if path := os.fsdecode(_memory(thread, arguments[name]).partition(b"\0")[0]):
             number = _AT_FDCWD if folder is None else ctypes.c_int(arguments[folder]).value
-            link = "cwd" if number == _AT_FDCWD else f"fd/{number}"
-            path = os.path.join(os.readlink(f"/proc/{thread}/{link}"), path)
-        if use is Use.OPEN and name is not None:
-            flags = arguments[name + 1]
-            if code == _OPENAT2:
-                (flags,) = struct.unpack_from("Q", _memory(thread, flags).ljust(8))
-            yield from ((x, path, not flags & os.O_NOFOLLOW) for x in _uses_of_opening(flags))
-        else:
-            yield use, path, follows
+            yield use, _absolute(path, number, thread, follows=use is not Use.TEST)
 
 
-def _uses_of_opening(flags: int) -> list[Use]:
-    if flags & (os.O_DIRECTORY | os.O_PATH):
-        return [Use.OPEN]
-    if flags & os.O_TRUNC:
-        return [Use.REPLACE]
-    uses = [Use.MAKE] if flags & os.O_CREAT else []
-    if flags & os.O_EXCL and uses:
-        return uses
-    if flags & (os.O_WRONLY | os.O_APPEND):
-        uses.append(Use.EDIT)
-    if not flags & os.O_WRONLY:
-        uses.append(Use.UPDATE if flags & os.O_RDWR else Use.READ)
-    return uses
+def _absolute(path: str, folder: int, thread: int, follows: bool) -> str:
+    """Only the links of /proc are followed, and those before a `..`."""
+    if not path.startswith("/"):
+        link = "cwd" if folder == _AT_FDCWD else f"fd/{folder}"
+        path = os.path.join(os.readlink(f"/proc/{thread}/{link}"), path)
+    path = _OF_THE_CALLER.sub(f"/proc/{thread}", "/" + path.lstrip("/"))
+    if path.startswith("/proc/") and follows:
+        return os.path.realpath(path)
+    above, name = os.path.split(path)
+    is_indirect = path.startswith("/proc/") or "/../" in path
+    return os.path.normpath(os.path.join(os.path.realpath(above), name) if is_indirect else path)
+
+
+def _server_at(address: bytes) -> Iterator[str]:
+    family, port = _number(address[:2]), int.from_bytes(address[2:4])
+    if family == socket.AF_UNIX:
+        yield os.fsdecode(address[2:].partition(b"\0")[0]) or "a local server"
+    elif family in (socket.AF_INET, socket.AF_INET6):
+        host = address[4:8] if family == socket.AF_INET else address[8:24]
+        yield f"the server at {socket.inet_ntop(family, host)}:{port}"
+
+
+def _number(data: bytes) -> int:
+    return int.from_bytes(data, sys.byteorder)
 
 
 def _memory(thread: int, address: int) -> bytes:

@@ -12,7 +12,6 @@ import resource
 import select
 import signal
 import socket
-import stat
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -127,28 +126,6 @@ def is_local(file: int) -> bool:
 def start_writing_back(file: int) -> None:
     """Have the disk begin on a file, so that a later `fsync` waits less. That reports any error."""
     _libc.sync_file_range(file, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
-
-
-def flush_shared_maps() -> None:
-    """Write back the files that this process has mapped for writing, as `np.memmap` does.
-
-    Only the first write to a page after that moves its file's ctime. The list of maps takes
-    milliseconds to read, and Python keeps a mapped file open, so the descriptors are asked first.
-    """
-    if not any(map(_is_open_for_update, map(int, os.listdir("/proc/self/fd")))):
-        return
-    synchronously = 4
-    for line in Path("/proc/self/maps").read_bytes().split(b"\n"):
-        if b" rw-s " in line and not line.endswith(b" (deleted)"):
-            start, end = (int(x, 16) for x in line.split()[0].split(b"-"))
-            _libc.msync(ctypes.c_void_p(start), ctypes.c_size_t(end - start), synchronously)
-
-
-def _is_open_for_update(file: int) -> bool:
-    with contextlib.suppress(OSError):
-        if stat.S_ISREG((status := os.fstat(file)).st_mode) and status.st_nlink:
-            return fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR
-    return False
 
 
 def has_writers(file: int) -> bool | None:

@@ -7,6 +7,7 @@ import fcntl
 import gc
 import os
 import platform
+import re
 import socket
 import struct
 import sys
@@ -24,13 +25,14 @@ class Notice(NamedTuple):
 
     number: int
     thread: int
-    code: int  # -1 if it is another processor's
+    code: int
     arguments: list[int]
 
 
 # The kernel's name for the architecture, and the number of `seccomp`.
 _MACHINE = {"x86_64": (0xC000003E, 317), "aarch64": (0xC00000B7, 277)}.get(platform.machine())
-_LOAD, _IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
+_LOAD, _IF_EQUAL, _IF_ABOVE, _IF_AT_LEAST, _RETURN = 0x20, 0x15, 0x25, 0x35, 0x06
+_C_LIBRARY = re.compile(r"^(\w+)-(\w+) ..x.*/(?:libc|libpthread|ld-musl)[.-][^/\n]*$", re.MULTILINE)
 _ALLOW, _NOTIFY, _FAIL = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.EROFS
 _GET_SECCOMP, _SET_NO_NEW_PRIVS, _SET_MODE_FILTER, _NEW_LISTENER = 21, 38, 1, 8
 _IN_ALL_THREADS, _AT_FULL_SPEED = 1 | 16, 4  # From Linux 5.7. The second lets them speculate.
@@ -49,17 +51,22 @@ def hold(held: Sequence[int]) -> int:
 def hold_for_another(held: Sequence[int], link: socket.socket, in_all_threads: bool) -> None:
     """Do as `hold` does, and send the descriptor to the process that will answer.
 
+    Only the calls that come from this process's own copy of the C library are held. A filter passes
+    to every program, and a shell takes a file for absent if a signal interrupts a held test for it.
+
     Until it has been sent, a call by any thread that has the interpreter's lock would never return.
     """
     flags = _NEW_LISTENER | _AT_FULL_SPEED | _IN_ALL_THREADS * in_all_threads
     flags |= _IGNORES_SIGNALS * _has_flags(flags | _IGNORES_SIGNALS)
+    maps = os.fsdecode(Path("/proc/self/maps").read_bytes())
+    callers = [range(int(a, 16), int(b, 16)) for a, b in _C_LIBRARY.findall(maps)]
     with contextlib.ExitStack() as stack:
         stack.callback(sys.setswitchinterval, interval := sys.getswitchinterval())
         stack.callback(gc.enable if gc.isenabled() else gc.disable)
         gc.disable()
         sys.setswitchinterval(1000)
         time.sleep(interval)  # A thread that is waiting for the lock still has the old interval.
-        stack.callback(os.close, listener := _install(held, _NOTIFY, flags))
+        stack.callback(os.close, listener := _install(held, _ALLOW, flags, callers))
         rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", listener)
         link.sendmsg([b"."], [rights])
 
@@ -101,15 +108,23 @@ def _has_flags(flags: int) -> bool:
     return False
 
 
-def _install(held: Sequence[int], for_other_processors: int, flags: int) -> int:
+def _install(
+    held: Sequence[int], for_other_processors: int, flags: int, callers: Sequence[range] = ()
+) -> int:
+    """If `callers` has any addresses, only the calls that are made from those are held."""
     if _MACHINE is None:
         raise OSError(errno.ENOSYS, f"no system call can be held on {platform.machine()}")
     architecture, seccomp = _MACHINE
     steps = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, architecture)]
     steps += (_RETURN, 0, 0, for_other_processors), (_LOAD, 0, 0, 0)
-    for number in held:
-        steps += (_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, _NOTIFY)
+    steps += ((_IF_EQUAL, len(held) - k, 0, number) for k, number in enumerate(held))
     steps.append((_RETURN, 0, 0, _ALLOW))
+    for span in callers:  # A filter compares 32 bits at a time.
+        for high in range(span[0] >> 32, (span[-1] >> 32) + 1):
+            first, last = max(0, span[0] - (high << 32)), min(2**32 - 1, span[-1] - (high << 32))
+            steps += (_LOAD, 0, 0, 12), (_IF_EQUAL, 0, 4, high), (_LOAD, 0, 0, 8)
+            steps += (_IF_AT_LEAST, 0, 2, first), (_IF_ABOVE, 1, 0, last), (_RETURN, 0, 0, _NOTIFY)
+    steps.append((_RETURN, 0, 0, _ALLOW if callers else _NOTIFY))
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *x) for x in steps))
     _libc.prctl(_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
     program = struct.pack("HP", len(steps), ctypes.addressof(code))
@@ -126,12 +141,15 @@ def answer_on_the_callers_core(listener: int) -> None:
 
 
 def receive(listener: int) -> Notice:
-    """It and `let_through` raise `FileNotFoundError` if the call has been taken back."""
+    """It and the answers raise `FileNotFoundError` if the call has been taken back."""
     fcntl.ioctl(listener, _RECEIVE, notice := bytearray(_NOTICE.size))
-    number, thread, _, code, architecture, _, *arguments = _NOTICE.unpack(notice)
-    is_native = _MACHINE and architecture == _MACHINE[0]
-    return Notice(number, thread, code if is_native else -1, arguments)
+    number, thread, _, code, _, _, *arguments = _NOTICE.unpack(notice)
+    return Notice(number, thread, code, arguments)
 
 
 def let_through(listener: int, notice: Notice) -> None:
     fcntl.ioctl(listener, _SEND, _ANSWER.pack(notice.number, 0, 0, _CONTINUE))
+
+
+def deny(listener: int, notice: Notice, error: int) -> None:
+    fcntl.ioctl(listener, _SEND, _ANSWER.pack(notice.number, 0, -error, 0))

@@ -26,7 +26,7 @@ _THREADS = 128  # they only wait, and a thousand disks should not take many turn
 _KEPT = 1.0  # seconds for which an idle thread waits for another job
 _idle = deque[queue.SimpleQueue[Callable[[], object]]]()  # where each such thread waits
 os.register_at_fork(after_in_child=_idle.clear)
-on_start: list[Callable[[int], None]] = []  # Each is told the kernel's number for a new thread.
+on_start: list[Callable[[int], object]] = []  # Each is told the kernel's number for a new thread.
 
 
 def current_frames() -> dict[int, FrameType]:
@@ -54,9 +54,14 @@ def in_background(function: Callable[..., object], *arguments: Any) -> threading
     return thread
 
 
-def _announced(function: Callable[..., object], *arguments: Any) -> None:
+def announce() -> None:
+    """Say that the calling thread, which has just started, is one of Skerry's own."""
     for tell in on_start:
         tell(threading.get_native_id())
+
+
+def _announced(function: Callable[..., object], *arguments: Any) -> None:
+    announce()
     function(*arguments)
 
 

@@ -6,10 +6,8 @@ forgotten before the verdict comes, since Ctrl-C may make the driver ask again.
 """
 
 import contextlib
-import linecache
 import os
 import tempfile
-import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -22,9 +20,6 @@ from skerry.net import values
 from skerry.plan.instructions import DeferredError
 from skerry.plan.steps import Task, acting
 from skerry.shipping.checks import checksums
-from skerry.shipping.checks.files import watcher
-from skerry.shipping.checks.files.log import Log
-from skerry.shipping.pickling.owners import attributes_of, users_modules
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
@@ -56,9 +51,6 @@ class Testimony(NamedTuple):
     samples: list[Sample]
     seconds: float  # that the function has taken
     trouble: str  # why a block could not be kept, if one could not
-    files: tuple[Any, ...]  # the fields of its `Log`
-    clock: int  # this machine's, in nanoseconds
-    began: int  # when the worker did, by that clock
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
 
@@ -100,7 +92,6 @@ class Evidence:
     samples: list[Sample] = field(default_factory=list)
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
-    files: Log = field(default_factory=Log)
     file: BlockFile | None = None
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
@@ -112,15 +103,6 @@ class Evidence:
     def merge_checksums(self) -> None:
         if self.unmerged:
             self.checksums, self.unmerged = [checksums.distinct(self.checksums)], 0
-
-    def finish_files(self) -> None:
-        """A module's source is sent at the call, and is read only to show or to date it."""
-        if sources := {x for x in self.files.needed if x[0].endswith(".py")}:
-            modules = (attributes_of(x).get("__file__") for x in users_modules())
-            quoted = linecache.cache.keys() - watcher.compiled
-            code = {os.path.realpath(x) for x in (*quoted, *modules) if x}
-            self.files.needed -= {x for x in sources if x[0] in code}
-        self.files.observe_again(self.files.needed)
 
     def add_sample(
         self,
@@ -148,7 +130,7 @@ class Docket:
 
     def open(self, worker: Worker, deferred_errors: dict[int, DeferredError]) -> None:
         """`deferred_errors` are the executor's, by the names of the values that carry them."""
-        self.worker, self._deferred_errors, self._began = worker, deferred_errors, time.time_ns()
+        self.worker, self._deferred_errors = worker, deferred_errors
         self.evidence: dict[int, Evidence] = {}
         self.origins: dict[int, frozenset[int]] = {}  # the applications that each value came from
         self._running: set[int] = set()  # in the current instruction
@@ -184,19 +166,8 @@ class Docket:
         held = self.origins_of(self.origins)
         for own in self.evidence.values():
             own.merge_checksums()
-            own.finish_files()
         return {
-            k: Testimony(
-                x.checksums,
-                x.samples,
-                x.seconds,
-                x.trouble,
-                tuple(vars(x.files).values()),
-                time.time_ns(),
-                self._began,
-                k in held,
-                k in self._shown,
-            )
+            k: Testimony(x.checksums, x.samples, x.seconds, x.trouble, k in held, k in self._shown)
             for k, x in self.evidence.items()
         }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,14 +13,17 @@ import numpy as np
 from skerry.shipping.capture import Looped
 from skerry.shipping.checks import checksums
 from skerry.shipping.checks.checksums import Grid, Labels
-from skerry.shipping.checks.files import watcher
-from skerry.system import borrowed_threads
+from skerry.shipping.checks.files.touches import Lazy
 from skerry.worker.evidence import Evidence, docket
 
 Blocks = Sequence[np.ndarray]
 
 # A block's lines are kept as several samples, so that the driver can stop between them.
 _SAMPLE_SECONDS, _MOST_SAMPLES = 0.02, 16
+_LACKS_FOLDER = (
+    "a worker lacks the script's current folder, {}, so a function could miss a file that the "
+    "script has. With pure=False, first change to a folder that the workers share, by os.chdir"
+)
 _grid: tuple[int, ...] | None = None  # of the running step, if that is checksummed
 
 
@@ -52,13 +56,16 @@ class Observer:
     application: int
     share: float  # of the blocks, that are kept for the audit
     function: Callable[..., Blocks] | None  # None if the kernel has it
-    may_read_files: bool
+    lazy: Lazy | None  # unless it runs at its call, or is known to touch nothing
+    folder: str | None  # the script's, if the mesh has `pure=False`
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence = docket.running(self.application)
-        with self._watching(evidence):
+        if self.folder and not os.access(self.folder, os.X_OK):
+            raise RuntimeError(_LACKS_FOLDER.format(self.folder))
+        with self.lazy.kept_inside() if self.lazy else contextlib.nullcontext():
             began = time.monotonic()
             results = self.function(*blocks)
         evidence.seconds += (seconds := time.monotonic() - began)
@@ -72,22 +79,6 @@ class Observer:
         if _grid is not None:
             self._checksum(evidence, blocks, results, signature)
         return results
-
-    @contextlib.contextmanager
-    def _watching(self, evidence: Evidence) -> Iterator[None]:
-        if not (self.may_read_files and (files := watcher.current())):
-            evidence.files.is_blind |= self.may_read_files
-            yield
-            return
-        with borrowed_threads.turn_of("function"):
-            files.begin(self.application)
-            try:
-                yield
-            finally:
-                log = files.end()
-                if docket.worker.is_cancelled():  # Nothing will be made of this block.
-                    log.needed.clear()
-                evidence.files.add(log)
 
     def _due(self, evidence: Evidence, count: int) -> np.ndarray:
         """Which of the next `count` calls of the function are for the audit."""

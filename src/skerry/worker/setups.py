@@ -1,11 +1,27 @@
-"""Running the `setup` functions that a mesh is given after it has opened."""
+"""Running a mesh's `setup` functions, on its workers and on any that take their places."""
 
 from collections.abc import Sequence
 from typing import Any
 
+from skerry.errors import misuse
 from skerry.plan.steps import Task
-from skerry.shipping.snapshots import run_setups
+from skerry.shipping.snapshots import run_setup, run_setups
 from skerry.worker.context import Worker
+
+
+def require_setups(added: Sequence[bytes], first: bytes = b"") -> None:
+    """Run those that this worker has not. It fails if one raises, as it might answer otherwise."""
+    try:
+        if first:
+            run_setup(first)
+        run_setups(added)
+    except (Exception, SystemExit) as error:
+        raise misuse(f"the mesh's setup raised {type(error).__name__}: {error}") from None
+
+
+def _require(worker: Worker, shards: list[Any], setups: Sequence[bytes]) -> None:
+    require_setups(setups)
+    worker.reply = ""
 
 
 def _run(worker: Worker, shards: list[Any], setups: Sequence[bytes]) -> None:
@@ -18,3 +34,4 @@ def _run(worker: Worker, shards: list[Any], setups: Sequence[bytes]) -> None:
 
 
 RUN_SETUPS = Task(_run, replies=True, alone=True)
+REQUIRE_SETUPS = Task(_require, replies=True, alone=True)

@@ -39,7 +39,6 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
 from skerry.plan.steps import Compute, Generate, Step
-from skerry.shipping.checks.files.waits import waiting
 from skerry.system import signals
 from skerry.system.watchdog import TICK
 from skerry.units import format_bytes
@@ -381,7 +380,6 @@ class Program:
             raise sites.located(first.error, first.site)
         return replies, results
 
-    @waiting()
     def ask_with_errors(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
@@ -408,7 +406,6 @@ class Program:
         self.approach(self._nodes(operands))
         return self.retrying(attempt)
 
-    @waiting()
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
         has its digests, so no recovery can change it unnoticed."""
@@ -479,8 +476,7 @@ class Program:
         call = object()
         try:
             self._long_calls.add(call)
-            with waiting():
-                yield
+            yield
         finally:
             self._idle_at = -1
             self._long_calls.discard(call)

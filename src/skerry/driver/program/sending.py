@@ -146,7 +146,7 @@ def _users_calls(nodes: list[Node], planned: Schedule) -> list[int]:
 def _expect_verdicts(program: "Program", nodes: list[Node], planned: Schedule) -> None:
     for node in (nodes[k] for x in planned.instructions for k in x.calls):
         if node.step.foreign:
-            program.verdicts.expect(node.arguments, node.digests is not None)
+            program.verdicts.expect(node.arguments)
 
 
 def _note_spill(program: "Program", nodes: list[Node], planned: Schedule, idle: list[Node]) -> None:

@@ -25,6 +25,7 @@ from skerry.system import signals
 from skerry.system.watchdog import Timer
 from skerry.units import MiB
 from skerry.worker import repeating
+from skerry.worker.setups import REQUIRE_SETUPS
 from skerry.worker.shards import CHECK, FIRST_COPIES
 
 INTERVAL = 3.0  # seconds of work between attempts, unless the job has saved meanwhile
@@ -130,7 +131,9 @@ class Baselines:
             return
         given = Task(repeating.take_over, tuple(value.spec for value in small))
         calls: list[tuple[Task, list[Any], tuple[Any, ...]]]
-        calls = [(task, [node.name], ()) for node, task in tasks.items()]
+        setups = program.owner._declared.setups
+        calls = [(REQUIRE_SETUPS, [], (setups,))] if setups else []
+        calls += [(task, [node.name], ()) for node, task in tasks.items()]
         calls.append((given, [x.node.name for x in small], (given.results, states)))
         steps = {key: pickle.dumps(task, 5) for key, (task, _, _) in enumerate(calls)}
         instructions: list[Instruction] = [

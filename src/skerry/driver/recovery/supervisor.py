@@ -24,7 +24,6 @@ from skerry.driver.recovery.intervals import Uptimes
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.instructions import Batch
-from skerry.shipping.checks.files.waits import waiting
 from skerry.system import signals
 
 _T = TypeVar("_T")
@@ -161,7 +160,6 @@ class Supervisor:
         session.close()
         self._newest.close()  # which may be in the middle of a replay
 
-    @waiting()
     def restartable(self, work: Callable[[], _T]) -> _T:
         """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
         if self._restartable or self.is_replaying:
@@ -343,7 +341,6 @@ class Supervisor:
         finally:
             self.is_replaying = False
 
-    @waiting()
     def _revive(self, question: Callable[[], _T]) -> _T:
         """A question that the new workers fail on counts as a recovery that failed."""
         program, gone, lost = self._program, dict[Source, str](), self.current

@@ -23,6 +23,7 @@ from skerry.integrations.xarray import files as xarray_files
 from skerry.integrations.xarray import layers, records
 from skerry.io.formats.versions import NoVersion
 from skerry.io.formats.zarr import stores
+from skerry.shipping.checks.files.watcher import unwatched
 from skerry.units import MiB
 
 _SMALL = 2**16  # elements
@@ -48,13 +49,14 @@ class _Checked(layers.Guarded):
     def __getitem__(self, key: Any) -> Any:
         if isinstance(self._watcher, str):
             raise StoreError(self._watcher)
-        try:
-            if self._backend is not None:
-                return layers.unscrambled(self._backend)[key]
-            with self._watcher.reading() as array:
-                return array[key]
-        finally:
-            self._watcher.verify(list(map(layers.positions_of, self.shape, key.tuple)))
+        with unwatched(in_all_threads=True):  # The version that is read is checked instead.
+            try:
+                if self._backend is not None:
+                    return layers.unscrambled(self._backend)[key]
+                with self._watcher.reading() as array:
+                    return array[key]
+            finally:
+                self._watcher.verify(list(map(layers.positions_of, self.shape, key.tuple)))
 
     async def async_getitem(self, key: Any) -> Any:
         return self[key]

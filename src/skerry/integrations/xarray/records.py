@@ -10,7 +10,6 @@ import contextlib
 import copy
 import hashlib
 import itertools
-import os
 import pickle
 import threading
 import warnings
@@ -35,7 +34,7 @@ from skerry.io.formats.versions import REPLACED, Changed, NoVersion
 from skerry.io.formats.zarr import listing, stores
 from skerry.io.formats.zarr.arrays import Snapshot
 from skerry.shipping import current_folder
-from skerry.shipping.checks.files.moment import Moment
+from skerry.shipping.checks.files.engines import Moment
 
 _TOO_EARLY = (
     "{} was opened before any mesh was, and may have been replaced since it was opened. Open it "
@@ -128,11 +127,7 @@ class Scope:
     @cached_property
     def moment(self) -> Moment | None:
         """When another engine had opened the noted file, by the clock that dates that file."""
-        if not self.noted:
-            return None
-        moment = Moment({os.path.dirname(os.path.realpath(x)) for x in self.noted})
-        moment.mark = moment.mark_of(next(iter(self.noted)))
-        return moment
+        return Moment.beside(self.noted) if self.noted else None
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)

@@ -3,7 +3,7 @@
 - Every block passes an observer on its worker (`worker.observing`), which keeps evidence of it.
 - In the `audit`, the script's own process computes some of those blocks again, and compares.
 - If a result is not stored whole, `checksums` hold each later computation to the first.
-- `files` notices that something which the function reads has changed since it was applied.
+- `files` refuses a lazy function that touches a file, a server or a program.
 
 The driver judges the evidence before anyone sees a result; see `driver.verdicts`.
 """

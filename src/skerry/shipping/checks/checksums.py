@@ -73,20 +73,11 @@ class Table:
 
     def __init__(self) -> None:
         self._known = np.empty(0, np.uint64), np.empty(0, np.uint32)
-        self._most_at_once = 0
-
-    @property
-    def is_of_one_read(self) -> bool:
-        """Whether some one read has computed every cell that any has."""
-        return self._most_at_once == len(self._known[0])
-
-    def has_more_than(self, earlier: "Table") -> bool:
-        return len(self._known[0]) > len(earlier._known[0])
 
     def admit(self, parts: Sequence[tuple[np.ndarray, np.ndarray]]) -> bool:
         """Add these, unless any contradicts another. Says whether they were added."""
-        keys, checksums = distinct([self._known, new := distinct(parts)])
+        keys, checksums = distinct([self._known, distinct(parts)])
         if (keys[1:] == keys[:-1]).any():
             return False
-        self._known, self._most_at_once = (keys, checksums), max(self._most_at_once, len(new[0]))
+        self._known = keys, checksums
         return True

@@ -20,7 +20,7 @@ from skerry.shipping.environment.option_table import is_secret
 from skerry.shipping.pickling.owners import is_installed
 from skerry.system import rights
 
-_NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
+NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
 _BOOT_PATH, _BOOT_VARIABLES = tuple(sys.path), dict(os.environ)
 _STANDARD_LIBRARY = re.compile(r".*/lib(64)?/python3\.?\d+t?(\.zip|/lib-dynload)?")
 # The launcher sets these, as they decide a worker's role, its bits and its share of the machine.
@@ -84,8 +84,8 @@ class Surroundings(NamedTuple):
     def enter(self, undo: contextlib.ExitStack) -> None:
         """The folder and the path stay until the worker calls another function."""
         use_path(self.path, self.open_folders)
-        if not _is_in(self.folder):  # The watcher would hear of each name that every block used.
-            os.chdir(self.folder if os.access(self.folder, os.X_OK) else _NOWHERE)
+        if not _is_in(self.folder):  # Each call with a name would wait for the watcher.
+            os.chdir(self.folder if os.access(self.folder, os.X_OK) else NOWHERE)
         undo.callback(setattr, sys, "argv", sys.argv)
         sys.argv = list(self.argv)
         is_elsewhere = self.zone != _machines_zone() and not self.variables.get("TZ")

@@ -58,7 +58,7 @@ def is_users_file(name: str, file: str) -> bool:
 def installed_version(name: str, file: str) -> str | None:
     """By the metadata that lies beside this module's package."""
     root = file.rsplit("/", 1 + name.count(".") + ("/__init__." in file))[0]
-    return _installed_in(root).get(package_of(name))
+    return installed_in(root).get(package_of(name))
 
 
 def users_modules() -> list[str]:
@@ -72,12 +72,12 @@ def users_modules() -> list[str]:
 
 
 @functools.cache
-def _installed_in(folder: str) -> dict[str, str]:
+def installed_in(folder: str) -> dict[str, str]:
     """The versions of the packages that were put in a folder of any name, as by `pip install
     --target`. `importlib.metadata` takes ten times as long to tell which files are whose."""
     names: list[str] = []
-    with contextlib.suppress(OSError):  # To list the entry itself is no function's input.
-        names = os.listdir(next((x for x in sys.path if x == folder), folder or "."))
+    with contextlib.suppress(OSError):
+        names = os.listdir(folder or ".")
     return {
         package: path.parent.stem.partition("-")[2]
         for path in sorted(Path(folder, x, "RECORD") for x in names if x.endswith(".dist-info"))

@@ -24,7 +24,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
@@ -90,7 +90,7 @@ reducers: list[Callable[[contextlib.ExitStack], Callable[[Any], Any] | None]] = 
 class Reach(NamedTuple):
     """What a function uses of the modules that workers import for themselves."""
 
-    has_declared: bool = False
+    declared: frozenset[str] = frozenset()  # packages
     listed: frozenset[str] = frozenset()  # the modules that it names, but for those with settings
     sent: frozenset[tuple[str, str]] = frozenset()  # those of their globals that go with it
 
@@ -215,6 +215,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._imports_own = False
         self._looked_up: dict[ModuleType, None] = {}  # and those whose globals it searches
         self._members: dict[ModuleType, set[str]] = {}  # their functions and classes that are sent
+        self._source_files: set[str] = set()  # of the code that is sent
         self._by_name: set[str] = set()  # the modules that code holds or imports
         self._classes: dict[type, list[type]] = {}  # sent by value, and their subclasses if sent
         self._hosts: dict[type, None] = {}  # installed classes
@@ -313,7 +314,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reach(self, with_settings: set[str], named: Iterable[tuple[Any, bool]]) -> Reach:
         met = {x for x in self._modules_met | self._by_name if package_of(x) in LISTED}
         return Reach(
-            any(map(self._declared.covers, self._used)),
+            frozenset(filter(self._declared.covers, self._used)),
             frozenset(x for x in met - with_settings if not self._declared.covers(x)),
             frozenset((x[0].__name__, x[1]) for x, replaces in named if replaces),
         )
@@ -332,7 +333,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         versions = {x: version_of(x) for x in (*sorted(packages - sys.stdlib_module_names), *own)}
         in_order = [x for x in modules if x in first]
         uses_ctypes = not self._is_setup and bool(_CTYPES & (self._used | self._names))
-        return Imports(declared, self._users, in_order, versions, accelerators, uses_ctypes)
+        sources = tuple(sorted(self._source_files))
+        return Imports(
+            declared, self._users, in_order, versions, accelerators, uses_ctypes, sources
+        )
 
     def _options(self) -> tuple[dict[str, Options], dict[str, Options]]:
         """Those that a worker can set before it loads the function, and those with the user's code,
@@ -419,6 +423,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._module(obj)
         if kind is FunctionType:
             return self._function(obj)
+        if kind is CodeType:
+            self._source_files.add(obj.co_filename)
         if issubclass(kind, type):
             return self._class(obj)
         if issubclass(kind, np.ndarray):

@@ -15,6 +15,7 @@ from numpy.lib.stride_tricks import as_strided
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.plan.steps import acting
+from skerry.shipping.checks.files import leftovers
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.spmd.collective_check import Call, CollectiveCheck
@@ -54,7 +55,8 @@ def run(
         raise Cancelled
     comm = Comm(worker, timeout)
     try:
-        results = _listed(pickle.loads(call)(comm, *map(_read_only, shards)))
+        with leftovers.noted():
+            results = _listed(pickle.loads(call)(comm, *map(_read_only, shards)))
         for index in range(len(results)):
             # The function may have kept its result, and could yet change it.
             results[index] = memory.usage.count(numeric(results[index]).copy())

@@ -17,7 +17,7 @@ from skerry.io.formats.zarr.arrays import ZarrFile
 from skerry.io.formats.zarr.encodings import ABSENT, Encoding
 from skerry.io.store.format.shards import Bytes
 from skerry.net import rooms
-from skerry.system import nfs
+from skerry.system import borrowed_threads, nfs
 from skerry.system.threads import Pool
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
@@ -130,6 +130,7 @@ class _Requests(Fetcher):
         while self._chunks:
             self._chunks.popitem()[1].cancel()
 
+    @borrowed_threads.turn_of("worker")
     def _index(self, part: Part) -> tuple[Any, int, int]:
         """It asks for the size first, as some servers cannot count from the end."""
         try:
@@ -155,6 +156,7 @@ class _Requests(Fetcher):
             raise ValueError("the shard has changed")
         return piece
 
+    @borrowed_threads.turn_of("worker")
     def _get(self, part: Part, **options: Any) -> tuple[Bytes | None, int]:
         file = self._file
         if not _is_zarrs(file.array, "ObjectStore"):

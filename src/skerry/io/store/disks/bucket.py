@@ -19,6 +19,7 @@ from skerry.io.store.disks.stalls import advance, on_behalf
 from skerry.io.store.disks.volume import Append, Bytes, Conflict
 from skerry.io.store.format.keys import HEADER, VERSION
 from skerry.io.store.protocol.voter import Refused
+from skerry.system import borrowed_threads
 from skerry.system.threads import in_background, in_parallel
 from skerry.system.watchdog import TICK, Watchdog
 
@@ -232,7 +233,8 @@ def _tag(meta: Any) -> str:
 def _as_os_errors() -> Iterator[None]:
     began = time.monotonic()
     try:
-        yield
+        with borrowed_threads.turn_of("worker"):
+            yield
     except (AlreadyExistsError, PreconditionError) as error:
         raise Conflict(str(error)) from None
     except BaseError as error:

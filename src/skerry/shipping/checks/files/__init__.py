@@ -1,7 +1,7 @@
-"""Refusing a function's result if it has read anything that has changed since it was applied.
+"""Refusing a lazy function that touches anything outside: a file, a server or a program.
 
-The kernel tells a worker's `watcher` of each path that is used while a block runs, in any language
-and by any program. Its `log` notes the version that was found, and since when that has been there.
-The driver's `history` compares those times with the `moment` of the call.
-See journal/files-of-functions.md.
+Such a function runs late, and perhaps again, so it could meet another state than that of its call.
+The kernel tells a worker's `watcher` of each use, which is denied unless it is of the packages' own
+`places`. What unwatched code has left open is among the `leftovers`, and counts as a touch too.
+The `trials` for dtypes run in the script, and may write nothing. See journal/files-of-functions.md.
 """

@@ -1,8 +1,7 @@
-"""The watcher's own process, which notes each held call of a worker's and then lets it through."""
+"""The watcher's own process, which lets each held call of a worker's through, or denies it."""
 
 import contextlib
-import functools
-import itertools
+import errno
 import mmap
 import os
 import pickle
@@ -12,26 +11,40 @@ import socket
 import time
 from enum import IntEnum
 
-from skerry.shipping.checks.files.log import Block, Entries, checksum_of, ctime_of, forget_checksums
+from skerry.shipping.checks.files.places import Places
 from skerry.system import file_calls, seccomp
 from skerry.system.file_calls import Use
 
-BOARD_SIZE = 2**16  # bytes
-_MOST_ENTRIES = 10_000
+_ROOM = 2**22  # bytes, for each of the board's three parts. Only the pages in use take memory.
+_DENYING = 2.0  # seconds, after which a function that keeps trying is let through so that it ends
 
 
 class Slot(IntEnum):
-    """Of the memory that it shares with its worker, so that most blocks cost no message."""
+    BLOCK = 0  # the number of the one that is being watched, or 0
+    THREAD = 1  # that runs it
+    ONLY_NOTES = 2  # Nothing is denied, and every touch is noted.
+    PAUSES = 3  # While there are any, no thread is watched.
+    LOANS = 4  # While the worker has any of the libraries' threads, only `THREAD` is watched.
+    PLACES = 5  # how often they have been replaced
+    END_OF_TOUCHES = 6
+    HAS_PASSED = 7  # A touch has not been denied.
+    END_OF_UNWATCHED = 8
+    UNWATCHED = 9  # From here on are threads, such as the worker's own.
 
-    APPLICATION = 0  # whose block is running, plus one
-    HAS_NEWS = 1
-    LISTS_CODE = 2  # the thread that is about to list a folder for Python's imports
-    CALLS = 3  # of the function, which a block may call for each of its lines
-    END_OF_OURS = 4
-    OURS = 5  # From here on are the worker's own threads, which serve no function.
+
+class Board:
+    """The memory that a worker shares with its watcher, so that no block costs a message."""
+
+    SIZE = 3 * _ROOM
+
+    def __init__(self, descriptor: int) -> None:
+        memory = memoryview(mmap.mmap(descriptor, self.SIZE))
+        self.slots = memory[:_ROOM].cast("q")
+        self.places, self.touches = memory[_ROOM : 2 * _ROOM], memory[2 * _ROOM :]
 
 
 def main() -> None:
+    worker = os.getppid()
     if os.fork():  # It becomes the agent's child, so a function that waits for its own can return.
         os._exit(0)
     for number in signal.SIGINT, signal.SIGTERM:  # The worker must be the one to report these.
@@ -39,82 +52,72 @@ def main() -> None:
     os.chdir("/")
     link = socket.socket(fileno=0)
     with contextlib.suppress(ConnectionError, ValueError):  # The worker has ended.
-        memory, _, agent = socket.recv_fds(link, 1, 3)[1]
-        board = memoryview(mmap.mmap(memory, BOARD_SIZE)).cast("q")
+        memory, _ = socket.recv_fds(link, 1, 2)[1]
         link.sendall(b".")
         (listener,) = socket.recv_fds(link, 1, 1)[1]
-        _Server(listener, board, socket.socket(fileno=agent)).serve(link)
-
-
-@functools.lru_cache(maxsize=1024)
-def _first_change_by(application: int) -> int:
-    return time.time_ns()
+        _Server(listener, Board(memory), worker).serve(link)
 
 
 class _Server:
-    def __init__(self, listener: int, board: memoryview, agent: socket.socket) -> None:
-        self._listener, self._board, self._agent = listener, board, agent
-        self._block, self._application = Block(self._report), 0
-        self._listing_code, self._calls = set[int](), 0  # The first are threads.
+    def __init__(self, listener: int, board: Board, worker: int) -> None:
+        self._listener, self._board, self._worker = listener, board, worker
+        self._places, self._places_number = Places.here(), 0
+        self._noted, self._first_touch = set[str](), 0.0
 
     def serve(self, link: socket.socket) -> None:
         seccomp.answer_on_the_callers_core(self._listener)
         poller = select.poll()
         for descriptor in self._listener, link.fileno():
             poller.register(descriptor, select.POLLIN)
-        while True:
-            for descriptor, events in poller.poll():
-                if descriptor == self._listener and events & select.POLLIN:
-                    self._answer()
-                elif descriptor == self._listener or not link.recv(1):
-                    return
+        while all(x == self._listener and events & select.POLLIN for x, events in poller.poll()):
+            with contextlib.suppress(FileNotFoundError):  # The call was taken back.
+                notice = seccomp.receive(self._listener)
+                if self._is_watched(notice.thread) and self._is_denied(notice):
+                    seccomp.deny(self._listener, notice, errno.EPERM)
                 else:
-                    ended, self._block = self._block, Block(self._report)
-                    self._board[Slot.HAS_NEWS] = 0
-                    link.sendall(pickle.dumps(ended.end()))
+                    seccomp.let_through(self._listener, notice)
 
-    def _answer(self) -> None:
-        with contextlib.suppress(FileNotFoundError):  # The call was taken back.
-            notice, board = seccomp.receive(self._listener), self._board
-            application = board[Slot.APPLICATION]
-            if application and notice.thread not in board[Slot.OURS : board[Slot.END_OF_OURS]]:
-                if application != self._application:
-                    self._application = application
-                    forget_checksums()
-                if board[Slot.CALLS] != self._calls:
-                    self._calls = board[Slot.CALLS]
-                    self._block.end_call()
-                board[Slot.HAS_NEWS] = 1
-                try:
-                    self._note(notice)
-                except PermissionError:
-                    self._block.note_blindness()
-                except OSError:  # The caller has gone, or its call is about to fail.
-                    pass
-            seccomp.let_through(self._listener, notice)
+    def _is_watched(self, thread: int) -> bool:
+        slots = self._board.slots
+        if not slots[Slot.BLOCK] or slots[Slot.PAUSES]:
+            return False
+        if thread in slots[Slot.UNWATCHED : slots[Slot.END_OF_UNWATCHED]]:
+            return False
+        # A process that the worker has forked was judged as that was done.
+        return thread == slots[Slot.THREAD] or (
+            not slots[Slot.LOANS] and os.path.exists(f"/proc/{self._worker}/task/{thread}")
+        )
 
-    def _report(self, folder: str) -> None:
-        """Tell the driver what a folder has, before a function first changes it. Only its ctime
-        dates an absence, and the log that explains the next one would be lost with the worker."""
-        from skerry.net.wire import frame
+    def _is_denied(self, notice: seccomp.Notice) -> bool:
+        """A test and an addition are only noted, so that whoever waits for a file can go on."""
+        slots = self._board.slots
+        block = slots[Slot.BLOCK]
+        if self._places_number != (number := slots[Slot.PLACES]):
+            self._places, self._places_number = pickle.loads(self._board.places), number
+        try:
+            touches = [
+                (use, name)
+                for use, name in file_calls.uses_in(notice)
+                if not (name.startswith("/") and self._places.include(name, use is Use.TEST))
+            ]
+        except PermissionError:
+            touches = [(Use.OPEN, "something that the kernel hides")]
+        except OSError:  # The caller has gone, or its call is about to fail.
+            return False
+        if not touches or block != slots[Slot.BLOCK]:
+            return False
+        for _, name in touches:
+            self._note(name)
+        if slots[Slot.ONLY_NOTES] or touches[0][0] in (Use.TEST, Use.ADD):
+            return False
+        slots[Slot.HAS_PASSED] |= time.monotonic() > self._first_touch + _DENYING
+        return not slots[Slot.HAS_PASSED]
 
-        if (since := ctime_of(folder)) < _first_change_by(application := self._application - 1):
-            with contextlib.suppress(OSError), os.scandir(folder) as entries:
-                names = [checksum_of(x.name) for x in itertools.islice(entries, _MOST_ENTRIES)]
-                if len(names) < _MOST_ENTRIES and ctime_of(folder) == since:
-                    self._agent.sendall(
-                        frame(Entries(application, os.fsencode(folder), since, names))
-                    )
-
-    def _note(self, notice: seccomp.Notice) -> None:
-        thread = notice.thread
-        for use, path, follows in file_calls.uses_in(notice):
-            if use is Use.OPEN:
-                self._listing_code.discard(thread)
-                if self._board[Slot.LISTS_CODE] == thread:
-                    self._board[Slot.LISTS_CODE] = 0
-                    self._listing_code.add(thread)
-            is_code = use is Use.LIST and thread in self._listing_code
-            has_name = path.startswith("/") and not path.endswith(" (deleted)/")
-            if use is Use.CONNECT or (has_name and not is_code):
-                self._block.note(use, path, follows, thread)
+    def _note(self, name: str) -> None:
+        slots, text = self._board.slots, os.fsencode(name) + b"\0"
+        if not (end := slots[Slot.END_OF_TOUCHES]):
+            self._noted, self._first_touch = set(), time.monotonic()
+        if name not in self._noted and end + len(text) <= _ROOM:
+            self._noted.add(name)
+            self._board.touches[end : end + len(text)] = text
+            slots[Slot.END_OF_TOUCHES] = end + len(text)

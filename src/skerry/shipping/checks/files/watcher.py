@@ -1,111 +1,196 @@
-"""A worker's link to its *watcher*, the process that hears of each call that uses a file's name.
+"""A worker's link to its *watcher*, the process that hears of each call that reaches outside.
 
 It cannot be a thread, since C code opens files while it holds the interpreter's lock. A worker
-starts it for its first user's function, and then neither outlives the other.
+starts it for its first lazy function, and then neither outlives the other.
 """
 
 import contextlib
 import fcntl
-import mmap
+import functools
+import importlib
+import itertools
 import os
 import pickle
 import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from skerry.booting import python_command
-from skerry.shipping.checks.files import serving
-from skerry.shipping.checks.files.log import Log
-from skerry.shipping.checks.files.serving import BOARD_SIZE, Slot
-from skerry.shipping.importing import is_importing
-from skerry.system import file_calls, seccomp, syscalls, threads
+from skerry.shipping.checks.files import leftovers, serving
+from skerry.shipping.checks.files.places import Places
+from skerry.shipping.checks.files.serving import Board, Slot
+from skerry.shipping.packages import Declared
+from skerry.system import borrowed_threads, file_calls, seccomp, syscalls, threads
 
-_STARTS = frozenset(("subprocess.Popen", "os.system", "os.posix_spawn", "os.fork", "os.forkpty"))
-compiled: set[str] = set()  # the files whose text a function has run, as `runpy` does
+# Python's searches for code and for its metadata, and its questions about the machine.
+_SEARCHES = (
+    "importlib.machinery:PathFinder.find_spec",
+    "importlib.metadata:FastPath.children",
+    "ctypes.util:_findSoname_ldconfig",
+    "platform:_Processor.get",
+)
+_HANDING_OVER = "threading:Thread.start", "concurrent.futures:ThreadPoolExecutor.submit"
+_WAKING_A_LOOP = "asyncio:BaseEventLoop.call_soon_threadsafe"
 
 
 class Watcher:
-    """A worker's link to its watcher."""
-
     def __init__(self, in_all_threads: bool) -> None:
         """Raises `OSError` if the kernel does not allow it."""
-        self._has_started, self._lock = False, threading.Lock()
+        self._lock, self._blocks = threading.RLock(), itertools.count(1)
+        self._places: Places | None = None
+        self._declared, self._is_importing = Declared(), False
+        self._turn: contextlib.ExitStack | None = None  # at the libraries' threads
+        self._touches: list[str] = []  # that the kernel does not show
         with open(syscalls.memfd_create("watcher"), "r+b") as memory:
-            memory.truncate(BOARD_SIZE)
-            self._board = memoryview(mmap.mmap(memory.fileno(), BOARD_SIZE)).cast("q")
+            memory.truncate(Board.SIZE)
+            self._board = Board(memory.fileno())
             self._link, theirs = socket.socketpair()
             (ours, lifeline), command = os.pipe(), python_command(serving.__name__)
             with theirs, open(lifeline, "wb"):
                 subprocess.run(command, stdin=theirs.fileno(), check=False)
-                socket.send_fds(self._link, [b"."], [memory.fileno(), lifeline, *_to_agent])
+                socket.send_fds(self._link, [b"."], [memory.fileno(), lifeline])
         if not self._link.recv(1):
             raise OSError("the watcher of a function's files could not start")
-        self._replies = self._link.makefile("rb")
+        self._slots = self._board.slots
+        self._slots[Slot.END_OF_UNWATCHED] = Slot.UNWATCHED
         seccomp.hold_for_another(list(file_calls.CALLS), self._link, in_all_threads)
         # Without the watcher every open would fail, and a function might go on with a default.
         fcntl.fcntl(ours, fcntl.F_SETOWN, os.getpid())
         fcntl.fcntl(ours, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(ours, fcntl.F_SETFL, os.O_ASYNC)
-        sys.addaudithook(self._on_event)
+        with contextlib.suppress(OSError):
+            tempfile.gettempdir()  # The first call writes a file there.
         threads.on_start.append(self._pass_over)
+        borrowed_threads.report_loans(functools.partial(self._slots.__setitem__, Slot.LOANS))
+        _surround("importlib._bootstrap:_find_and_load", self._importing)
+        _surround(_WAKING_A_LOOP, self._waking_a_loop)
+        for name in _SEARCHES:
+            _surround(name, lambda *_: unwatched())
+        for name in _HANDING_OVER:
+            _surround(name, self._handing_over)
 
-    def begin(self, application: int) -> None:
-        self._board[Slot.END_OF_OURS], self._board[Slot.LISTS_CODE] = Slot.OURS, 0
+    def begin(self, only_notes: bool = False) -> None:
+        slots = self._slots
+        with self._lock:
+            slots[Slot.END_OF_UNWATCHED] = Slot.UNWATCHED
         for thread in threading.enumerate():
             is_ours = thread.name.startswith("skerry") or thread is threading.main_thread()
             if is_ours and thread.native_id and thread is not threading.current_thread():
                 self._pass_over(thread.native_id)
-        self._board[Slot.APPLICATION] = application + 1
+        slots[Slot.THREAD], slots[Slot.ONLY_NOTES] = threading.get_native_id(), only_notes
+        slots[Slot.END_OF_TOUCHES] = slots[Slot.HAS_PASSED] = 0
+        slots[Slot.BLOCK] = next(self._blocks)
 
-    def end(self) -> Log:
-        """Return the log of the block that has just run."""
-        self._board[Slot.APPLICATION] = 0
-        if not self._board[Slot.HAS_NEWS]:
-            return Log()
-        self._link.sendall(b".")
-        log: Log = pickle.load(self._replies)
-        log.is_blind &= self._has_started  # The worker has programs of its own too.
-        return log
+    def end(self) -> list[str]:
+        """Return what the block that has just run has touched, in order."""
+        self._slots[Slot.BLOCK] = 0
+        if self._turn:
+            self._turn.close()
+        text = os.fsdecode(self._board.touches[: self._slots[Slot.END_OF_TOUCHES]].tobytes())
+        touches, self._touches, self._turn = [*text.split("\0")[:-1], *self._touches], [], None
+        return touches
 
     @property
-    def calls(self) -> memoryview:
-        return self._board[Slot.CALLS :]
+    def has_let_one_pass(self) -> bool:
+        """Whether the last block has kept trying until it was let through."""
+        return bool(self._slots[Slot.HAS_PASSED])
 
-    def _pass_over(self, thread: int) -> None:
-        """Leave a thread of the worker's own out of the running block's log."""
+    def use(self, places: Places, declared: Declared) -> None:
+        if places is not self._places:
+            self._places, self._declared, data = places, declared, pickle.dumps(places)
+            self._board.places[: len(data)] = data
+            self._slots[Slot.PLACES] += 1
+
+    @contextlib.contextmanager
+    def paused(self, in_all_threads: bool) -> Iterator[None]:
+        slots, thread = self._slots, threading.get_native_id()
         with self._lock:
-            if Slot.OURS <= (end := self._board[Slot.END_OF_OURS]) < len(self._board):
-                self._board[end], self._board[Slot.END_OF_OURS] = thread, end + 1
+            slots[Slot.PAUSES] += in_all_threads
+            place = self._pass_over(thread)
+        try:
+            yield
+        finally:
+            with self._lock:
+                slots[Slot.PAUSES] -= in_all_threads
+                if place and slots[place] == thread:
+                    slots[place] = 0
+                    slots[Slot.END_OF_UNWATCHED] -= slots[Slot.END_OF_UNWATCHED] == place + 1
 
-    def _on_event(self, event: str, arguments: Sequence[Any]) -> None:
-        if event in ("os.listdir", "os.scandir"):
-            # Only Python's search for modules and their metadata passes these very objects.
-            finder = sys.path_importer_cache.get(str(folder := arguments[0]))
-            searched = *sys.path, getattr(finder, "path", "")
-            is_search = event == "os.listdir" and any(folder is x for x in searched)
-            is_code = is_search or is_importing()  # MetPy's import lists the current folder.
-            self._board[Slot.LISTS_CODE] = threading.get_native_id() * is_code
-        elif event == "compile" and self._board[Slot.APPLICATION]:
-            compiled.add(str(arguments[1]))
-        elif event in _STARTS and not threading.current_thread().name.startswith("skerry"):
-            self._has_started |= bool(self._board[Slot.APPLICATION])
+    def _pass_over(self, thread: int) -> int:
+        """Leave a thread unwatched in this block. Return its slot, or 0 if it already has one."""
+        with self._lock:
+            end = self._slots[Slot.END_OF_UNWATCHED]
+            if end == len(self._slots) or thread in self._slots[Slot.UNWATCHED : end]:
+                return 0
+            self._slots[end], self._slots[Slot.END_OF_UNWATCHED] = thread, end + 1
+            return end
+
+    @property
+    def _is_in_the_function(self) -> bool:
+        slots, thread = self._slots, threading.get_native_id()
+        is_its_thread = bool(slots[Slot.BLOCK]) and slots[Slot.THREAD] == thread
+        return is_its_thread and thread not in slots[Slot.UNWATCHED : slots[Slot.END_OF_UNWATCHED]]
+
+    @contextlib.contextmanager
+    def _importing(self, module: str, *_: object) -> Iterator[None]:
+        """An import is made once for all functions, as a `setup` is, and so is no part of one."""
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(unwatched())
+            is_new = module not in sys.modules and self._declared.covers(module)
+            if is_new and self._slots[Slot.BLOCK] and not self._is_importing:
+                self._is_importing = True
+                stack.callback(setattr, self, "_is_importing", False)
+                stack.enter_context(leftovers.noted())
+            yield
+
+    @contextlib.contextmanager
+    def _handing_over(self, *_: object) -> Iterator[None]:
+        """Other threads are watched only while the worker itself has no use for them."""
+        if self._is_in_the_function and not self._turn:
+            self._turn = contextlib.ExitStack()
+            self._turn.enter_context(borrowed_threads.turn_of("function"))
+        yield
+
+    @contextlib.contextmanager
+    def _waking_a_loop(self, *_: object) -> Iterator[None]:
+        """A loop keeps its connections, so it may ask a server without making one."""
+        if self._is_in_the_function and not self._slots[Slot.ONLY_NOTES]:
+            with unwatched():
+                self._touches += leftovers.connections()
+        with self._handing_over():
+            yield
+
+
+def _surround(name: str, context: Callable[..., contextlib.AbstractContextManager[None]]) -> None:
+    """Have every call of a function made in a context, which is given the same arguments."""
+    module, _, path = name.partition(":")
+    *owners, attribute = path.split(".")
+    owner = functools.reduce(getattr, owners, importlib.import_module(module))
+    original = getattr(owner, attribute)
+
+    @functools.wraps(original)
+    def surrounded(*arguments: Any, **keywords: Any) -> Any:
+        with context(*arguments):
+            return original(*arguments, **keywords)
+
+    is_bound = hasattr(original, "__self__")
+    setattr(owner, attribute, staticmethod(surrounded) if is_bound else surrounded)
 
 
 _started: list[Watcher | None] = []
-_to_agent: list[int] = []
 
 
-def prepare(to_agent: socket.socket) -> bool:
-    """Return whether this new worker can have a watcher, which may use its link during a block.
+def prepare() -> bool:
+    """Return whether this new worker can have a watcher.
 
     A local mesh gives MPI's threads a filter of their own, so that no other can be given to all.
     The watcher then starts now, while this is the only thread that a function could use.
     """
-    _to_agent[:] = [to_agent.fileno()]
     if not seccomp.can_hold():
         _started.append(None)
         return False
@@ -121,6 +206,10 @@ def current(in_all_threads: bool = True) -> Watcher | None:
     return _started[0]
 
 
-def count_of_calls() -> memoryview:
-    """Return a view whose first number is to be changed before each call of a user's function."""
-    return _started[0].calls if _started and _started[0] else memoryview(bytearray(8)).cast("q")
+def running() -> Watcher | None:
+    return _started[0] if _started else None
+
+
+def unwatched(in_all_threads: bool = False) -> contextlib.AbstractContextManager[None]:
+    """For what Skerry or Python itself does in the course of a function."""
+    return own.paused(in_all_threads) if (own := running()) else contextlib.nullcontext()

@@ -91,7 +91,7 @@ class SyncedStore(RevalidatingStore):
 
         def by_zarr(key: str) -> None:
             is_gone = files[key] is None
-            with borrowed_threads.turn_of("worker") if self._root else contextlib.nullcontext():
+            with borrowed_threads.turn_of("worker"):
                 stores.sync(self.delete(key) if is_gone else self.set(key, buffer_of(files[key])))
 
         plain = {self._place_of(key): x for key, x in files.items() if x is not None}

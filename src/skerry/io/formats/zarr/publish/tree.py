@@ -19,7 +19,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.publishing.folders import NEW, OLD, OURS, PATIENCE, UNDO, UNTOUCHED
 from skerry.io.formats.zarr import stores
-from skerry.system.threads import in_background
+from skerry.system.threads import announce, in_background
 
 AT_ONCE = 32
 _AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
@@ -231,7 +231,7 @@ def in_threads(
     if (count := len(left)) <= 4:
         work()
         return
-    with ThreadPoolExecutor(most, "skerry-publish") as threads:
+    with ThreadPoolExecutor(most, "skerry-publish", announce) as threads:
         contexts = [contextvars.copy_context() for _ in range(min(count, most))]  # with our claims
         try:
             list(threads.map(lambda context: context.run(work), contexts))

@@ -1,0 +1,62 @@
+"""Keeping a trial on made-up data from writing, as that could end up in a cache on disk.
+
+It runs in the script, which must not be given a filter that it could never shed. So it is held by
+Python's audit events, and the writers of NetCDF, HDF5 and rasters are made to raise one too.
+"""
+
+import contextlib
+import functools
+import os
+import sys
+from collections.abc import Iterator
+from contextvars import ContextVar
+from typing import Any
+
+from skerry.shipping import refusals
+from skerry.shipping.checks.files.places import Places
+from skerry.system import audit_events
+
+_tried = ContextVar[str | None]("tried", default=None)
+_EVENTS = audit_events.EVENTS | {"sqlite3.connect"}
+
+
+@contextlib.contextmanager
+def of(name: str | None) -> Iterator[None]:
+    """For the trial of the function of this name. With None, it is for what is no part of one."""
+    _listen()
+    token = _tried.set(name)
+    try:
+        yield
+    finally:
+        _tried.reset(token)
+
+
+@functools.cache
+def _listen() -> None:
+    sys.addaudithook(_on_event)
+
+
+def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event not in _EVENTS or not (name := _tried.get()):
+        return
+    with of(None):
+        if deed := _deed(event, arguments):
+            refusals.refuse(
+                f"{name} would {deed} while it is tried on made-up data, which could leave that in "
+                f"a cache. State its result's dtype, output_dtypes or template, so that it is not "
+                f"tried, and open the mesh as sk.Mesh(..., pure=False)"
+            )
+
+
+def _deed(event: str, arguments: tuple[Any, ...]) -> str | None:
+    if event == "sqlite3.connect":
+        name = os.fsdecode(arguments[0])
+        is_harmless = name in ("", ":memory:") or "mode=ro" in name
+        return None if is_harmless else f"open the database {name}"
+    if audit_events.is_harmless(event, arguments):
+        return None
+    if event in audit_events.STARTS:
+        return f"run {arguments[0]!r}"
+    path = audit_events.changed_by(event, arguments)
+    is_there = event in ("os.mkdir", "open") and os.path.isdir(path)  # so it gets no new name
+    return None if is_there or Places.here().include(path) else f"change {path}"
