@@ -127,13 +127,15 @@ thorough: setup tools
 	$(MAKE) programs
 
 # The tests open pages in Chromium, and cut networks with `ip`. As root, they also run Slurm,
-# and containers on it, and `make deploy` has systemd check our units.
+# and containers on it, and make file systems, and `make deploy` has systemd check our units.
 SLURM := slurmctld slurmd slurm-client munge charliecloud-runtime
+MKFS := btrfs-progs xfsprogs
 MISSING = $(strip \
 	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
 	$(if $(shell command -v ip || true),,iproute2) \
 	$(if $(shell command -v strace || true),,strace) \
 	$(shell [ "$$(id -u)" != 0 ] || command -v systemd-analyze >/dev/null || echo systemd) \
+	$(shell [ "$$(id -u)" != 0 ] || dpkg -s $(MKFS) >/dev/null 2>&1 || echo $(MKFS)) \
 	$(shell [ "$$(id -u)" != 0 ] || dpkg -s $(SLURM) >/dev/null 2>&1 || echo $(SLURM)))
 .PHONY: tools
 tools:

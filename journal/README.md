@@ -1212,3 +1212,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Booleans and integers became the floats that were stated](bugs/masks-became-floats.md)
 - [xclim's seasons were refused, with advice that did not work](bugs/xclims-seasons-were-refused.md)
 - [The cache of plans left a descriptor open for each mesh](bugs/plan-cache-leaked-descriptors.md)
+- [On btrfs, `to_zarr` deleted the new array's metadata](bugs/zarr-metadata-deleted-on-btrfs.md)

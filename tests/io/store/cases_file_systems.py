@@ -1,8 +1,12 @@
-"""Folder stores on btrfs and XFS."""
+"""Folder stores, and writes beside them, on btrfs and XFS."""
 
 import contextlib
 import os
 import shutil
+
+import numpy as np
+import xarray as xr
+import zarr
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main
@@ -33,6 +37,17 @@ def store_works_on_btrfs():
             status, said = store(*words)
             assert not status, said
         assert not os.listdir(f"{where}/.skerry/versions")
+
+
+@case("lost", seconds=120, in_memory=False)
+def new_zarr_stores_on_btrfs_have_their_metadata():
+    """It waits under another name while the chunks move, and a stale listing would not show it."""
+    values = np.arange(600.0).reshape(20, 30)
+    with store_on("btrfs"), sk.Mesh(2):
+        sk.to_zarr(x := sk.asarray(values), "drive/x.zarr")
+        assert np.array_equal(zarr.open_array("drive/x.zarr", mode="r")[:], values)
+        xr.Dataset({"v": (("t", "x"), x)}).to_zarr("drive/y.zarr", mode="w")
+        assert np.array_equal(xr.open_zarr("drive/y.zarr", chunks=None).v, values)
 
 
 @case("promise", seconds=120, in_memory=False)

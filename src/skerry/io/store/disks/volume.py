@@ -545,6 +545,4 @@ def _sync(file: BinaryIO) -> None:
 
 
 def _turns_in(writers: int) -> list[str]:
-    """It is opened again, since NFS and btrfs may show only what was there when it was opened."""
-    with beneath.opened(writers) as fresh:
-        return list(filter(_TURN_NAME.fullmatch, os.listdir(fresh)))
+    return list(filter(_TURN_NAME.fullmatch, beneath.names(writers)))
