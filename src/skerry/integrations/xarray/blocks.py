@@ -126,8 +126,8 @@ def _first_dtypes(
 ) -> dict[Hashable, np.dtype]:
     """Those of the numbers that the first block gives. This waits for that block."""
     some, cut = _first_blocks(operands, grid, grid.keys(), 1)
-    result, sizes = Result((_UNNAMED,), np.dtype("u1")), {_UNNAMED: (len(stated),)}
-    (codes,) = per_block(_Dtypes(call), some, cut, [result], sizes)
+    result = Result((_UNNAMED,), np.dtype("u1"))
+    (codes,) = per_block(_Dtypes(call), some, cut, [result], {_UNNAMED: (len(stated),)})
     found = dict(zip(stated, codes.to_numpy().tobytes().decode(), strict=True))
     return {
         name: np.dtype(code)
