@@ -1213,3 +1213,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [xclim's seasons were refused, with advice that did not work](bugs/xclims-seasons-were-refused.md)
 - [The cache of plans left a descriptor open for each mesh](bugs/plan-cache-leaked-descriptors.md)
 - [On btrfs, `to_zarr` deleted the new array's metadata](bugs/zarr-metadata-deleted-on-btrfs.md)
+- [Just after a restore on NFS, a new script saved into the store that had been moved away](bugs/save-went-into-a-moved-store-on-nfs.md)

@@ -251,3 +251,17 @@ def test_what_another_machine_has_saved_is_loaded(mesh):
         for k in range(3):
             sk.save(sk.asarray(VALUES + k), "progress")
             assert_array_equal(sk.load("progress", device=mesh).to_numpy(), VALUES + k)
+
+
+def test_a_new_mesh_uses_the_backup_that_has_just_taken_its_stores_place(path):
+    with sk.Mesh(1, store=begun(str(path))):
+        sk.save(sk.full(3, 1), "state")
+        shutil.copytree(elsewhere(path), backup := elsewhere(path.with_name("backup")), True)
+        sk.save(sk.full(3, 2), "state")
+    os.rename(elsewhere(path), elsewhere(path.with_name("broken")))
+    os.rename(backup, elsewhere(path))
+    sk.init_store(elsewhere(path))
+    with sk.Mesh(1, store=path):
+        assert sk.load("state").to_numpy().tolist() == [1, 1, 1]
+        sk.save(sk.ones(3), "new")
+    assert "new" in os.listdir(on_server(path))

@@ -39,7 +39,7 @@ from skerry.io.store.recollection import Recollection
 from skerry.io.store.repair import Scrubber, advice_on_racks
 from skerry.io.store.versions import MOST_COPIES, Label, Version
 from skerry.net import rpc
-from skerry.system import rights
+from skerry.system import nfs, rights
 from skerry.system.linux import allow_many_files
 from skerry.system.threads import attended, in_background
 from skerry.system.watchdog import Watchdog
@@ -745,6 +745,7 @@ def open_store(
             f"in this one, where earlier releases saved, give 'file://{os.path.abspath(rest)}'"
         )
     root = _absolute(os.path.expanduser(rest if is_url else text))
+    _in_time(nfs.revalidate, root)
     if is_url and not _in_time(os.path.isdir, root):  # Earlier releases took escapes literally.
         root = unquote(root)
     is_own = local and not is_url

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.format.keys import HEADER
-from skerry.system import beneath, rights
+from skerry.system import beneath, nfs, rights
 
 # The folders that a store makes for itself, in the one that its user has named.
 _OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
@@ -43,6 +43,8 @@ class Tree:
         is_private: It holds many people's saves for one account, as a `--data` folder does. It is
             then used only while it is that account's own, and all in it is closed to others.
     """
+
+    _is_revalidated = False
 
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         self._root, self._is_private = Path(root).absolute(), is_private
@@ -106,6 +108,9 @@ class Tree:
         return cursor
 
     def _above_root(self, makes: bool) -> beneath.Cursor:
+        if not self._is_revalidated:  # Another machine may have just put a backup in its place.
+            nfs.revalidate(self._root)
+            self._is_revalidated = True
         nearest = above = self._root.parent
         while makes and _is_to_be_made(None, str(nearest)):
             nearest = nearest.parent
