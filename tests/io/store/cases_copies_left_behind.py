@@ -51,6 +51,35 @@ def check_that_the_thesis_stays(servers, before, folder):
     assert before <= after, f"the save has been deleted, and repair gave {status}: {said}"
 
 
+@case("lost", seconds=200)
+def disk_of_a_copy_that_was_used_under_the_same_paths_is_refused():
+    """A backup is tried out in the store's own place, and a name is removed in it. The store comes
+    back and takes a save. One of its disks is then exchanged for the backup's."""
+
+    def exchange(one, other):
+        for source, target in (one, "aside"), (other, one), ("aside", other):
+            os.rename(source, target)
+
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "store"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        copy("store", "backup")
+        exchange("store", "backup")
+        with serving(servers, "store"):
+            assert not store("rm", servers.url, "thesis")[0]
+        exchange("store", "backup")
+        with serving(servers, "store"):
+            save_to(servers, "later")
+        exchange("store/a", "backup/a")
+        with serving(servers, "store"):
+            status, said = store("repair", servers.url)
+        exchange("store/a", "backup/a")
+        with serving(servers, "store"), sk.Mesh(1, store=servers.url):
+            assert gives("thesis", noise(300, 300)) and gives("later", noise(300, 300))
+        assert status and "a copy of it" in said, said
+
+
 @case("lost")
 def disk_of_the_copy_that_a_move_left_behind_is_refused():
     """A store is copied to new folders, and goes on there. A name is later removed in the old

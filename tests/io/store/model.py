@@ -736,6 +736,46 @@ def left_behind(names: str) -> int:
     return count
 
 
+def copied_in_place(names: str) -> int:
+    """A copy is used under the very same paths, and both it and the store take saves. Some of its
+    disks then meet the store's. No load may give the copy's save if the store's is there too."""
+    first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
+    first, count = _saved(_at(first, names, "home 0"), names)[0], 0
+    started = _after_running(_at(first, names, "home 1"), names)
+    for ours, theirs, taken in itertools.product(_quorums(names), _quorums(names), _subsets(names)):
+        # The store's record of another name is news to the copy, whichever saved this one last.
+        store = first | {x: _with_another_name(first[x]) for x in ours}
+        copy, version = _saved(started, theirs)
+        if set(ours) - set(taken):
+            count += 1
+            if version in _answers(names, store | {x: copy[x] for x in taken}):
+                raise Violation(f"{taken} of a copy under the same paths pass for the store's")
+    return count
+
+
+def _with_another_name(disk: str) -> str:
+    documents = json.loads(disk)
+    return _text(documents | {"another": documents[KEY]})
+
+
+def restored_in_place(names: str) -> int:
+    """Three times, any disk is restored from one backup, and any majority saves once all have run.
+    Each restore is another folder at the same path. The store must never be refused for that."""
+    first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
+    first, count = _saved(_at(first, names, "home"), names)[0], 0
+    for restores, users in itertools.product(itertools.product(names, repeat=3), _quorums(names)):
+        disks, version = _saved(_at(first, names, "home 0"), names)
+        for number, restored in enumerate(restores, 1):
+            disks, count = (
+                _at(disks | {restored: first[restored]}, restored, f"home {number}"),
+                count + 1,
+            )
+            if _answers(names, disks) != {version}:
+                raise Violation(f"the store is refused, with {restores[:number]} restored")
+            disks, version = _saved(_after_running(disks, names), users)
+    return count
+
+
 def replaced_and_restored(names: str) -> int:
     """A disk is replaced by an empty one at another place, and any majority then saves. Another
     disk is restored from before all that, and any majority starts first. The store must give the

@@ -257,6 +257,11 @@ def test_a_restored_disk_is_no_witness_against_one_that_was_replaced_since(disks
     assert model.replaced_and_restored(disks)
 
 
+@pytest.mark.parametrize("disks", ["AB", "ABC", "ABCD"])
+def test_a_copy_under_the_same_paths_is_told_from_the_store_and_a_restored_disk_is_not(disks):
+    assert model.copied_in_place(disks) and model.restored_in_place(disks)
+
+
 def test_it_catches_disks_that_note_no_company(monkeypatch):
     monkeypatch.setattr(copy_detection, "_unaware", lambda *_: [])
     with pytest.raises(Violation, match="pass for the store's"):

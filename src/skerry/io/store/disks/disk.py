@@ -47,6 +47,7 @@ from skerry.io.store.format.keys import (
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document, Membership
 from skerry.io.store.protocol.voter import VOTER_STATE, Refused, Voter
+from skerry.system.linux import birth_of, has_lasting_inodes
 from skerry.system.threads import in_parallel
 from skerry.units import MiB
 
@@ -149,8 +150,15 @@ class Disk:
 
     def _place(self) -> str:
         """It stands for where this disk is; see protocol/copy_detection.py."""
-        if not self._at and isinstance(self._volume, Folder):
-            self._at = hashlib.sha256(os.fsencode(os.path.realpath(self._where))).hexdigest()[:16]
+        if self._at or not isinstance(self._volume, Folder):
+            return self._at
+        path = hashlib.sha256(os.fsencode(os.path.realpath(self._where))).hexdigest()[:16]
+        try:
+            status = os.stat(self._where)
+        except FileNotFoundError:
+            return path
+        is_known = has_lasting_inodes(self._where)  # so every machine sees the same
+        self._at = path + f" {status.st_ino:x}-{birth_of(self._where):x}" * is_known
         return self._at
 
     def _get(

@@ -4,6 +4,9 @@ Before anything is changed, each voter notes the places where it has been, and w
 So a disk of a copy that has been used remembers the others at places where the real ones never
 were. A store that has only been moved shows no such thing. A voter state's "at" is where its disk
 is now.
+
+A place stands for a path, and then, after a space, for the folder that is at that path. A copy
+under the same path is another folder. But so is a restored backup, so most grounds go by the path.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -81,18 +84,33 @@ def _knew_a_double(disk: str, witness: str, voter_states: VoterStates) -> bool:
     the witness was replaced for a while.
     """
     own, other = voter_states[disk], voter_states[witness]
-    if (met := own.get("company", {}).get(witness)) is None:
+    if witness not in own.get("company", {}):
         return False
-    last, known = own["company"].get(disk), other.get("company", {}).get(disk)
     knows_of_refill = other.get("met_in", {}).get(disk, 0) >= own.get("places_since", 0)
-    if knows_of_refill and known not in (None, *own.get("places", ())):
+    if knows_of_refill and other.get("company", {}).get(disk) not in (None, *own.get("places", ())):
         return True
+    own, other = _by_paths(own), _by_paths(other)
+    met, last = own["company"][witness], own["company"].get(disk)
+    known = other.get("company", {}).get(disk)
     met_from, places = own.get("met_from", {}).get(witness, last), other.get("places", [])
     if met not in (other.get("at"), *places):
         # An earlier release noted no company. A disk that has just been refilled has an empty one.
         return "company" not in other or not (known is None or known == last == met_from)
     # The witness has moved on since they met, and beside another of this one's name.
     return met in places[:-1] and known not in (None, met_from)
+
+
+def _by_paths(voter_state: Document) -> Document:
+    """Return a voter state in which each place is only its path."""
+
+    def path(place: str) -> str:
+        return place.partition(" ")[0]
+
+    latest_first = dict.fromkeys(map(path, reversed(voter_state.get("places", ()))))
+    fields: Document = {"at": path(voter_state.get("at", "")), "places": [*latest_first][::-1]}
+    for field in voter_state.keys() & {"company", "met_from"}:
+        fields[field] = {disk: path(place) for disk, place in voter_state[field].items()}
+    return voter_state | fields
 
 
 def _have_news(
