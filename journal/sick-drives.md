@@ -43,6 +43,9 @@ Errors and hangs were put into the server's calls by a preloaded library. The fi
 No save was lost, and nothing was deleted from a sick drive. One run failed: a first drive that could list nothing kept its vote, since it could still write, and the next loss stopped saves.
 So a disk is now unfit too while it cannot list its records. The case for that showed a second mistake: repair sent copies to that disk's sound drive, and could never count them. A disk that has not listed an array is now given none of it.
 
+At first a disk lost its vote as soon as one check had failed, and was refused files until one had passed. An old case, in which two disks are read-only for a moment and the third then stops, showed that this could leave
+the votes with a disk that was away. A failing drive now has `--repair-after` to recover, keeps its vote while another voter is only restarting, and is tried if its disk has no other.
+
 ## What it costs
 
 COST

@@ -272,7 +272,8 @@ def repair(
         catalog.uncache()
     with contextlib.suppress(NoQuorum):
         catalog.note_unfit()
-    without = [*without, *catalog.reach().unfit]
+    if set((view := catalog.reach()).absent) <= {*without, *dead}:  # or the rest may be too few
+        without = [*without, *view.unfit]
     with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the membership", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))

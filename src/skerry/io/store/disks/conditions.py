@@ -21,6 +21,7 @@ from skerry.io.store.disks.stalls import HUNG_AFTER, unless_hung, watched_by
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.format.keys import STAGED_WRITE, VERSION
 from skerry.io.store.format.shards import PAGE
+from skerry.system import beneath
 from skerry.system.threads import in_background
 from skerry.system.watchdog import TICK, Watchdog
 
@@ -32,6 +33,7 @@ FAULTS = {errno.EIO, errno.EROFS, errno.EACCES, errno.EPERM, errno.EBUSY, errno.
 FAULTS |= {errno.EBADMSG, errno.EUCLEAN, errno.ENOTCONN, errno.ESHUTDOWN, errno.EREMOTEIO}
 CHECKED = ".skerry-checked"  # is rewritten, to see that the drive can be
 _RECORDS = "records"
+_OWN = _RECORDS, CHECKED  # the keys, beside those of versions, whose failures are remembered
 _READ_EVERY, _WRITE_EVERY = 2.0, 10.0  # seconds
 _MANY_BAD = 16  # files or folders. Fewer are bad sectors, and only their own copies do not count.
 _SAMPLES = 64  # files that are tried once one has failed
@@ -42,20 +44,28 @@ class Condition:
     """Until `watch` is called, the drive passes for sound and nothing is noted."""
 
     def __init__(self) -> None:
-        self._patience = 0.0
+        self._grace = self._patience = 0.0
         self._calls, self._hung = set[Watchdog](), set[Watchdog]()
         self._stuck = set[object]()  # the kinds of call that were given up, and have not ended
         self._bad: dict[str, Callable[[], object]] = {}  # each key, with the read that failed
         self._write_error: OSError | None = None
+        self._fit_at = time.monotonic()  # when it was last seen to be able to vote
         self._is_suspect = False  # Something has failed since the last check.
 
     @property
     def is_sick(self) -> bool:
-        return bool(self._hung) or "versions" in self._bad or len(self._bad) >= _MANY_BAD
+        is_whole = "versions" in self._bad or CHECKED in self._bad
+        return bool(self._hung) or is_whole or len(self._bad) >= _MANY_BAD
 
     @property
     def can_vote(self) -> bool:
-        return self.can_write and _RECORDS not in self._bad
+        """A drive that fails has as long to recover as a machine that is away."""
+        is_excused = time.monotonic() <= self._fit_at + self._grace
+        return not self._hung and (is_excused or not self._is_failing)
+
+    @property
+    def _is_failing(self) -> bool:
+        return bool(self._write_error) or _RECORDS in self._bad
 
     @property
     def can_write(self) -> bool:
@@ -76,7 +86,7 @@ class Condition:
             return _hangs()
         if self._bad and (self.is_sick or any(key.startswith(f"{x}/") for x in self._bad.copy())):
             return OSError(errno.EIO, "its drive cannot be read")
-        return OSError(*error.args) if (error := self._write_error) else None
+        return None
 
     def read(self, action: Callable[..., _T], drive: Folder, key: str, *arguments: Any) -> _T:
         """List or read, and remember a failure. A last argument, which is room, is not kept."""
@@ -89,7 +99,7 @@ class Condition:
             with self._watching():
                 return action(drive, key, *arguments)
         except OSError as error:
-            if error.errno in FAULTS - {errno.EBUSY} and (is_of_versions or key == _RECORDS):
+            if error.errno in FAULTS - {errno.EBUSY} and (is_of_versions or key in _OWN):
                 self._is_suspect |= key not in self._bad
                 if len(self._bad) < _SAMPLES or "/" not in key:
                     again = (*arguments[:-1], None) if arguments else ()
@@ -144,7 +154,7 @@ class Condition:
 
     def watch(self, drive: Folder, is_there: Callable[[], bool], grace: float) -> None:
         """Check the drive for as long as this process lives. A call may pause for `grace`."""
-        self._patience = max(grace, HUNG_AFTER)
+        self._grace, self._patience = grace, max(grace, HUNG_AFTER)
         in_background(self._keep_checking, drive, is_there)
         in_background(self._keep_time, drive)
 
@@ -154,8 +164,10 @@ class Condition:
         while True:
             time.sleep(TICK)
             self._hung = {call for call in self._calls.copy() if call.expired()}
-            if (trouble := self.refusal("")) and str(trouble) != said:
-                _log.warning("skerry: %s is given no more copies: %s", drive._root, trouble)
+            if not self._is_failing:
+                self._fit_at = time.monotonic()
+            if (trouble := self.refusal("") or self._write_error) and str(trouble) != said:
+                _log.warning("skerry: the drive of %s is failing: %s", drive._root, trouble)
             said = trouble and str(trouble)
 
     def _keep_checking(self, drive: Folder, is_there: Callable[[], bool]) -> None:
@@ -205,13 +217,17 @@ class Condition:
         return True
 
     def _check_writes(self, drive: Folder) -> None:
+        """The file is written in place, so that a backup never sees it vanish."""
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
         try:
-            Folder.create(drive, CHECKED, b"\n")
-            _read_a_page(drive, CHECKED, 0.0)
+            with drive._place(CHECKED) as place, beneath.opened(*place, flags, 0o600) as fd:
+                os.write(fd, b"\n")
+                os.fsync(fd)
         except OSError as error:
             self._write_error = OSError(*error.args) if error.errno in FAULTS else None
         else:
             self._write_error = None
+            self.read(_read_a_page, drive, CHECKED, 0.0, None)
 
 
 def _hangs() -> OSError:

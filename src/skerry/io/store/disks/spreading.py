@@ -104,7 +104,7 @@ class Spread(Folder, abc.ABC):
     def replace(self, key: str, data: Bytes) -> None:
         parts = self._fit(self._parts(key), key)
         holders = [part for part in parts if os.path.exists(part._root / key)]
-        errors = self._on_each(holders, partial(Folder.replace, data=data), key, key)
+        errors = self._on_each(holders, lambda part, _: Folder.replace(part, key, data), key, key)
         others = [part for part in parts if part not in holders]
         for error in errors:
             if error.errno not in FAULTS or (len(errors) == len(holders) and not others):
@@ -154,7 +154,9 @@ class Spread(Folder, abc.ABC):
         return [name for names in listings.values() for name in names]
 
     def remove(self, key: str) -> None:
-        self._on_any(self._parts(key), Folder.remove, key)
+        """A sick drive keeps a file that was found bad, until its whole version goes."""
+        parts, is_one_file = self._parts(key), key.count("/") > 2
+        self._on_any(self._fit(parts, key) if is_one_file else parts, Folder.remove, key)
 
     def room(self) -> float:
         parts = self._fit(self._parts("versions"), "versions")
@@ -178,13 +180,17 @@ class Spread(Folder, abc.ABC):
         return False
 
     def _fit(self, parts: list[Folder], key: str) -> list[Folder]:
-        """Those that may be given a file of a version. Raises if there is none."""
+        """Those that may be given a file of a version. Raises if there is none.
+
+        One whose writes have failed is tried if there is no other, since it may have recovered.
+        """
         if not key.startswith("versions"):
             return parts
         refusals = [self._of(part).refusal(key) for part in parts]
         if refusals[0] and all(refusals):
             raise refusals[0]
-        return [part for part, refusal in zip(parts, refusals) if not refusal]
+        parts = [part for part, refusal in zip(parts, refusals) if not refusal]
+        return [part for part in parts if self._of(part).can_write] or parts
 
     def _recent_parts(self, key: str) -> list[Folder]:
         """For a piece in the middle of a file, which costs less to move than drives do to check."""
