@@ -54,6 +54,11 @@ class Archive(ABC):
         """Raise `StoreError` if any of these elements may have changed."""
 
     @property
+    def is_taken_on_trust(self) -> bool:
+        """Whether `verify` has no version to compare, and so may pass though the file has gone."""
+        return False
+
+    @property
     def piece(self) -> int:
         """The elements that are decoded at once, however few are wanted."""
         return self.hidden * math.prod(self.grain)
@@ -150,6 +155,10 @@ class Watched(Archive):
         self.verify(window)  # afterwards, so that a change during the read is seen too
         return block
 
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return not self._file_versions.any()
+
     def verify(self, window: Window) -> None:
         if not self._is_checked:
             if file := vars(self).get("file"):
@@ -230,6 +239,10 @@ class Cut(Archive):
         own._whole, own.is_listed = self._whole.listed(tuple(inner)), True
         return own
 
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return self._whole.is_taken_on_trust
+
     def verify(self, window: Window) -> None:
         self._whole.verify(tuple(self._inner(tuple(map(span, window)))))
 
@@ -290,8 +303,8 @@ class Joined(Archive):
         """It goes by each file's own chunks, which may be much smaller than those of the join."""
         out = np.empty(list(map(len, _window_of(key))), self.dtype) if out is None else out
         rest = out
-        for file, inner in self._pieces(key):
-            if file is not self._open:
+        for index, inner in self._pieces(key):
+            if (file := self._files[index]) is not self._open:
                 self.close()
                 self._open = file
             window = _window_of(inner)
@@ -304,27 +317,34 @@ class Joined(Archive):
 
     def listed(self, window: Window) -> Archive:
         pieces, own = self._pieces(tuple(map(span, window))), copy.copy(self)
-        wanted = {file: file.listed(_window_of(inner)) for file, inner in pieces}
-        own._files = [wanted.get(x) or Unreadable(x, "it was not listed") for x in self._files]
+        wanted = {k: self._files[k].listed(_window_of(inner)) for k, inner in pieces}
+        own._files = [
+            wanted.get(k) or Unreadable(x, "it was not listed") for k, x in enumerate(self._files)
+        ]
         own._open, own.is_listed = own._files[0], True
         return own
 
+    @property
+    def is_taken_on_trust(self) -> bool:
+        return any(file.is_taken_on_trust for file in self._files)
+
     def verify(self, window: Window) -> None:
-        for file, inner in self._pieces(tuple(map(span, window))):
-            file.verify(_window_of(inner))
+        for index, inner in self._pieces(tuple(map(span, window))):
+            self._files[index].verify(_window_of(inner))
 
     def read_ahead(self, key: Key) -> None:
-        for file, inner in self._pieces(key):
-            file.read_ahead(inner)
+        for index, inner in self._pieces(key):
+            self._files[index].read_ahead(inner)
 
-    def _pieces(self, key: Key) -> Iterator[tuple[Archive, Key]]:
+    def _pieces(self, key: Key) -> Iterator[tuple[int, Key]]:
+        """Yield the index of each file that has some of `key`, and the key within it."""
         axis, side = self._axis, key[self._axis]
         position = side.start
         while position < side.stop:
             index = bisect_right(self._starts, position) - 1
             file, start = self._files[index], self._starts[index]
             inner = range(position - start, min(side.stop - start, file.shape[axis]), side.step)
-            yield file, (*key[:axis], span(inner), *key[axis + 1 :])
+            yield index, (*key[:axis], span(inner), *key[axis + 1 :])
             position += len(inner) * side.step
 
     def close(self) -> None:

@@ -251,8 +251,7 @@ class Folder(Tree):
 
         if turn := getattr(self._here, "turn", None):
             self._here.largest = max(self._here.largest, len(data))
-            with _in_turn():
-                self._using_ballast(partial(write, f"{turn}/draft"))
+            self.write_in_turn(write)
         else:
             write(staged_write_of(key, secrets.token_hex(4)))
         with self._entry(key) as (folder, _):
@@ -408,11 +407,11 @@ class Folder(Tree):
         if not target:
             self._prune(names)
 
-    @contextlib.contextmanager
-    def staged_write_in_turn(self) -> Iterator[str]:
-        """Within `locked`, a key that can be used only for as long as the lock is held."""
+    def write_in_turn(self, write: Callable[[str], None]) -> None:
+        """Within `locked`, give `write` a key that can be used only for as long as the lock is
+        held. On a full disk it is called again, with the ballast's room."""
         with _in_turn():
-            yield f"{self._here.turn}/draft"
+            self._using_ballast(partial(write, f"{self._here.turn}/draft"))
 
     def _prune(self, names: Sequence[str]) -> None:
         """Remove the folders that a link has left empty, which would keep out a shorter name's."""
@@ -546,6 +545,4 @@ def _sync(file: BinaryIO) -> None:
 
 
 def _turns_in(writers: int) -> list[str]:
-    """It is opened again, since NFS and btrfs may show only what was there when it was opened."""
-    with beneath.opened(writers) as fresh:
-        return list(filter(_TURN_NAME.fullmatch, os.listdir(fresh)))
+    return list(filter(_TURN_NAME.fullmatch, beneath.names(writers)))
