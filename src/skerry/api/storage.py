@@ -5,7 +5,7 @@ import os
 import sys
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
-from typing import Any, Protocol, SupportsIndex, cast
+from typing import Any, Protocol, SupportsIndex, TypeGuard, cast
 
 import msgspec
 import numpy as np
@@ -87,7 +87,7 @@ def save(
         _save(arrays, name, call, copies, description)
 
 
-def _is_labelled(x: object) -> bool:
+def _is_labelled(x: object) -> TypeGuard[Any]:
     xarray = sys.modules.get("xarray")
     return xarray is not None and isinstance(x, (xarray.Dataset, xarray.DataArray))
 
@@ -96,7 +96,7 @@ def _call(x: Any, name: str) -> Call | None:
     """Take a save's place in the order. That must come before anything is read or computed for it,
     and before the mesh's lock, which a recovery holds."""
     if _is_labelled(x):
-        parts = x.variables if isinstance(x, Mapping) else {None: x, **x.coords.variables}
+        parts = x.variables if hasattr(type(x), "data_vars") else {None: x, **x.coords.variables}
     else:
         parts = x if isinstance(x, Mapping) else {None: x}
     program = program_among(map(foreign_arrays.held_by, parts.values()))
@@ -132,8 +132,8 @@ def _save(
 
 
 def _bare(x: Any) -> Any:
-    """The array in one of xarray's."""
-    return x.data if hasattr(type(x), "dims") else x
+    """The array in one of xarray's, and times in this machine's byte order."""
+    return in_native_order(x.data if hasattr(type(x), "dims") else x)
 
 
 def _refuse_labels(x: Any) -> None:

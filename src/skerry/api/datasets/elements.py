@@ -61,10 +61,10 @@ def decoded(numbers: np.ndarray, form: dict[str, Any]) -> np.ndarray:
     if "text" not in form:
         import cftime
 
-        dates = np.empty(numbers.shape, object)
+        dates, form = np.empty(numbers.shape, object), {"units": _UNITS, **form}
         # cftime takes the differences of the counts in int64, which holds those of one sign.
         for side in filter(np.any, (numbers < 0, numbers >= 0)):
-            dates[side] = cftime.num2date(numbers[side], **{"units": _UNITS} | form)
+            dates[side] = cftime.num2date(numbers[side], **form)
         return dates
     text, dtype = numbers.view(f"S{numbers.shape[-1]}")[..., 0], np.dtype(form["text"])
     if dtype.kind == "S":
