@@ -13,7 +13,7 @@ Any worker that passed 230 MiB was killed, as on a computer that others share. T
 | Lower the limit at the first or second kill | A worker and its successor may both be killed by a person, and spilling can make a job five times as slow |
 | Halve it after three rounds of kills in a row | Chosen |
 
-It halves the most that the workers were planned to hold, and not the limit, which may be many times that. A successor that fails counts as a round. A lowering also renews the five attempts.
+It halves the most that the workers were planned to hold, and not the limit, which may be many times that. A successor that is killed counts as a round. A lowering also renews the five attempts.
 The job above ended after 18 kills, at a limit of 128 MiB, and after 16 in another run. The target is 18, so there is little slack.
 
 Nothing shows that the memory is back, so the limit rises again only for work that cannot fit under it. Only a restart lowers it: a successor must repeat its batches as they were planned.

@@ -1,6 +1,6 @@
 # Closing a mesh at exit removed a failed script's checkpoint
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -19,10 +19,11 @@ Python does not tell such a handler the script's status, so a close at exit keep
 ## In an excepthook
 
 A model developer followed up a lead that `sys.excepthook` has the same gap. Python sets `sys.last_value` before it calls that, so a mesh now heeds it, except at a prompt or in a notebook, which outlive their errors.
-A model tester found that an error from before the mesh then kept every checkpoint, as under pytest. Only `close()` now heeds it, and only if it is newer: `finished_job_leaves_no_checkpoint_after_an_earlier_error`.
+A model tester found that an error from before the mesh then kept every checkpoint, as under pytest. It is now heeded only if it is newer: `finished_job_leaves_no_checkpoint_after_an_earlier_error`.
 
 `close_in_an_excepthook_keeps_the_checkpoint` and `close_at_a_prompt_removes_the_checkpoint_despite_an_earlier_error`.
 
-## Still failing
+## Through an ExitStack
 
 `exit_stack_that_an_excepthook_closes_keeps_the_checkpoint`, which a model tester found. `__exit__` is told that there was no error. The first fix overruled that, and so kept the checkpoints of blocks that had ended well.
+It now heeds an error just as `close()` does, only if that is newer than the mesh. The cost is that a block keeps its checkpoint if a library such as Tk has reported an error during it.

@@ -1,6 +1,6 @@
 # An opened file whose save a rerun skipped still needs that file
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 Found by a model tester of the latest fixes.
 
@@ -10,12 +10,16 @@ A script saves an opened file, deletes the file and uses the array. A first run 
 
 ## Cause
 
-`Job._read_back` skips values that are `is_loaded`.
+`Job._read_back` skipped values that are `is_loaded`.
 
 ## Fix
 
-None has been tried.
+It reads those back from the save too, if there is room.
 
-## Still failing
+## Cost
+
+A rerun loads that array, as the first run had.
+
+## Tests
 
 In `tests/api/cases_masks_and_byte_order.py`: `an_opened_file_whose_save_a_rerun_skipped_outlives_that_file`.

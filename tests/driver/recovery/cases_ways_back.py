@@ -292,10 +292,25 @@ def saved_view_outlasts_its_file_a_worker_and_then_its_save():
     with recovering() as mesh:
         sk.save(view := (sk.open_zarr("a.zarr") + 1)[1:].T, "result")
         shutil.rmtree("a.zarr")
-        kill_a_worker(mesh)
-        mesh.recover()
+        if TRIGGER:
+            kill_a_worker(mesh)
+            mesh.recover()
         sk.save(sk.zeros(3), "result")
+        kill_a_worker(mesh)
         assert float(view.mean()) == 2
+
+
+@case("lost")
+def array_whose_file_has_gone_outlasts_the_replacement_of_its_save():
+    zarr.create_array("a.zarr", data=np.ones((500, 2000)))
+    with recovering() as mesh:
+        sk.save(x := sk.open_zarr("a.zarr") + 1, "state")
+        shutil.rmtree("a.zarr")
+        anomaly, x = x - 5, x + 1
+        if TRIGGER:
+            sk.save(x, "state")
+        kill_a_worker(mesh)
+        assert (float(anomaly.mean()), float(x.mean())) == (-3, 3)
 
 
 def plus_one(block):

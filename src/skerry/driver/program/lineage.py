@@ -59,6 +59,19 @@ def reads_files(node: Node, by_functions: bool = False) -> bool:
     )
 
 
+def heirs_among(
+    nodes: Sequence[Node],
+    is_origin: Callable[[Node], bool],
+    has_way: Callable[[Node], bool] = is_safe,
+) -> list[Node]:
+    """Those to copy, so that a recovery of these nodes need go back to no origin."""
+    heirs, passing_on, wanted = set[Node](), set[Node](), set(nodes)
+    for x in ancestors(nodes, has_way):
+        if not has_way(x) and (is_origin(x) or not passing_on.isdisjoint(x.operands)):
+            (heirs if x in wanted else passing_on).add(x)
+    return [x for x in nodes if x in heirs]
+
+
 def needs_nothing(node: Node) -> bool:
     """Whether our own steps made it from nothing: no file, save, copy or function of the user's."""
     return not any(

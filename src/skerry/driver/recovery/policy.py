@@ -13,7 +13,14 @@ import numpy as np
 from skerry.cluster.session import Session
 from skerry.driver.program import lineage, sites
 from skerry.driver.program.graph import Graph, Node, Value, ancestors
-from skerry.driver.program.lineage import Lineage, Source, is_safe, needs_nothing, reads_files
+from skerry.driver.program.lineage import (
+    Lineage,
+    Source,
+    heirs_among,
+    is_safe,
+    needs_nothing,
+    reads_files,
+)
 from skerry.driver.program.program import Program
 from skerry.driver.program.residency import has_outlived_a_file
 from skerry.driver.recovery import checkpoint_store, copies
@@ -147,8 +154,9 @@ class CheckpointPolicy:
             self.only_copies.pin([node])
 
     def outlasting(self, at_risk: Callable[[], list[Node]]) -> None:
-        """A write is about to change the files behind these stored values, so copy them. It goes
-        ahead though one has no room for a copy, as it may be what saves the job's result."""
+        """A write or a save is about to replace what these stored values came from, so copy them.
+        It goes ahead though one has no room for a copy, as it may be what keeps the job's result.
+        """
 
         def attempt() -> None:
             program = self._program
@@ -198,8 +206,8 @@ class CheckpointPolicy:
 
         def attempt() -> list[Source]:
             saved = {value.node for value in values if not value.layout.partial}
-            self._load([x for x in self.unpinned() if any(y.name == name for y in x.sources)])
             self._program.flush()
+            self._outlast_save(name, saved)
             others = [x for x in self.lineage.stored() if x not in saved and not x.sources]
             budget = max(_LEAST_COPIED, sum(value.spec.nbytes for value in values) // 4)
             self._checkpoint(others, large=False, budget=budget)
@@ -222,6 +230,23 @@ class CheckpointPolicy:
         self._measure()
         if all(is_small(x.spec) for x in self._unsourced()):
             self._supervisor.current.note_secured()
+
+    def _outlast_save(self, name: str, saved: set[Node]) -> None:
+        """A save is about to be replaced by one of the `saved` values. Copy the others that rest on
+        it, if the files from which it came have gone."""
+        program, own = self._program, self.lineage
+        if not any(x.name == name and not x.pin for x in own.sources):
+            return
+
+        def has_way(node: Node) -> bool:
+            return node in saved or is_safe(node)
+
+        nodes = ancestors([*own.stored(), *program.graph.pending], has_way)
+        old = (x for x in nodes if any(y.name == name for y in x.sources) and not has_way(x))
+        if not (last := {x for x in old if has_outlived_a_file(program.graph, x, program.poll)}):
+            return
+        self._load([x for x in program.graph.pending if x in last and not x.is_passed])
+        self.outlasting(lambda: heirs_among(own.stored(), last.__contains__, has_way))
 
     def _copy_terms(self, partials: list[Node]) -> None:
         """These have been saved, so their files may go. Their terms decide later results' bits."""
@@ -628,9 +653,9 @@ def _is_view_of_stored(node: Node) -> bool:
 
 def _only_copy(node: Node, error: Exception) -> str:
     return (
-        f"this write changes the files behind the array made at\n  {sites.describe(node.site)}\n"
+        f"this replaces the source of the array made at\n  {sites.describe(node.site)}\n"
         f"  and no copy of that could be kept ({error}), so it would not outlast a worker. Open "
-        f"the files again, or give the mesh a store= that has room for it"
+        f"or load it again, or give the mesh a store= that has room for it"
     )
 
 
