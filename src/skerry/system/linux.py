@@ -12,7 +12,6 @@ import resource
 import select
 import signal
 import socket
-import stat
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -129,28 +128,6 @@ def start_writing_back(file: int) -> None:
     _libc.sync_file_range(file, ctypes.c_int64(0), ctypes.c_int64(0), _SYNC_FILE_RANGE_WRITE)
 
 
-def flush_shared_maps() -> None:
-    """Write back the files that this process has mapped for writing, as `np.memmap` does.
-
-    Only the first write to a page after that moves its file's ctime. The list of maps takes
-    milliseconds to read, and Python keeps a mapped file open, so the descriptors are asked first.
-    """
-    if not any(map(_is_open_for_update, map(int, os.listdir("/proc/self/fd")))):
-        return
-    synchronously = 4
-    for line in Path("/proc/self/maps").read_bytes().split(b"\n"):
-        if b" rw-s " in line and not line.endswith(b" (deleted)"):
-            start, end = (int(x, 16) for x in line.split()[0].split(b"-"))
-            _libc.msync(ctypes.c_void_p(start), ctypes.c_size_t(end - start), synchronously)
-
-
-def _is_open_for_update(file: int) -> bool:
-    with contextlib.suppress(OSError):
-        if stat.S_ISREG((status := os.fstat(file)).st_mode) and status.st_nlink:
-            return fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDWR
-    return False
-
-
 def has_writers(file: int) -> bool | None:
     """Whether any process has a file open for writing, or None if the kernel will not say.
 
@@ -186,9 +163,17 @@ def birth_of(path: str) -> int:
 def has_lasting_inodes(path: str) -> bool:
     """Whether a file has one number on every machine, and keeps it. FUSE, SMB, 9P and overlays may
     make their own up."""
-    status, makers = (ctypes.c_long * 32)(), (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997)
-    _libc.statfs(os.fsencode(path), status)
-    return status[0] not in (*makers, 0x794C7630)
+    return _file_system_of(path) not in (0x65735546, 0xFF534D42, 0xFE534D42, 0x01021997, 0x794C7630)
+
+
+def is_on_xfs(path: str) -> bool:
+    return _file_system_of(path) == 0x58465342
+
+
+def _file_system_of(path: str) -> int:
+    """Return its magic number, or 0."""
+    _libc.statfs(os.fsencode(path), status := (ctypes.c_long * 32)())
+    return int(status[0])
 
 
 def sleep_until_used(clock: int) -> None:

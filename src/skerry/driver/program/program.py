@@ -30,7 +30,6 @@ from skerry.driver.program.graph import (
     quietest_split,
 )
 from skerry.driver.program.halo_cache import HaloCache
-from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.program.windows import SMALL_WORK
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
@@ -39,7 +38,6 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
 from skerry.plan.steps import Compute, Generate, Step
-from skerry.shipping.checks.files.waits import waiting
 from skerry.system import signals
 from skerry.system.watchdog import TICK
 from skerry.units import format_bytes
@@ -107,7 +105,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
+        self.graph, self.halos = Graph(), HaloCache()
         self.session: Workers | None = None  # a dry run has none
         # The mesh gives it these, which belong to the layers above. A replay's program has none.
         self.supervisor: Supervisor | None = None  # which is then its session too
@@ -379,7 +377,6 @@ class Program:
             raise sites.located(first.error, first.site)
         return replies, results
 
-    @waiting()
     def ask_with_errors(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
@@ -406,7 +403,6 @@ class Program:
         self.approach(self._nodes(operands))
         return self.retrying(attempt)
 
-    @waiting()
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
         has its digests, so no recovery can change it unnoticed."""
@@ -477,8 +473,7 @@ class Program:
         call = object()
         try:
             self._long_calls.add(call)
-            with waiting():
-                yield
+            yield
         finally:
             self._idle_at = -1
             self._long_calls.discard(call)
@@ -621,8 +616,6 @@ class Program:
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            if self.session:  # A dry run writes nothing.
-                self._plans.recall(first)
             try:
                 fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
             except PlanError:
@@ -644,7 +637,6 @@ class Program:
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
-        self._plans.keep()
         if everything:
             self._report_unfit(nodes, first, batch)
 
