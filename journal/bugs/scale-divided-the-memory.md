@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-`tests/cluster/cases_scaling_back.py`.
+`refused_scale_keeps_the_arrays_within_reach` and `scaling_down_and_up_again_keeps_the_memory_limit`, in `tests/cluster/cases_scaling_back.py`.

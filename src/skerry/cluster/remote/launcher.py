@@ -306,6 +306,10 @@ class RemoteLauncher(Launcher):
                 return []
             if len(assigned) < len(self._positions):
                 _log.warning("skerry: no spare is left, so %d machines go on alone", len(assigned))
+        elif self._engine.is_quick and sum(x.cores for x in assigned) < self._request.slots:
+            shares = self._shares(assigned)
+            if any(x.memory < self.memory_needed * len(ranks) for x, ranks in shares):
+                return []  # It made do with these, and more may have come free since.
         return assigned
 
     def _has_memory(self, offers: Sequence[Offer]) -> bool:

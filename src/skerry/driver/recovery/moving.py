@@ -8,7 +8,7 @@ from skerry.cluster.launcher import Launcher
 from skerry.driver.program.program import Program
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import MeshError, PlanError
+from skerry.errors import PlanError
 from skerry.plan.steps import Report
 
 _START = 2.0  # seconds that new workers take to start
@@ -62,7 +62,7 @@ class Mover:
             is_nearer = cores < had or (cores > had and launcher.could_have_more())
             if is_nearer and not self._restart(keeps_machines=False):
                 raise PlanError(f"the mesh keeps its {present} cores, since {_NO_CHECKPOINT}")
-        except (MeshError, PlanError):
+        except BaseException:
             launcher.want(asked)  # The arrays may need all the memory that they had.
             raise
 
