@@ -126,6 +126,32 @@ A folder above the array is trusted while the array's inode stays the same. So a
 The price is a refusal where a folder and its parent have both changed with no move. That takes an append along the second dimension in format 2 with `/` in its keys,
 or a new row together with a change in an old one. To note every row's inode would spare those, but is the listing that we set out to avoid.
 
+## The third design: no folder's date, and no second clock
+
+The second design still [gave a wrong answer](bugs/late-listing-trusted-dates.md) where it trusted a folder's date, our own clock or a versioned bucket's dates. The section on moved folders above is history.
+
+- **A folder is listed as it is opened,** as at 12385896. A file keeps its dates when a folder or a link above it moves, so only folders' dates could show that, and each rule about them had a hole or a needless refusal.
+  A sparse array is walked, and a file server is asked about 32 files at once. With `unchanging=True`, over 100,000 chunks are listed late, with no dates.
+- **A bucket keeps the second design,** whose dates are all the server's. Our clock less 15 minutes no longer stands in for one that cannot be read.
+- **An S3 bucket that keeps versions has no usable dates.** One request for an array's metadata tells, as its answer then names a version. Google's and Azure's bring nothing back at a deletion, by their documents.
+- With no usable dates, up to 10 million chunks are listed, and any more are refused.
+
+| Option | Why not |
+|---|---|
+| Note only a folder's names and inodes, and date the files later | It needs the file server's clock, and format 3 has more folders than chunks |
+| List a folder's array at its first use | A deletion on the script's next line would pass |
+| Date a bucket's opening by the newest object that a sample shows | It needs no `Date`, which a proxy may set. But chunks are written in any order, so it would refuse unchanged archives |
+
+These are the seconds that `sk.open_zarr` took on ext4 with a warm cache. The machine was shared and very busy, and the new code ran before and after the old. No file server was timed.
+
+| Array | Before | After |
+|---|---|---|
+| 2,000 chunks | 0.02 | 0.06 |
+| 100,000 in format 2 | 0.08 | 1.2 and 1.3 |
+| 100,000 in format 3 | 0.08 | 2.4 and 1.9 |
+
+To list 30 million chunks of which ten are there takes 0.12 s. A folder as large as ERA5 would take about an hour, and so needs `unchanging=True`.
+
 ## Other engines
 
 [The first design](file-versions.md) read another engine's file at once, as the engine may read other files too. That decodes a whole folder of GRIB to draw one map, and refuses a large one.

@@ -1,4 +1,4 @@
-"""A large Zarr array is listed only where it is read, and a change to it still raises."""
+"""A large Zarr array in a bucket is listed only where it is read. Any change to one raises."""
 
 import os
 import pickle
@@ -36,8 +36,8 @@ def create(store, version=3, value=1):
     return array
 
 
-def store_of(kind, variables):
-    url = f"s3://ocean/{uuid.uuid4().hex}"
+def store_of(kind, variables, bucket="ocean"):
+    url = f"s3://{bucket}/{uuid.uuid4().hex}"
     where = {"key": "test", "secret": "test", "endpoint_url": variables["AWS_ENDPOINT_URL"]}
     if kind == "s3fs":
         return zarr.storage.FsspecStore.from_url(url, where)
@@ -63,14 +63,14 @@ def bucket(request, s3):
 @pytest.fixture
 def looked_at(monkeypatch):
     """The names of the chunks whose versions this process has found."""
-    names, dated, under = [], versions.dated, stores.FileVersions.under
+    names, of_path, under = [], versions.of_path, stores.FileVersions.under
 
     def listed(*args):
         for name, version in under(*args):
             names.append(name)
             yield name, version
 
-    monkeypatch.setattr(versions, "dated", lambda x, *a, **k: names.append(x) or dated(x, *a, **k))
+    monkeypatch.setattr(versions, "of_path", lambda x, *a: names.append(x) or of_path(x, *a))
     monkeypatch.setattr(stores.FileVersions, "under", listed)
     return lambda: [x for x in names if x[-1].isdigit()]
 
@@ -80,13 +80,14 @@ def delete(array, row):
 
 
 def test_opening_lists_nothing_and_a_read_only_its_own_range(mesh, array, looked_at):
-    x = sk.open_zarr(array)
+    is_folder = bool(stores.local_root(array.store))  # That is listed unless it is vouched for.
+    x = sk.open_zarr(array, unchanging=is_folder)
     part = x[FIRST] + 1
     assert not looked_at()
     assert_array_equal(part, 2)
     assert len(looked_at()) == 10
-    if stores.local_root(array.store):
-        assert_array_equal(x[128:132, 0], [1, 1, np.nan, np.nan])
+    if is_folder:
+        assert_array_equal(sk.open_zarr(array)[128:132, 0], [1, 1, np.nan, np.nan])
     else:
         with pytest.raises(sk.StoreError, match="unchanging=True"):
             x[128:132, 0].to_numpy()
@@ -267,8 +268,7 @@ def test_so_does_a_link_that_leads_elsewhere(mesh, tmp_path, monkeypatch, part, 
     (tmp_path / "way").symlink_to("of a")
     (link := tmp_path / "a" / part).symlink_to(os.path.relpath(tmp_path / "way/x", link.parent))
     x, y = sk.open_zarr(tmp_path / "a"), sk.open_zarr(tmp_path / "a")
-    if not is_walked:  # A whole read has absent rows, which an append makes doubtful.
-        zarr.open_array(tmp_path / "a").append(np.ones((1, 2, 2)))
+    zarr.open_array(tmp_path / "a").append(np.ones((1, 2, 2)))
     assert_array_equal(y[7], 1)
     if change == "relinked":
         (tmp_path / "way").unlink()
@@ -293,18 +293,21 @@ def test_walking_a_folder_finds_what_asking_does(tmp_path, monkeypatch, version,
     assert finder._seems_sparse(numbers) == (rows == 1)
     for is_walked in False, True:
         monkeypatch.setattr(finder, "_seems_sparse", lambda _, x=is_walked: x)
-        found.append(finder.find(numbers))
+        found.append(finder.find(numbers)[0])
+    monkeypatch.setattr(finder, "_is_on_a_server", lambda: True)
     assert_array_equal(*found)
-    assert_array_equal(found[0][0] > 0, ~np.isnan(array[:].ravel()[1:]))
+    assert_array_equal(found[0], finder.find(numbers)[0])
+    assert_array_equal(found[0] > 0, ~np.isnan(array[:].ravel()[1:]))
 
 
-@pytest.mark.parametrize(("version", "axis"), [(3, 0), (3, 1), (3, 2), (2, 0), (2, 2)])
+@pytest.mark.parametrize(("version", "axis"), [(3, 0), (3, 1), (3, 2), (2, 0), (2, 1), (2, 2)])
 def test_folders_that_an_append_adds_to_do_not_pass_for_moved(mesh, tmp_path, version, axis):
     x = sk.open_zarr(array := nested(tmp_path, version, 1))
     more = np.full([1 if k == axis else n for k, n in enumerate(array.shape)], np.nan)
     more[7 if axis else 0] = 2
     array.append(more, axis)
     assert_array_equal(x[7], 1)
+    assert np.nansum(x) == 4  # nor do its absent chunks pass for deleted
 
 
 def test_an_append_does_no_harm_to_the_chunks_that_were_there(mesh, array):
@@ -348,11 +351,8 @@ def test_a_script_may_rewrite_each_new_chunk_once_it_has_read_it(mesh, tmp_path,
 
 
 def set_our_clock(monkeypatch, seconds_ahead):
-    """A folder then passes for a file server's."""
     ours = SimpleNamespace(time_ns=lambda: time.time_ns() + seconds_ahead * 10**9, sleep=time.sleep)
-    monkeypatch.setattr(clocks, "is_local", lambda _: False)
-    for module in clocks, listing:
-        monkeypatch.setattr(module, "time", ours)
+    monkeypatch.setattr(clocks, "time", ours)
 
 
 @pytest.mark.parametrize("seconds_ahead", [600, 86_400, -86_400])
@@ -365,7 +365,7 @@ def test_the_stores_own_clock_dates_the_opening(mesh, array, monkeypatch, second
     assert x[FIRST].sum() == 40
 
 
-def test_if_that_cannot_be_read_a_recent_chunk_is_listed_or_refused(mesh, array, monkeypatch):
+def test_if_that_cannot_be_read_a_chunk_is_listed_or_refused(mesh, array, monkeypatch):
     set_our_clock(monkeypatch, 600)
     monkeypatch.setattr(clocks, "date_now", lambda _: 0)
     late, vouched_for = sk.open_zarr(array), sk.open_zarr(array, unchanging=True)
@@ -378,9 +378,57 @@ def test_if_that_cannot_be_read_a_recent_chunk_is_listed_or_refused(mesh, array,
     assert listed[FIRST].sum() == vouched_for[FIRST].sum() == 40
 
 
+@pytest.mark.parametrize("kind", ["obstore", "s3fs"])
+@pytest.mark.parametrize("is_affordable", [False, True])
+def test_an_older_version_that_a_deletion_brings_back_raises(
+    mesh, s3, monkeypatch, kind, is_affordable
+):
+    import s3fs
+
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    monkeypatch.setattr(listing, "_AFFORDABLE", ROWS * is_affordable)
+    where = {"key": "test", "secret": "test", "endpoint_url": s3["AWS_ENDPOINT_URL"]}
+    (files := s3fs.S3FileSystem(**where)).mkdir(bucket := uuid.uuid4().hex)
+    files.make_bucket_versioned(bucket)
+    (array := create(store_of(kind, s3, bucket)))[FIRST] = 2
+    array.oindex[[0, ROWS - 1]] = 2  # so that its sample has no hole
+    x = sk.open_zarr(array)
+    (path,) = (x for x in files.find(bucket) if x.endswith(f"/{FIRST.start}/0"))
+    latest = {"VersionId": files.info(path, refresh=True)["VersionId"]}
+    files.call_s3("delete_object", Bucket=bucket, Key=path.partition("/")[2], **latest)
+    assert_array_equal(array[FIRST.start], 1)
+    with pytest.raises(sk.StoreError, match=CHANGED):
+        x[FIRST.start].to_numpy()
+    if is_affordable:
+        assert_array_equal(x[FIRST.start + 1], 2)
+
+
+def test_a_chunk_that_was_forbidden_is_asked_about_again(s3, monkeypatch):
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    monkeypatch.setattr(listing, "_AFFORDABLE", 0)
+    opened = listing.late(create(store_of("obstore", s3)), False)
+    parts = [np.array([FIRST.start]), np.arange(1)]
+    with monkeypatch.context() as patch:
+        patch.setattr(stores.FileVersions, "of", lambda *_: versions.UNKNOWN)
+        assert opened.file_versions(parts) == versions.UNKNOWN
+    assert opened.file_versions(parts) > versions.UNDATED
+
+
+def test_a_file_server_that_stops_answering_ends_the_listing(tmp_path, monkeypatch):
+    finder, released = listing._Folder(create(tmp_path)), threading.Event()
+    monkeypatch.setattr(finder, "_is_on_a_server", lambda: True)
+    monkeypatch.setattr(listing, "PATIENCE", 0.1)
+    monkeypatch.setattr(versions, "of_path", lambda *_: released.wait())
+    try:
+        with pytest.raises(sk.StoreError, match="has not answered"):
+            finder.find(np.arange(2000))
+    finally:
+        released.set()
+
+
 def test_a_dry_run_opens_an_array_on_a_file_server(tmp_path, monkeypatch):
     create(tmp_path)
-    set_our_clock(monkeypatch, 0)
+    monkeypatch.setattr(listing, "is_local", lambda _: False)
     with sk.Mesh(2, dry_run=True, sandbox=False):
         assert sk.open_zarr(tmp_path, "sst")[FIRST].shape == (10, 4)
 
@@ -403,13 +451,17 @@ def test_an_array_that_is_rewritten_as_it_is_read_gives_one_version_or_raises(me
     assert outcomes == {1, "raised"}
 
 
-def test_joins_selections_and_pickles_are_listed_late_too(mesh, tmp_path, looked_at):
-    arrays = [create(tmp_path / name, value=k) for k, name in enumerate("ab", 1)]
-    parts = [xr.open_zarr(tmp_path / name, consolidated=False, **SKERRY).sst for name in "ab"]
+def test_joins_selections_and_pickles_are_listed_late_too(mesh, s3, monkeypatch):
+    sought, find = [], listing._Bucket.find
+    monkeypatch.setattr(listing._Bucket, "find", lambda x, own: sought.extend(own) or find(x, own))
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    monkeypatch.setattr(listing, "_AFFORDABLE", 0)
+    arrays = [create(store_of("obstore", s3), value=k) for k in (1, 2)]
+    parts = [xr.open_zarr(x.store, consolidated=False, **SKERRY).sst for x in arrays]
     copy = pickle.loads(pickle.dumps(parts[1]))
     joined = xr.concat([parts[0][: FIRST.stop], parts[1][SECOND.start :]], "t")
     assert_array_equal(joined[128:132, 0], [1, 1, 2, 2])
-    assert len(looked_at()) == 4
+    assert len(sought) == 4
     arrays[1][SECOND] = 3
     for stale in joined[135], copy[SECOND]:
         with pytest.raises(sk.StoreError, match=CHANGED):
@@ -429,7 +481,8 @@ def test_a_listing_that_fails_harms_only_that_read(mesh, tmp_path, monkeypatch):
     def fail(*_):
         raise OSError("the disk is away")
 
-    x = sk.open_zarr(create(tmp_path))
+    monkeypatch.setattr(listing, "_CHEAP", 0)
+    x = sk.open_zarr(create(tmp_path), unchanging=True)
     with monkeypatch.context() as patch:
         patch.setattr(listing._Folder, "find", fail)
         doomed, other = x[FIRST].sum(), sk.ones(3).sum()

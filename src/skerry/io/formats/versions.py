@@ -14,7 +14,6 @@ import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
-from stat import S_ISLNK
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -56,6 +55,7 @@ class Told(int):
 
     marks: dict[str, int]  # what the version would be by each, with the best first
     date = 0  # in nanoseconds, if the server gave one
+    is_numbered = False  # The server names this version, so it may keep others.
 
     @classmethod
     def by(cls, marks: dict[str, int]) -> "Told":
@@ -80,21 +80,6 @@ def of_path(path: str, revalidated: set[str] | None = None) -> int:
         return _of_status(path, nfs.stat(path, revalidated))
     except (FileNotFoundError, NotADirectoryError):
         return 0
-
-
-def dated(path: str, revalidated: set[str]) -> tuple[int, int, bool]:
-    """Return `of_path`, when the file or a link at `path` last changed, and whether it is one."""
-    if status := nfs.local_status(path, revalidated):
-        return _of_status(path, status), status.st_ctime_ns, False
-    try:
-        status, link = nfs.stat(path, revalidated), os.lstat(path)
-    except (FileNotFoundError, NotADirectoryError):
-        return 0, 0, os.path.islink(path)
-    return (
-        _of_status(path, status),
-        max(status.st_ctime_ns, link.st_ctime_ns),
-        S_ISLNK(link.st_mode),
-    )
 
 
 def _of_status(path: str, status: os.stat_result) -> int:
@@ -138,6 +123,7 @@ def in_entry(entry: Mapping[str, Any]) -> int:
         found[name] = version_of(None, mark)
     version = Told.by(found)
     version.date = _date_in(entry)
+    version.is_numbered = bool(entry.get("VersionId") or entry.get("version"))
     return version
 
 

@@ -164,9 +164,9 @@ class Watched(Archive):
                 raise StoreError(f"{file.name} has changed since it was opened; open it again")
             if expected == UNDATED:
                 raise StoreError(
-                    f"{file.name} may have changed since it was opened. It was too large to list "
-                    f"then, and its chunk {part} is absent or new, with nothing to show since "
-                    f"when. If the array does not change, open it with unchanging=True"
+                    f"{file.name} may have changed since it was opened. It could not be listed "
+                    f"then, and nothing shows that its chunk {part} is as it was, present or "
+                    f"absent. If the array does not change, open it with unchanging=True"
                 )
             with self._in_its_folder():
                 found = file.file_version(part)

@@ -1,9 +1,10 @@
 """Finding the versions of a Zarr array's chunk files. See journal/late-listing.md.
 
-A small array is listed as it is opened. A large one may be listed late: each chunk is looked at
-when a read first needs it, and keeps that version from then on. Its date must then show that it has
-not changed since the opening, or the read raises. A bucket dates no deletion, so an archive that
-may be sparse is listed as it is opened, if that can be afforded.
+An array in a folder is listed as it is opened, since only a listing shows a move or a deletion. A
+large one in a bucket may be listed late: each chunk is looked at when a read first needs it, and
+keeps that version from then on. The bucket's own date must then show that it has not changed since
+the opening, or the read raises. No date shows a deletion, or an older version that has come back,
+so an archive that may be sparse or keeps old versions is listed at once, if that can be afforded.
 """
 
 import collections
@@ -14,26 +15,25 @@ import operator
 import os
 import posixpath
 import re
-import stat
 import threading
-import time
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.base import Listing
-from skerry.io.formats.reading.timeouts import unless_silent
-from skerry.io.formats.versions import STALE, UNDATED, NoVersion
+from skerry.io.formats.reading.timeouts import PATIENCE, unless_silent
+from skerry.io.formats.versions import STALE, UNDATED, UNKNOWN, NoVersion
 from skerry.io.formats.zarr import clocks, stores
 from skerry.system import nfs
-from skerry.system.linux import has_lasting_inodes
+from skerry.system.beneath import closing
+from skerry.system.linux import is_local
 from skerry.system.threads import in_parallel
+from skerry.system.watchdog import Watchdog
 
 PAGE = 1000  # names in one answer to a listing. An array with no more chunks is listed at once.
 _MOST_PAGES = 16  # of one listing, which come one after another
@@ -43,7 +43,7 @@ _NEVER = 2**63 - 1  # the date of what cannot be shown to be old
 # and up to the second if a sample of them has one that could not be dated later.
 _CHEAP, _AFFORDABLE = 100 * PAGE, 10_000 * PAGE
 _MOST_SAMPLED, _SAMPLE = 128, 32  # arrays, and chunks of one whose rows are too long to list
-_unfinished = weakref.WeakSet["Late"]()  # those in folders
+_BATCH, _AT_ONCE = 64, 32  # files that a thread asks a file server about, and such threads
 _opening = ContextVar[list["Late"] | None]("opening", default=None)
 _Found = tuple[int, int]  # a version, and the date since which the file has had it
 _Columns = tuple[np.ndarray, np.ndarray]  # the same, of many files
@@ -63,11 +63,11 @@ def everything(array: Any) -> np.ndarray:
 
 
 def late(array: Any, unchanging: bool) -> "Late | None":
-    """Return a late listing, if the array is large and nobody can set the dates of its files."""
+    """Return a late listing, if the array is large and is in a folder or a bucket."""
     store = stores.FileVersions(array.store)
     if math.prod(grid_of(array)) <= PAGE or stores.is_relative(array.store):
         return None
-    if store.root and has_lasting_inodes(store.root):
+    if store.root:
         listing = Late(_Folder(array), unchanging)
     elif store.is_a_bucket:
         listing = Late(_Bucket(array), unchanging)
@@ -107,64 +107,63 @@ def one_opening(listings: list["Late"], poll: Callable[[], object]) -> Iterator[
 
 def _end_opening(listings: list["Late"]) -> None:
     """List some arrays of one store now, or note the date of their opening, or both."""
+    listings = sorted(listings, key=lambda x: x.finder.array.path)
     finder, count = listings[0].finder, sum(math.prod(x.finder.grid) for x in listings)
-    is_cheap = count <= _CHEAP and not finder.dates_absences
-    date, is_exact = 0, False
-    if not (is_cheap and _list_now(listings)):
-        is_exact = bool(date := clocks.date_now(finder.array.store))
-        date = date or time.time_ns() - listings[0].most_skew * versions.SECOND
-        if count <= _AFFORDABLE and not (is_cheap or (is_exact and finder.dates_absences)):
-            sampled = sorted(listings, key=lambda x: x.finder.array.path)[:_MOST_SAMPLED]
-            if any(in_parallel(lambda x: x.finder.has_undated_sample(date), sampled)):
-                _list_now(listings)
+    date = 0
+    if not isinstance(finder, _Bucket):
+        for listing in listings:
+            if count <= _CHEAP or not listing.is_vouched_for:
+                listing.list_now()
+    elif not (count <= _CHEAP and _list_together(listings)):
+        date = clocks.date_now(finder.array.store) if finder.dates_every_write() else 0
+        if _CHEAP < count <= _AFFORDABLE:
+            sampled = [x.finder for x in listings[:_MOST_SAMPLED]]
+            if not date or any(in_parallel(lambda x: x.has_undated_sample(date), sampled)):
+                _list_together(listings)
     for listing in listings:
-        listing.hold_to(date, is_exact)
+        listing.hold_to(date)
 
 
-def _list_now(listings: list["Late"]) -> bool:
+def _list_together(listings: list["Late"]) -> bool:
     """Return whether all could be listed. A failure is left for the reads to meet."""
 
     def is_listed(listing: Late) -> bool:
         with contextlib.suppress(Exception):  # Each client has errors of its own.
-            found = everything(listing.finder.array).reshape(-1)
-            listing.keep(np.arange(found.size), found)
+            listing.list_now()
             return True
         return False
 
     return all(in_parallel(is_listed, listings, 4))
 
 
-def finish(array: Any) -> None:
-    """List the rest of each opening of a folder that this process is about to write to. The write
-    would otherwise cast doubt on its absent chunks. A failure is left for the reads to meet."""
-    for opened in [x for x in list(_unfinished) if x.location == stores.location(array.store_path)]:
-        with contextlib.suppress(Exception):
-            opened.file_versions(list(map(np.arange, opened.finder.grid)))
-            _unfinished.discard(opened)
-
-
 class Late(Listing):
+    """If the user vouches for a folder, each chunk is held only to how its first read finds it."""
+
     _lock = threading.Lock()
 
     def __init__(self, finder: "_Finder", unchanging: bool) -> None:
-        self.finder, self._identity, place = finder, finder.identity(), finder.array.store_path
-        self.location, self.store = map(stores.location, (place, type(place)(place.store)))
-        self.most_skew = 0 if unchanging else versions.MOST_SKEW
+        self.finder, self.is_vouched_for, place = finder, unchanging, finder.array.store_path
+        self.store = stores.location(type(place)(place.store))
         self._versions, self._is_known = np.zeros(0, np.uint32), np.zeros(0, bool)
-        # The date of the opening, and the version of a later chunk. It is None during the opening.
-        self._limit: tuple[int, int] | None = None
-        if finder.dates_absences:
-            _unfinished.add(self)
+        self._opened: int | None = None  # its date, or 0 if it has none, once the opening has ended
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
         self.hold_to(0)
-        if self.finder.dates_absences:
-            _unfinished.add(self)
 
-    def hold_to(self, date: int, is_exact: bool = False) -> None:
+    def hold_to(self, date: int) -> None:
         """End the opening, unless it has ended. Every later change has a later date than this."""
-        self._limit = self._limit or (date, STALE if is_exact else UNDATED)
+        self._opened = date if self._opened is None else self._opened
+
+    def list_now(self) -> None:
+        found = everything(self.finder.array).reshape(-1)
+        with self._lock:
+            if self._opened is not None:  # The opening has left this call behind.
+                return
+            if not self._versions.size:  # The pages of a sparse array then stay untouched.
+                self._versions, self._is_known = found, np.ones(found.size, bool)
+                return
+        self._keep(np.arange(found.size), found)
 
     def file_versions(self, parts: Sequence[np.ndarray]) -> np.ndarray:
         finder = self.finder
@@ -174,19 +173,18 @@ class Late(Listing):
             # A loop over many small reads would otherwise pay for a listing with each.
             new = np.flatnonzero(~self._is_known) if finder.has_paid_for_all else new
             found, dates = finder.find(new)
-            if limit := self._limit:
-                found[(found == 0) & (not finder.dates_absences)] = UNDATED
-                found[dates > limit[0]] = limit[1]
-            if finder.identity() != self._identity:
-                found[:] = STALE
-            self.keep(new, found)
+            if self._opened is not None and not self.is_vouched_for:
+                found[found == 0] = UNDATED
+                found[dates > self._opened] = STALE if self._opened else UNDATED
+            self._keep(new, found)
         return self._versions[wanted]
 
-    def keep(self, numbers: np.ndarray, found: np.ndarray) -> None:
-        self._make_room()
+    def _keep(self, numbers: np.ndarray, found: np.ndarray) -> None:
+        """A chunk that its server forbids is asked about again, as credentials may be renewed."""
         with self._lock:  # A listing that was left behind may end after the one that replaced it.
             is_new = ~self._is_known[numbers]
-            self._versions[numbers[is_new]], self._is_known[numbers] = found[is_new], True
+            numbers, found = numbers[is_new], found[is_new]
+            self._versions[numbers], self._is_known[numbers] = found, found != UNKNOWN
 
     def _make_room(self) -> None:
         with self._lock:
@@ -198,7 +196,6 @@ class Late(Listing):
 class _Finder:
     """It finds chunk files by their numbers in C order."""
 
-    dates_absences = False  # whether it can tell since when a chunk has been absent
     has_paid_for_all = False  # whether it has cost as much so far as finding every chunk would
 
     def __init__(self, array: Any) -> None:
@@ -212,77 +209,69 @@ class _Finder:
         sides = np.unravel_index(numbers, self.grid) if numbers.size else ()
         return list(map(self.array.metadata.encode_chunk_key, zip(*(x.tolist() for x in sides))))
 
-    def _among(self, numbers: np.ndarray, listed: Iterable[tuple[str, _Found]]) -> _Columns:
-        """Pick these chunks out of a listing. Any that it lacks has a version and a date of 0."""
-        by_name = dict(listed)
-        if numbers.size > 2 * len(by_name):  # It is then quicker to parse names than to make them.
-            parts = (tuple(map(int, re.findall(r"\d+", name))) for name in by_name)
-            inside = [x for x in parts if len(x) == len(self.grid) and self._is_inside(x)]
-            sides = np.array(inside, np.int64).reshape(-1, len(self.grid)).T
-            places = np.flatnonzero(np.isin(numbers, np.ravel_multi_index(tuple(sides), self.grid)))
-        else:
-            places = np.arange(numbers.size)
-        file_versions, dates = np.zeros(numbers.size, np.uint32), np.zeros(numbers.size, np.int64)
-        found = [by_name.get(name, (0, 0)) for name in self._names(numbers[places])]
-        file_versions[places], dates[places] = _columns(found)
-        return file_versions, dates
-
-    def _is_inside(self, part: Sequence[int]) -> bool:
-        return all(map(operator.lt, part, self.grid))
-
-    def identity(self) -> object:
-        """Return what would differ if an older array had been moved into this one's place."""
-        return None
-
-    def has_undated_sample(self, date: int) -> bool:
-        """Return whether a few chunks include one that a later look could not show to be as old as
-        `date`. Each row has the same land, and an archive is filled from one end to the other."""
-        count, row = math.prod(self.grid), math.prod(self.grid[1:])
-        spread = _spread(count)
-        numbers = np.r_[:row, count - row : count] if row <= PAGE else np.r_[spread, count - 1]
-        with contextlib.suppress(Exception):  # The reads will meet it too.
-            found, dates = self.find(np.unique(numbers))
-            return bool(dates.max() > date or not (self.dates_absences or found.all()))
-        return False
+    def _places_of(self, names: Iterable[str], numbers: np.ndarray) -> np.ndarray:
+        """Return where these names may be among the numbers. If the names are few, it is quicker to
+        parse them than to make all the others."""
+        parts = (tuple(map(int, re.findall(r"\d+", name))) for name in names)
+        whole = (x for x in parts if len(x) == len(self.grid))
+        inside = [x for x in whole if all(map(operator.lt, x, self.grid))]
+        sides = np.array(inside, np.int64).reshape(-1, len(self.grid)).T
+        named = np.unique(np.ravel_multi_index(tuple(sides), self.grid))
+        places = numbers.searchsorted(named).clip(max=numbers.size - 1)
+        return places[numbers[places] == named]
 
 
 class _Folder(_Finder):
-    dates_absences = True
+    """It gives no dates, as a file keeps its own when a folder or a link above it is moved."""
 
     def __init__(self, array: Any) -> None:
         super().__init__(array)
         root, self._looks = str(stores.local_root(array.store)), 0
         self._top = os.path.join(root, array.path).rstrip("/")
-        # An append changes both `c` and the folder above it, as a move of `c` would.
-        self._inodes = {"c": _inode(f"{self._top}/c")}
-
-    def identity(self) -> object:
-        return _inode(self._top)
 
     def find(self, numbers: np.ndarray) -> _Columns:
         self._looks += numbers.size
         self.has_paid_for_all = self._looks >= math.prod(self.grid)
-        # The folders are looked at afterwards, so that their dates cover what was just seen.
-        revalidated, folders = set[str](), dict[str, tuple[int, int]]()
+        revalidated, found = set[str](), np.zeros(numbers.size, np.uint32)
         is_most = numbers.size > max(_MOST_UNLISTED, math.prod(self.grid) // 4)
-        is_walked = is_most and self._seems_sparse(numbers)
-        names = list(self._walk(revalidated)) if is_walked else self._names(numbers)
-        files = [versions.dated(f"{self._top}/{name}", revalidated) for name in names]
-        found = list[_Found]()
-        for name, (version, date, is_link) in zip(names, files, strict=True):
-            moved, last = self._dates_of(name if is_link else name.rpartition("/")[0], folders)
-            found.append((version, max(date, moved if version else last)))
-        if not is_walked:
-            return _columns(found)
-        file_versions, since = self._among(numbers, zip(names, found, strict=True))
-        changed = np.full(self.grid, self._dates_of("", folders)[1])
-        for folder in sorted(folders, key=len):  # The deepest that is there tells of an absence.
-            place = tuple(map(int, re.findall(r"\d+", folder)))
-            first = self.array.metadata.encode_chunk_key((*place, 0))
-            is_inside = len(place) < len(self.grid) and self._is_inside(place)
-            if is_inside and first.startswith(f"{folder}/"):
-                changed[place] = folders[folder][1]
-        return file_versions, np.maximum(since, changed.reshape(-1)[numbers] * (file_versions == 0))
+        if is_most and self._seems_sparse(numbers):
+            places = self._places_of(self._walk(revalidated), numbers)
+        else:
+            places = np.arange(numbers.size)
+
+        def ask(batch: np.ndarray) -> None:
+            names = self._names(numbers[batch])
+            found[batch] = [versions.of_path(f"{self._top}/{x}", revalidated) for x in names]
+
+        batches = [places[k : k + _BATCH] for k in range(0, places.size, _BATCH)]
+        if places.size > PAGE and self._is_on_a_server():
+            self._ask_together(ask, batches)
+        else:
+            for batch in batches:
+                ask(batch)
+        return found, np.broadcast_to(np.int64(_NEVER), found.shape)
+
+    def _is_on_a_server(self) -> bool:
+        with contextlib.suppress(OSError), closing(os.open(self._top, os.O_PATH)) as folder:
+            return not is_local(folder)
+        return False
+
+    def _ask_together(self, ask: Callable[[np.ndarray], None], batches: list[np.ndarray]) -> None:
+        """Each look waits for the file server, so many are made at once."""
+        watchdog, has_answered = Watchdog(PATIENCE), threading.Event()
+
+        def check_is_alive() -> None:
+            is_alive = has_answered.is_set()
+            has_answered.clear()
+            if watchdog.expired(alive=is_alive):
+                raise StoreError(f"{self._top} has not answered for {PATIENCE:g} s")
+
+        def answered(batch: np.ndarray) -> None:
+            ask(batch)
+            has_answered.set()
+
+        for error in filter(None, in_parallel(answered, batches, _AT_ONCE, check_is_alive)):
+            raise error
 
     def _seems_sparse(self, numbers: np.ndarray) -> bool:
         """If not, it is quicker to ask about each chunk than to walk. Both find the same."""
@@ -290,33 +279,12 @@ class _Folder(_Finder):
         return 2 * sum(os.path.exists(f"{self._top}/{x}") for x in names) <= len(names)
 
     def _walk(self, revalidated: set[str]) -> Iterator[str]:
-        """Yield the name of every file, which for a sparse array is far fewer than it could have.
-        Each folder is named too, with a slash at its end."""
+        """Yield the name of every file. A sparse array has far fewer than it could have."""
         nfs.revalidate(top := f"{self._top}/", revalidated)
         for folder, below, names in os.walk(top, followlinks=True):
             if (own := folder[len(top) :]).count("/") >= len(self.grid):
                 below.clear()  # No chunk lies deeper, and a link may lead round in a loop.
-            yield from map(posixpath.join(own, "").__add__, (*names, ""))
-
-    def _dates_of(self, folder: str, known: dict[str, tuple[int, int]]) -> tuple[int, int]:
-        """Return the latest that a folder can have been moved, and that a name can have left it.
-        If it is absent, the folder above it tells. A move dates both the folder and the one that
-        it enters, so the earlier of their dates bounds it. A link counts as a folder."""
-        if folder in known:
-            return known[folder]
-        moved, changed = self._dates_of(folder.rpartition("/")[0], known) if folder else (0, _NEVER)
-        try:
-            status = os.lstat(path := os.path.join(self._top, folder))
-            if stat.S_ISLNK(status.st_mode):
-                moved = changed = max(moved, _rerouted(Path(path)))
-                status = os.stat(path)
-            if folder and status.st_ino != self._inodes.get(folder):
-                moved = max(moved, min(status.st_ctime_ns, changed))
-            changed = max(moved, status.st_ctime_ns)
-        except (FileNotFoundError, NotADirectoryError):
-            pass
-        known[folder] = moved, changed
-        return moved, changed
+            yield from map(posixpath.join(own, "").__add__, names)
 
 
 class _Bucket(_Finder):
@@ -345,6 +313,39 @@ class _Bucket(_Finder):
             self._check_can_ask(left)
         keys = [posixpath.join(self.array.path, name) for name in self._names(left)]
         file_versions[is_left], dates[is_left] = _columns(stores.ask_together(self._ask, keys))
+        return file_versions, dates
+
+    def dates_every_write(self) -> bool:
+        """Return whether a chunk's date shows since when it has been the current one. If S3 keeps
+        versions, a deletion of the latest brings back an earlier one, with its old date."""
+        store = stores.FileVersions(self.array.store)
+        if not store.is_s3s:
+            return True
+        name = "zarr.json" if self.array.metadata.zarr_format == 3 else ".zarray"
+        with contextlib.suppress(Exception):  # Each client has errors of its own.
+            found = store.of(posixpath.join(self.array.path, name))
+            return isinstance(found, versions.Told) and not found.is_numbered
+        return False
+
+    def has_undated_sample(self, date: int) -> bool:
+        """Return whether a few chunks include one that a later look could not show to be as old as
+        `date`. Each row has the same land, and an archive is filled from one end to the other."""
+        count, row = math.prod(self.grid), math.prod(self.grid[1:])
+        spread = _spread(count)
+        numbers = np.r_[:row, count - row : count] if row <= PAGE else np.r_[spread, count - 1]
+        with contextlib.suppress(Exception):  # The reads will meet it too.
+            found, dates = self.find(np.unique(numbers))
+            return bool(dates.max() > date or not found.all())
+        return False
+
+    def _among(self, numbers: np.ndarray, listed: Iterable[tuple[str, _Found]]) -> _Columns:
+        """Pick these chunks out of a listing. Any that it lacks has a version and a date of 0."""
+        by_name = dict(listed)
+        is_sparse = numbers.size > 2 * len(by_name)
+        places = self._places_of(by_name, numbers) if is_sparse else np.arange(numbers.size)
+        file_versions, dates = np.zeros(numbers.size, np.uint32), np.zeros(numbers.size, np.int64)
+        found = [by_name.get(name, (0, 0)) for name in self._names(numbers[places])]
+        file_versions[places], dates[places] = _columns(found)
         return file_versions, dates
 
     def _check_can_ask(self, numbers: np.ndarray) -> None:
@@ -411,29 +412,6 @@ def _count_starting(digits: str, limit: int) -> int:
         return 1 if digits else limit
     widths = (10**k for k in range(len(str(limit))))
     return sum(max(0, min(width, limit - int(digits) * width)) for width in widths)
-
-
-def _rerouted(link: Path) -> int:
-    """Return the latest that a link, or any step on the way to its target, can have changed."""
-    home = here = link.parent.resolve()
-    date = link.lstat().st_ctime_ns
-    for name in link.readlink().parts:
-        step = Path(os.path.normpath(here / name))
-        if step.is_symlink():
-            date, step = max(date, _rerouted(step)), step.resolve()
-        elif not step.exists():
-            return max(date, here.stat().st_ctime_ns) if here.exists() else date
-        elif not home.is_relative_to(step):  # The link's own folders are checked as such.
-            date = max(date, min(step.stat().st_ctime_ns, step.parent.stat().st_ctime_ns))
-        here = step
-    return date
-
-
-def _inode(path: str) -> int | None:
-    try:
-        return nfs.stat(path).st_ino
-    except (FileNotFoundError, NotADirectoryError):
-        return None
 
 
 def _columns(found: list[_Found]) -> _Columns:

@@ -76,6 +76,12 @@ class FileVersions:
             {"s3", "gs"} & {*np.ravel(self.store.fs.protocol)}
         )
 
+    @property
+    def is_s3s(self) -> bool:
+        if self.kind == "ObjectStore":
+            return type(self.store.store).__name__ == "S3Store"
+        return self.kind == "FsspecStore" and "s3" in np.ravel(self.store.fs.protocol)
+
     def path_of(self, key: str) -> str | None:
         """The local file that a key is read from, if that is opened by its name for each read."""
         if root := local_root(self.store):

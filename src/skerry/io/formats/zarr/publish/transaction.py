@@ -25,7 +25,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import Run, span
 from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.publishing.folders import UNDO, planted_link
-from skerry.io.formats.zarr import groups, listing, metadata_access, stores
+from skerry.io.formats.zarr import groups, metadata_access, stores
 from skerry.io.formats.zarr.publish import identity, leases, staging, trees
 from skerry.io.formats.zarr.publish.disk_tree import Disk
 from skerry.io.formats.zarr.publish.staging import ChunkStagedWrite, Region, SyncedStore
@@ -85,7 +85,6 @@ class MetadataLast(Holding):
         if self._replacement:
             return stores.placed_at(array, StorePath(self._replacement[2], array.path))
         if array.path not in self._staged_writes:
-            listing.finish(array)
             key = _key_of(array)
             if key not in self._seen:
                 self._seen[key] = self.tree.read(key)
