@@ -1,11 +1,13 @@
 """Pickling an array that is still in its files. The pickle names those files."""
 
-from typing import Any
+import multiprocessing
+from typing import Any, NoReturn
 
 import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from skerry import booting
-from skerry.api import lazy
+from skerry.api import dtype_metadata, lazy
 from skerry.api.array import _IMPLICIT_READ, Array
 from skerry.api.calls import operation, running
 from skerry.api.chunks import set_labels
@@ -43,12 +45,37 @@ def _contents(x: Array) -> _Window | np.ndarray:
     )
 
 
-def _unpickled(contents: _Window | np.ndarray, dtype: Any, labels: Any, is_lazy: bool) -> Array:
+def _unpickled(*pickled: Any) -> Any:
+    """A pool's process that raises as it unpickles a task loses it, and its parent waits for ever.
+    So there the error is left for the task itself to meet."""
     if booting.is_worker:
         raise TypeError("a pickled array cannot be opened on a worker; pass it as an operand")
+    try:
+        return _array_of(*pickled)
+    except Exception as error:
+        if multiprocessing.parent_process() is None:
+            raise
+        return _Unopened(error)
+
+
+def _array_of(contents: _Window | np.ndarray, dtype: Any, labels: Any, is_lazy: bool) -> Array:
     ticks = asarray(contents) if isinstance(contents, np.ndarray) else _opened(*contents)
     set_labels(ticks, labels or ())
-    return with_dtype(lazy.marked(ticks) if is_lazy else ticks, dtype)
+    ticks = lazy.marked(ticks) if is_lazy else ticks
+    return with_dtype(ticks, dtype) if dtype.kind in "mM" else dtype_metadata.given(ticks, dtype)
+
+
+class _Unopened(NDArrayOperatorsMixin):
+    """It stands for an array that could not be unpickled, and any use of it raises the reason."""
+
+    def __init__(self, error: Exception) -> None:
+        self._error = error
+
+    def _refuse(self, *_: Any, **__: Any) -> NoReturn:
+        raise self._error
+
+    __array__ = __array_function__ = __array_ufunc__ = __getattr__ = __getitem__ = _refuse
+    __bool__ = __float__ = __int__ = __len__ = __reduce__ = _refuse
 
 
 @operation

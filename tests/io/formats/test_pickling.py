@@ -66,6 +66,11 @@ def test_so_are_times(mesh, tmp_path):
     np.testing.assert_array_equal(twin.to_numpy(), days[1:], strict=True)
 
 
+def test_so_is_a_byte_order(mesh, paths):
+    twin = pickle.loads(pickle.dumps(sk.open_netcdf(paths[0], "sst").astype(">f8")))
+    np.testing.assert_array_equal(twin.to_numpy(), year(0).sst.values.astype(">f8"), strict=True)
+
+
 def test_a_file_that_has_changed_since_it_was_opened_raises(mesh, paths):
     pickled = pickle.dumps(sk.open_netcdf(paths[0], "sst"))
     paths[1].replace(paths[0])

@@ -21,6 +21,7 @@ from skerry.api import files
 from skerry.api.array import Array
 from skerry.api.chunks import labels_of, set_labels
 from skerry.api.lazy import marked
+from skerry.io.formats import versions
 from skerry.io.formats.base import File
 from skerry.io.formats.netcdf.headers import Header, Question, entry_in
 from skerry.io.formats.netcdf.reader import NetcdfFile
@@ -56,6 +57,7 @@ class Opening:
         self._models: dict[bytes, _Model] = {}  # by kind
         self._asking: tuple[Question, Any] | None = None  # and of which mesh
         self._files: dict[str, NetcdfFile] = {}
+        self._being_written = versions.being_written()
 
     def note(self, file: File) -> None:
         """The file that xarray is opening has this variable, which goes to a mesh whole."""
@@ -66,6 +68,8 @@ class Opening:
         """`preprocess` comes after the last path, and may open any of them in another way."""
         is_next = isinstance(path, str) and self._left and self._left[0] == path
         if not (is_next and self._left.popleft() and options.keys() <= _OPTIONS):
+            return by_xarray()
+        if versions.is_among(path, self._being_written):
             return by_xarray()
         header = self._header_of(path)
         if header and (model := self._models.get(header.kind)):

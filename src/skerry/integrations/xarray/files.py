@@ -198,6 +198,8 @@ def source_of(data: Any, unchanging: bool) -> File | None:
     if not xarray_layers.is_known(backend):
         return None
     if path := path_behind(backend):
+        if not unchanging and records.is_being_written(path):
+            return None  # Only xarray's own handle shares the writer's cache.
         place = xarray_layers.path_within(backend)
         described = place, backend.shape, backend.dtype, _chunks(backend)
         return NetcdfFile(

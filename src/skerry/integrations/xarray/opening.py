@@ -24,7 +24,7 @@ from skerry.driver import current, foreign, hooks
 from skerry.driver.program import sites
 from skerry.errors import MeshError
 from skerry.integrations.wrapping import Function, holds_a_lock, wraps
-from skerry.integrations.xarray import alike, layers, records
+from skerry.integrations.xarray import alike, layers, notes, records
 from skerry.integrations.xarray.on_driver import keep_scalars, with_scalars_kept
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import reader as netcdf
@@ -205,12 +205,14 @@ def recorded(call: Callable[[], Any], source: Any, unchanging: bool) -> Any:
     scope = records.Scope(unchanging, True, _noted(source))
     with hooks.setting(records.current, scope):
         opened = call()
-    for variable in (x for group in _groups_of(opened) for x in group.variables.values()):
-        backend = layers.backend_of(variable)
-        if isinstance(backend, BackendArray) and not layers.is_known(backend):
+    variables = (x for group in _groups_of(opened) for x in group.variables.values())
+    backends = [x for x in map(layers.backend_of, variables) if isinstance(x, BackendArray)]
+    for backend in backends:
+        if not layers.is_known(backend):
             scope.describe_foreign(backend, _is_relative(source))
     for group in _groups_of(opened):
         records.note_labels(group)
+    records.leave_notes(backends)
     return opened
 
 
@@ -279,6 +281,12 @@ def _describe(original: Function, self: Any) -> Any:
     if scope := records.current.get():
         scope.describe(self, variables, attributes)
     return variables, attributes
+
+
+@wraps(f"{_BACKENDS}.file_manager:CachingFileManager.__setstate__", always=True)
+def _unpickle(original: Function, self: Any, state: Any) -> None:
+    original(self, state)
+    notes.record_unpickling(self)
 
 
 @wraps(

@@ -17,14 +17,14 @@ import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import cached_property, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.driver import hooks
 from skerry.errors import MeshError, StoreError
-from skerry.integrations.xarray import layers, unrecorded
+from skerry.integrations.xarray import layers, notes, unrecorded
 from skerry.io.formats import versions
 from skerry.io.formats.netcdf import hdf5_sources
 from skerry.io.formats.netcdf import reader as netcdf
@@ -40,6 +40,7 @@ _TOO_EARLY = (
     'after the mesh, or pass from_array_kwargs={{"unchanging": True}} to say that it has not been'
 )
 _clock = itertools.count(1)
+_EARLIER = -1  # than any time by that clock
 _records: dict[int, "Record"] = {}  # by the identity of what `layers.handle_of` gives
 
 
@@ -123,6 +124,10 @@ class Scope:
         path, version = next(iter(self.noted.items()), (None, None))
         folder = working_folder.current() if is_relative else None
         attach(backend, Record(next(_clock), self.unchanging, path, version, folder=folder))
+
+    @cached_property
+    def being_written(self) -> set[tuple[int, int]]:
+        return versions.being_written()
 
     def use(self, backend: Any) -> _Use:
         record = record_of(backend)
@@ -247,6 +252,42 @@ def note_labels(group: Any) -> None:
             record_of(backend).labels.add(layers.place_of(backend))
 
 
+def leave_notes(backends: Iterable[Any]) -> None:
+    """Let the records of an opening go with any pickle or deep copy of these arrays."""
+    made: dict[int, Any] = {}
+    for backend in backends:
+        if record := _records.get(id(handle := layers.handle_of(backend))):
+            with contextlib.suppress(pickle.PicklingError, TypeError, AttributeError):
+                if id(record) not in made:
+                    made[id(record)] = notes.make(_contents_of(record, backend), handle)
+                notes.leave(made[id(record)], handle)
+
+
+def _contents_of(record: Record, backend: Any) -> bytes:
+    """A Zarr array carries its own metadata, so only that of the arrays which were read is kept."""
+    if layers.is_zarrs(backend):
+        nodes = {x.place: record.nodes[x.place].metadata for x in record.reads}
+    else:
+        nodes = {place: tuple(x) for place, x in record.nodes.items()}
+    fields = {x: getattr(record, x) for x in ("unchanging", "path", "version", "labels", "folder")}
+    return pickle.dumps((fields, nodes, list(map(tuple, record.reads))))
+
+
+def _noted_record(backend: Any) -> Record | None:
+    """Return the record of its opening, if it is a copy that has a note of that."""
+    if (note := notes.found_on(layers.handle_of(backend))) is None:
+        return None
+    if id(note) not in _records:
+        fields, nodes, reads = pickle.loads(note.contents)
+        if layers.is_zarrs(backend):
+            store = backend.get_array().store
+            nodes = {place: stores.array_with(x, store, place) for place, x in nodes.items()}
+        else:
+            nodes = {place: _Outline(*x) for place, x in nodes.items()}
+        attach(note, Record(_EARLIER, nodes=nodes, reads=[_Read(*x) for x in reads], **fields))
+    return _records[id(note)]
+
+
 def note_look(backend: Any, key: Any, elements: Any) -> None:
     """The script has read from a dataset. xarray may keep a label, and give it to later values."""
     record = _records.get(id(layers.handle_of(backend)))
@@ -291,10 +332,17 @@ def use(data: Any) -> bool:
 
 def in_folder_of(data: Any) -> contextlib.AbstractContextManager[None]:
     """For a block in which another engine may open a relative path again."""
-    record = _records.get(id(layers.innermost(data)))
+    backend = layers.innermost(data)
+    record = _records.get(id(backend)) or _noted_record(backend)
     if record and record.folder and record.folder != working_folder.current():
         return working_folder.visiting(record.folder)
     return contextlib.nullcontext()
+
+
+def is_being_written(path: str) -> bool:
+    """Whether this process has the file open for writing. It is asked once for each opening."""
+    scope = current.get()
+    return versions.is_among(path, scope.being_written if scope else versions.being_written())
 
 
 def inspection_of(path: str, variable: str, unchanging: bool) -> netcdf.Inspection | None:
@@ -346,7 +394,7 @@ def attach(handle: Any, record: Record) -> None:
 def record_of(backend: Any) -> Record:
     """A file that was opened before our wrappers were on gets its record now. Its present version
     does not count if xarray has another file open, which had its name."""
-    if record := _records.get(id(handle := layers.handle_of(backend))):
+    if record := _records.get(id(handle := layers.handle_of(backend))) or _noted_record(backend):
         return record
     record = Record(path=layers.path_behind(backend) if layers.is_known(backend) else None)
     if path := record.path:

@@ -21,7 +21,7 @@ import pandas as pd
 from xarray import Dataset, Variable, coders, conventions
 from xarray.backends import ZarrStore
 
-from skerry.integrations.xarray import layers
+from skerry.integrations.xarray import layers, notes
 from skerry.io.formats import versions
 from skerry.io.formats.base import opening
 from skerry.io.formats.netcdf import reader as netcdf
@@ -122,7 +122,8 @@ def _is_local(group: Group) -> bool:
 def _is_old(group: Group) -> bool:
     if not layers.is_zarrs(group.backend):
         path = layers.path_behind(group.backend)
-        return bool(path and versions.is_older_than_process(path))
+        is_ours = not notes.is_from_elsewhere(layers.handle_of(group.backend))
+        return bool(path and is_ours and versions.is_older_than_process(path))
     arrays = [layers.innermost(x).get_array() for x in group.arrays.values()]
     for array in arrays:
         zarrs.check_cached_labels(array)

@@ -14,6 +14,7 @@ import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
+from stat import S_ISREG, S_IWUSR
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -214,6 +215,23 @@ def is_held_open(path: str) -> bool:
     if f"{os.path.realpath(path)} (deleted)" in map(os.path.realpath, unlinked):
         return False
     return any(os.path.samestat(status, other) for _, other in held)
+
+
+def being_written() -> set[tuple[int, int]]:
+    """Return the devices and inodes of the files that this process has open for writing. A library
+    may hold their latest contents in its cache, where no worker can read them."""
+    found = set()
+    for link, status in _open_files():
+        with contextlib.suppress(OSError):  # It has just been closed.
+            if S_ISREG(status.st_mode) and os.lstat(link).st_mode & S_IWUSR:
+                found.add((status.st_dev, status.st_ino))
+    return found
+
+
+def is_among(path: str, files: Collection[tuple[int, int]]) -> bool:
+    with contextlib.suppress(OSError):  # Its reader will say so.
+        return bool(files) and ((status := os.stat(path)).st_dev, status.st_ino) in files
+    return False
 
 
 def _open_files() -> Iterator[tuple[str, os.stat_result]]:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats import versions
 from skerry.io.formats.base import (
     File,
@@ -295,6 +296,11 @@ def open_netcdf(
         return file
 
     with opening(path := str(absolute(path))):
+        if not unchanging and versions.is_among(path, versions.being_written()):
+            raise StoreError(
+                f"this script has {path} open for writing, so its latest values may not be on the "
+                f"disk. Close it first, or sync it and pass unchanging=True"
+            )
         noted = _version_of(path, () if unchanging else hdf5_sources.sources_of(path))
         described = reader_process.call(_describe, path, variable)
         if isinstance(described, dict):

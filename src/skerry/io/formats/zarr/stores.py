@@ -563,6 +563,13 @@ def fsspecs_cache(store: Any) -> Any:
     return fs if type(fs).__name__ in kinds else None
 
 
+def array_with(metadata: Any, store: Any, path: str) -> Any:
+    """An array that has this metadata, whatever the store says. Nothing is written."""
+    import zarr
+
+    return zarr.Array(zarr.AsyncArray(metadata, zarr.storage.StorePath(store, path)))
+
+
 def placed_at(array: Any, place: Any) -> Any:
     """An array with the metadata of `array` and its chunks at `place`. Nothing is written."""
     import zarr
