@@ -65,6 +65,10 @@ def hdf5_narrows_our_arrays_as_it_does_numpys():
         out = file.create_dataset("out", (2, 2), "i1")
         out[0], out[1] = np.array([1, 300]), sk.asarray([1, 300])
         assert out[...].tolist() == [[1, 127]] * 2
+        for k, make in enumerate([lambda xp: xp.asarray(300), lambda xp: xp.asarray([300]).sum()]):
+            ours = file.create_dataset(f"ours {k}", data=make(sk), dtype="i1")
+            assert ours[()] == file.create_dataset(f"numpy's {k}", data=make(np), dtype="i1")[()]
+        assert out[sk.asarray(1), sk.asarray(1)] == 127
 
 
 @case("hang", seconds=30, long=True)

@@ -121,7 +121,7 @@ def _moved(call: _Call) -> Any:
     call.refuse("dtype")
     moved = call(**{call.first: ticks_of(x)})
     if isinstance(moved, tuple):
-        return tuple(with_dtype(ticks, x.dtype) for ticks in moved)
+        return tuple(_typed(ticks, x.dtype) for ticks in moved)
     return None if moved is None else _typed(moved, x.dtype)
 
 

@@ -35,4 +35,6 @@ def _read(x: Any) -> Any:
     if isinstance(x, (list, tuple)):
         return (list if isinstance(x, list) else tuple)(map(_read, x))
     # h5py casts xarray's arrays itself, and leaves NumPy's to HDF5, which has other rules.
-    return x.copy(False, np.asarray(x)) if hasattr(type(x), "dims") else np.asarray(x)[()]
+    if hasattr(type(x), "dims"):
+        return x.copy(False, np.asarray(x))
+    return np.asarray(x)[()] if getattr(x, "_is_scalar", True) else np.asarray(x)

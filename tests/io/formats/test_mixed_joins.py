@@ -73,3 +73,9 @@ def test_two_unpickled_selections_of_one_large_array_are_joined(mesh, tmp_path):
     x = stored(tmp_path, data, 1)
     parts = pickle.loads(pickle.dumps([x, x[:]]))
     assert_array_equal(np.concatenate(parts)[1098:1102], data[[1098, 1099, 0, 1]])
+
+
+def test_single_times_that_are_unstacked_have_the_native_byte_order(mesh):
+    for days in np.arange(4).astype(">M8[D]"), np.arange(4).reshape(2, 2).astype(">M8[D]"):
+        found, expected = np.unstack(sk.asarray(days))[1], np.unstack(days)[1]
+        assert found.dtype == expected.dtype and np.all(found == expected)

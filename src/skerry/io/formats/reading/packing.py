@@ -95,7 +95,9 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
         return stored, decoders
-    dtype = _unpacked_dtype(stored, factor, offset)
+    # xarray leaves floats in their own precision if NaN marks their gaps, however they are scaled.
+    has_nans = stored.kind == "f" and bool(fills) and all(map(np.isnan, fills))
+    dtype = stored if has_nans else _unpacked_dtype(stored, factor, offset)
     wide = np.result_type(stored, dtype)  # in `dtype`, a fill may be rounded and so be missed
     decoders += Cast(wide), mask(fills, wide), Cast(dtype), partial(scaled, factor, offset)
     return dtype, decoders
