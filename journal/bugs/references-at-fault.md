@@ -37,7 +37,7 @@ The other six are limits. One model wrote a script for each that uses no mesh, a
 | `hypot` | NaN beside a single's infinity, and infinity beside a double's |
 
 The script for `hypot` set a signalling NaN against a quiet one, which shows no fault: they are different inputs, and IEEE 754 lets them differ. The row above is the second model's check, with one input.
-It is the weakest of the six. To follow the C library would cost every fused `hypot` of singles a test of bits, for a NaN that arithmetic never makes.
+It is the weakest of the six. It has since been fixed, by a test of bits that follows the C library. `hypot` of a million singles now takes 10.4 ms of a processor against 8.3, in three turns on a shared machine.
 
 ## Tests
 

@@ -29,11 +29,13 @@ def test_coarsen_keeps_halves_as_xarray_does_without_numbagg(mesh):
     np.testing.assert_array_equal(found.values, expected.values, strict=True)
 
 
-def test_hypot_of_infinity_and_a_signalling_single_is_as_numpys_beside_a_double(mesh):
-    nans = np.array([0x7F800001, 0x7FC00000], "u4").view("f4")
+@pytest.mark.parametrize("count", [1, 2**17], ids=["alone", "fused"])
+def test_hypot_of_infinity_and_a_signalling_single_is_as_numpys(mesh, count):
+    nans = np.tile(np.array([0x7F800001, 0x7FC00000, 0], "u4").view("f4"), count)
     with np.errstate(invalid="ignore"):
-        expected = np.hypot(nans, np.float64("inf"))
-    assert np.hypot(sk.asarray(nans), np.float32("inf")).tolist() == expected.tolist()
+        expected = 2 * np.hypot(nans, np.float32("inf")) + 1
+    found = 2 * np.hypot(sk.asarray(nans), np.float32("inf")) + 1
+    np.testing.assert_array_equal(found.to_numpy(), expected, strict=True)
 
 
 def test_a_constant_column_does_not_disturb_fligner_of_the_others(mesh):

@@ -58,9 +58,15 @@ def _hypotenuse(name: str, a: Any, b: Any) -> tuple[Any, ...]:
     wide_a, wide_b = a.astype("d"), b.astype("d")
     value = tidied(np.sqrt(wide_a * wide_a + wide_b * wide_b).astype(a.dtype))
     if a.dtype == "f":  # whose squares always fit in doubles
-        return (np.where(np.isinf(a) | np.isinf(b), np.inf, value),)
+        is_infinite = (np.isinf(a) & _is_quiet(b)) | (np.isinf(b) & _is_quiet(a))
+        return (np.where(is_infinite, np.inf, value),)
     is_tiny = (value < 2.0**-480) & ((a != 0) | (b != 0))
     return value, is_tiny | (abs(a) > 2.0**500) | (abs(b) > 2.0**500)
+
+
+def _is_quiet(singles: Any) -> Any:
+    """False for a signalling NaN, which the C library lets prevail over an infinity."""
+    return ~np.isnan(singles) | (singles.view("I") & 0x400000 != 0)
 
 
 def _division(name: str, a: Any, b: Any) -> tuple[Any, Any]:
