@@ -17,7 +17,6 @@ import numpy as np
 from skerry.errors import Cancelled, PlanError
 from skerry.plan.kernel import ShapeDtype
 from skerry.shipping.checks.draws import Draws
-from skerry.shipping.checks.files import watcher
 from skerry.shipping.closed import is_closed
 from skerry.shipping.packages import Declared, Undeclared
 from skerry.shipping.pickling.fingerprints import state_of, version_of
@@ -29,7 +28,9 @@ from skerry.system.catching import chain_of
 # How a result may become the dtype that was expected of it. Floats and times are rounded only to a
 # dtype that the user "stated". One that a trial suggested must keep the "same values", as integers
 # always must. "safe" goes by the dtypes alone.
-Casting = Literal["stated", "same values", "safe"]
+# Unless it is vectorized, a function must also give the "same kind" of number, since booleans add,
+# and integers overflow, unlike floats of the same values.
+Casting = Literal["stated", "same values", "same kind", "safe"]
 Kind = Literal["user's", "ufunc in C", "ours"]
 
 
@@ -74,7 +75,7 @@ class Captured:
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
         blob = earlier.blob if (earlier := _latest.get(blob)) else blob
-        captured = cls(name, blob, kind, closed, reach, cls.declared().is_pure)
+        captured = cls(name, blob, kind, closed, reach, bool(cls.declared().is_pure))
         _latest[captured.blob] = captured
         vars(captured).update(_original=(function, sources))
         return captured
@@ -287,7 +288,7 @@ class Guarded:
                 raise TypeError(
                     f"{self.function.name} returned {result.dtype} where {dtype} was expected; "
                     f"state {result.dtype} as its dtype, output_dtypes or template, or have it "
-                    f"round its own result with astype. If a package stated the dtype, convert "
+                    f"convert its own result with astype. If a package stated the dtype, convert "
                     f"the input with astype"
                 )
             result = result.astype(dtype)
@@ -297,6 +298,9 @@ class Guarded:
 def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:
     is_time = dtype.kind in "mM"
     if is_time != (result.dtype.kind in "mM") or not np.can_cast(result.dtype, dtype, "same_kind"):
+        return False
+    kinds = {result.dtype.kind, dtype.kind}
+    if casting == "same kind" and len(kinds) > 1 and kinds != {"i", "u"}:
         return False
     if not is_time and np.can_cast(result.dtype, dtype):
         if casting == "same values" and result.dtype.kind in "iu" and dtype.kind in "fc":
@@ -329,8 +333,7 @@ class Looped:
         outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
         scalar = None if more or dtype.kind in "mM" or not self.broadcasts else dtype.type
-        calls = watcher.count_of_calls()
-        for calls[0], place in enumerate(itertools.product(*map(range, places))):
+        for place in itertools.product(*map(range, places)):
             # A scalar cannot be written to, and checking costs more than a small function does.
             returned = function(*[x[place].copy() if core else x[place] for x, core in whole])
             if type(returned) is scalar:

@@ -30,7 +30,6 @@ from skerry.driver.program.graph import (
     quietest_split,
 )
 from skerry.driver.program.halo_cache import HaloCache
-from skerry.driver.program.plan_cache import PlanCache
 from skerry.driver.program.windows import SMALL_WORK
 from skerry.driver.verdicts import Verdicts
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError, StoreError, Unwinding
@@ -39,7 +38,6 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import is_streamed
 from skerry.plan.steps import Compute, Generate, Step
-from skerry.shipping.checks.files.waits import waiting
 from skerry.system import signals
 from skerry.system.watchdog import TICK
 from skerry.units import format_bytes
@@ -107,7 +105,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph, self.halos, self._plans = Graph(), HaloCache(), PlanCache()
+        self.graph, self.halos = Graph(), HaloCache()
         self.session: Workers | None = None  # a dry run has none
         # The mesh gives it these, which belong to the layers above. A replay's program has none.
         self.supervisor: Supervisor | None = None  # which is then its session too
@@ -117,7 +115,7 @@ class Program:
         self.store: Store | None = None
         self.is_cancelling = False  # from `cancel` until `finish_cancelling`
         self.cancellations = 0  # by the user
-        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.cancelling`
+        self.may_have_gaps = False  # pending nodes with no operands; see `recovery.gaps`
         self._disks_of_loads: object = {}
         self.most_fresh = math.inf  # calls that may wait to be sent, which `short_batches` sets
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
@@ -308,14 +306,12 @@ class Program:
     ) -> list[Value]:
         """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
         nodes = [x.node for x in operands]
-        while (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+        if (limit := self.ledger.highest_limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
             # A selection of what comes from a file may need only a little of the result.
             pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
             can_spill = self.ledger.can_spill(step, self.policy.large)
-            if can_spill or any(x.step.is_file for x in pending):
-                break
-            if not self.ledger.raise_limit():
+            if not (can_spill or any(x.step.is_file for x in pending)):
                 self.graph.collect()
                 raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
@@ -335,13 +331,13 @@ class Program:
         later batches are planned under a limit that is smaller by that much."""
         if library in self.graph.libraries:
             return
-        while (limit := self.ledger.limit) is not None and nbytes > limit:
-            if self.ledger.raise_limit():
-                continue
+        if (limit := self.ledger.highest_limit) is not None and nbytes > limit:
             raise PlanError(
                 f"for this, each worker must import {library}, which needs a memory_limit of "
                 f"{format_bytes(nbytes)} or more, and it is {format_bytes(limit)}. Nothing has run"
             )
+        while nbytes > (self.ledger.limit or math.inf):
+            self.ledger.raise_limit()
         self.graph.libraries[library] = nbytes
 
     def compute(self, values: Sequence[Value], alone: bool = False) -> None:
@@ -381,7 +377,6 @@ class Program:
             raise sites.located(first.error, first.site)
         return replies, results
 
-    @waiting()
     def ask_with_errors(
         self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
     ) -> tuple[Replies, list[Value]]:
@@ -408,7 +403,6 @@ class Program:
         self.approach(self._nodes(operands))
         return self.retrying(attempt)
 
-    @waiting()
     def wait(self) -> Replies:
         """The replies to the last batch. Nobody sees what a user's function made before the driver
         has its digests, so no recovery can change it unnoticed."""
@@ -479,8 +473,7 @@ class Program:
         call = object()
         try:
             self._long_calls.add(call)
-            with waiting():
-                yield
+            yield
         finally:
             self._idle_at = -1
             self._long_calls.discard(call)
@@ -615,16 +608,23 @@ class Program:
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
-        required, fitted = [node for node in required if node.name is None], None
+        fitted, needed = None, self.ledger.needed
         while not fitted:
+            required = [node for node in required if node.name is None]
             optional = [node for node in optional if node.holds and node.name is None]
             nodes, calls = extract(required + optional, self.policy.tile, began)
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            if self.session:  # A dry run writes nothing.
-                self._plans.recall(first)
-            fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            try:
+                fitted = residency.make_room(graph, self.ledger, first, nodes, self.poll)
+            except PlanError:
+                self.ledger.needed = needed  # A limit that was raised in vain comes down again.
+                supervisor = self.supervisor if self.may_have_gaps else None
+                if not (supervisor and supervisor.gaps.make_way(required)):
+                    raise
+                needed = self.ledger.needed
+                self.collect()
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
@@ -637,7 +637,6 @@ class Program:
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
-        self._plans.keep()
         if everything:
             self._report_unfit(nodes, first, batch)
 
@@ -662,7 +661,7 @@ class Program:
             later = [node for node in fresh if node.serial > began]
             optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
         if self.may_have_gaps and self.supervisor:
-            optional = self.supervisor.fill_gaps(required, [x for x in optional if x.holds])
+            optional = self.supervisor.gaps.fill(required, [x for x in optional if x.holds])
             self.graph.collect()
         if self.job:
             self.job.send_ahead(required + optional, lambda nodes: self._flush([], nodes))

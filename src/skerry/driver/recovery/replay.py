@@ -3,14 +3,14 @@
 import contextlib
 from collections import Counter
 from collections.abc import Sequence
-from itertools import groupby
-from operator import attrgetter
 
 from skerry.cluster.session import Session
+from skerry.driver.passes.spilling import SLACK
 from skerry.driver.program import sites
-from skerry.driver.program.graph import Node, Value, ancestors
+from skerry.driver.program.graph import Node, Value, ancestors, by_batch, by_serial
 from skerry.driver.program.lineage import Source
 from skerry.driver.program.program import Program
+from skerry.driver.program.residency import note_gaps, usable_limit
 from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.system import signals
@@ -21,7 +21,9 @@ _FORGOTTEN = (
     "(with store=, such arrays are checkpointed instead)"
 )
 _REFUSED = "the mesh cannot be recovered, "
-_by_batch = attrgetter("batch")
+# So few of the job's are first tried as one, which may skip much of their work. More could take
+# minutes to refuse.
+_FEW_BATCHES = 8
 
 
 class SourceGone(Exception):
@@ -46,6 +48,8 @@ class Replay:
         self._main, self._gone = main, gone
         # A copy of a file is read again when it is next needed, unless it has been saved since.
         self._wanted = [x for x in main.graph.stored if not x.rereadable or self._source(x)]
+        behind_views = self._behind_saved_views()
+        self._wanted = [x for x in self._wanted if x not in behind_views]
         self._wanted.sort(key=lambda node: node.name or 0)  # as the job stored them
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
         self._undigested: dict[Node, Node] = {}  # each with its clone, which may get the digests
@@ -77,9 +81,12 @@ class Replay:
         program = self._blank(session, main.next_name)
         program.graph.libraries = dict(main.graph.libraries)  # New workers import them again.
         main.renew_loads(program)
+        needed = main.ledger.needed
         try:
+            batches, is_first = self._jobs_batches(), True
             in_steps = main.checkpoints and main.checkpoints.keeps_progress
-            batches, is_first = self._jobs_batches() if in_steps else [self._wanted], True
+            if len(batches) <= _FEW_BATCHES and not in_steps:
+                batches = [self._wanted]
             while True:
                 try:
                     clones = self._repeat(program, batches)
@@ -95,6 +102,7 @@ class Replay:
                 batches, is_first = self._jobs_batches(), False
             _check_files(program, list(clones.values()))
         except PlanError as error:
+            main.ledger.needed = needed  # The limit was raised in vain.
             raise misuse(
                 f"the machines that are left have too little memory for this job; add a machine, "
                 f"then call recover(). For {error}"
@@ -121,6 +129,15 @@ class Replay:
             main.graph.drops = [name for name in unsound if name is not None]
             main.next_name = program.next_name
             main.forget_workers()
+            note_gaps(main)
+
+    def _behind_saved_views(self) -> set[Node]:
+        """The values that are held only for pending views which can be fetched instead."""
+        graph, uses = self._main.graph, Counter[Node]()
+        for node in sorted(graph.pending, key=by_serial, reverse=True):
+            if node.step.view and (self._source(node) or uses[node] == node.holds):
+                uses.update(node.operands)
+        return {x for x, count in uses.items() if count == x.holds}
 
     def _try_others(self, program: Program, gone: Source) -> None:
         """Sources seldom go alone, and each that the next replay met would cost new workers too."""
@@ -156,9 +173,7 @@ class Replay:
     def _jobs_batches(self) -> list[list[Node]]:
         """What each batch of the job stored, of all that is to be computed again. A value that has
         a source waits until it is needed, or each batch that has left one would be sent again."""
-        computed = (x for x in self.nodes if x.batch >= 0 and not self._source(x))
-        stored = sorted(computed, key=_by_batch)
-        return [*(list(own) for _, own in groupby(stored, _by_batch)), self._wanted]
+        return [*by_batch(x for x in self.nodes if not self._source(x)), self._wanted]
 
     def _repeat(self, program: Program, batches: list[list[Node]]) -> dict[Node, Value]:
         """Each batch but the last is sent as soon as it has been repeated."""
@@ -185,7 +200,7 @@ class Replay:
         """The node's equal in the second program, which holds it."""
         program.begin(node.site)
         if source := self._source(node):
-            value = fetched(source, program)
+            value = fetched(source, program, node.nbytes)
             program.graph.hold(value.node)
             return value.node
         clone = Node(node.step, tuple(clones[x] for x in node.operands), node.arguments, node.site)
@@ -200,9 +215,18 @@ class Replay:
         return next((source for source in node.sources if source not in self._gone), None)
 
 
-def fetched(source: Source, program: Program) -> Value:
+def fetched(source: Source, program: Program, nbytes: int = 0) -> Value:
+    """If the value's `nbytes` are given and fit, then the buffers that read it may pass the limit.
+    The job may have filled that since the lineage was given up for this source."""
     try:
-        value = source.fetch(program)
+        try:
+            value = source.fetch(program)
+        except PlanError:
+            (graph := program.graph).collect()
+            if not nbytes or graph.nbytes + nbytes > usable_limit(graph, program.ledger):
+                raise
+            with program.ledger.stretched(max(SLACK, nbytes // 4)):
+                value = source.fetch(program)
     except (MeshError, PlanError, Unanswered):
         raise
     except Exception as error:
