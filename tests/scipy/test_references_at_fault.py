@@ -1,6 +1,7 @@
 """Where a reference is at fault or arbitrary, our answer is held to one from elsewhere."""
 
 import numpy as np
+import pytest
 import scipy.stats
 import xarray as xr
 
