@@ -14,7 +14,7 @@ import zlib
 from collections.abc import Callable, Collection, Iterator, Mapping
 from datetime import datetime
 from pathlib import Path
-from stat import S_ISLNK
+from stat import S_ISREG, S_IWUSR
 from typing import Any, TypeVar
 
 from skerry.errors import StoreError
@@ -56,6 +56,7 @@ class Told(int):
 
     marks: dict[str, int]  # what the version would be by each, with the best first
     date = 0  # in nanoseconds, if the server gave one
+    is_numbered = False  # The server names this version, so it may keep others.
 
     @classmethod
     def by(cls, marks: dict[str, int]) -> "Told":
@@ -80,21 +81,6 @@ def of_path(path: str, revalidated: set[str] | None = None) -> int:
         return _of_status(path, nfs.stat(path, revalidated))
     except (FileNotFoundError, NotADirectoryError):
         return 0
-
-
-def dated(path: str, revalidated: set[str]) -> tuple[int, int, bool]:
-    """Return `of_path`, when the file or a link at `path` last changed, and whether it is one."""
-    if status := nfs.local_status(path, revalidated):
-        return _of_status(path, status), status.st_ctime_ns, False
-    try:
-        status, link = nfs.stat(path, revalidated), os.lstat(path)
-    except (FileNotFoundError, NotADirectoryError):
-        return 0, 0, os.path.islink(path)
-    return (
-        _of_status(path, status),
-        max(status.st_ctime_ns, link.st_ctime_ns),
-        S_ISLNK(link.st_mode),
-    )
 
 
 def _of_status(path: str, status: os.stat_result) -> int:
@@ -138,6 +124,7 @@ def in_entry(entry: Mapping[str, Any]) -> int:
         found[name] = version_of(None, mark)
     version = Told.by(found)
     version.date = _date_in(entry)
+    version.is_numbered = bool(entry.get("VersionId") or entry.get("version"))
     return version
 
 
@@ -228,6 +215,23 @@ def is_held_open(path: str) -> bool:
     if f"{os.path.realpath(path)} (deleted)" in map(os.path.realpath, unlinked):
         return False
     return any(os.path.samestat(status, other) for _, other in held)
+
+
+def being_written() -> set[tuple[int, int]]:
+    """Return the devices and inodes of the files that this process has open for writing. A library
+    may hold their latest contents in its cache, where no worker can read them."""
+    found = set()
+    for link, status in _open_files():
+        with contextlib.suppress(OSError):  # It has just been closed.
+            if S_ISREG(status.st_mode) and os.lstat(link).st_mode & S_IWUSR:
+                found.add((status.st_dev, status.st_ino))
+    return found
+
+
+def is_among(path: str, files: Collection[tuple[int, int]]) -> bool:
+    with contextlib.suppress(OSError):  # Its reader will say so.
+        return bool(files) and ((status := os.stat(path)).st_dev, status.st_ino) in files
+    return False
 
 
 def _open_files() -> Iterator[tuple[str, os.stat_result]]:

@@ -76,6 +76,12 @@ class FileVersions:
             {"s3", "gs"} & {*np.ravel(self.store.fs.protocol)}
         )
 
+    @property
+    def is_s3s(self) -> bool:
+        if self.kind == "ObjectStore":
+            return type(self.store.store).__name__ == "S3Store"
+        return self.kind == "FsspecStore" and "s3" in np.ravel(self.store.fs.protocol)
+
     def path_of(self, key: str) -> str | None:
         """The local file that a key is read from, if that is opened by its name for each read."""
         if root := local_root(self.store):
@@ -555,6 +561,13 @@ def fsspecs_cache(store: Any) -> Any:
     fs = vars(store.fs).get("sync_fs", store.fs)
     kinds = "SimpleCacheFileSystem", "WholeFileCacheFileSystem", "CachingFileSystem"
     return fs if type(fs).__name__ in kinds else None
+
+
+def array_with(metadata: Any, store: Any, path: str) -> Any:
+    """An array that has this metadata, whatever the store says. Nothing is written."""
+    import zarr
+
+    return zarr.Array(zarr.AsyncArray(metadata, zarr.storage.StorePath(store, path)))
 
 
 def placed_at(array: Any, place: Any) -> Any:
