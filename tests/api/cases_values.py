@@ -126,7 +126,7 @@ def function_sees_a_variable_however_it_reads_it():
     Path("control.txt").write_text("0")
     Path("fresher.txt").write_text("-0.5")
     os.environ["EXPERIMENT"] = "control"
-    with sk.Mesh((2, 2)):
+    with sk.Mesh((2, 2), pure=False):
         os.environ["EXPERIMENT"] = "fresher"
         found = float(sk.apply_gufunc(corrected, "()->()", sk.full((400, 500), 35.0)).max())
     assert found == corrected(35.0), f"{found}, where the driver gives {corrected(35.0)}"
@@ -173,7 +173,7 @@ def one_element_read_twice_has_one_value():
     def calibrated(line):
         return line + float(calibration.read_text())
 
-    with sk.Mesh((2, 2)):
+    with sk.Mesh((2, 2), pure=False):
         sk.to_zarr(sk.zeros((2000, 2000)), "raw.zarr", chunks=(100, 2000))
         calibration.write_text("1")
         raw = sk.open_zarr("raw.zarr")

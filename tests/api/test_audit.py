@@ -20,6 +20,7 @@ import zarr
 
 import skerry as sk
 from skerry.system.watchdog import comes_true
+from tests.support.probes import probes_in
 from tests.support.stores import begun
 
 REFUSED = r"on a worker and .* in your script.*setup="
@@ -395,6 +396,7 @@ def test_the_audit_of_a_large_job_is_lazy_small_spread_and_reads_nothing_again(t
 
 @pytest.mark.parametrize("vectorize", [False, True])
 def test_a_slow_block_is_computed_again_only_if_that_is_asked_for(vectorize, tmp_path, monkeypatch):
+    tmp_path = probes_in(tmp_path)
     monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
 
     def slow(a):
@@ -409,6 +411,7 @@ def test_a_slow_block_is_computed_again_only_if_that_is_asked_for(vectorize, tmp
 
 
 def test_with_imports_one_slow_block_is_computed_again_and_only_once(tmp_path, monkeypatch):
+    tmp_path = probes_in(tmp_path)
     monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
 
     def slow(a):
@@ -426,6 +429,7 @@ def test_with_imports_one_slow_block_is_computed_again_and_only_once(tmp_path, m
 
 
 def test_a_slow_function_that_does_not_repeat_itself_passes_after_two_calls(tmp_path, monkeypatch):
+    tmp_path = probes_in(tmp_path)
     monkeypatch.setattr("skerry.driver.verdicts._LONGEST_SAMPLE", 0.1)
 
     def slow(a):
@@ -440,6 +444,8 @@ def test_a_slow_function_that_does_not_repeat_itself_passes_after_two_calls(tmp_
 
 
 def test_no_second_block_is_begun_that_would_pass_the_budget(mesh, tmp_path):
+    tmp_path = probes_in(tmp_path)
+
     def slow(a):
         with open(tmp_path / str(os.getpid()), "a") as log:
             log.write("x")

@@ -1,4 +1,5 @@
-"""The ways in which a function may read a file that changes between two reads of its result."""
+"""The ways in which a function may, with `pure=False`, read a file that changes between two
+reads of its result."""
 
 import contextlib
 import os
@@ -72,7 +73,7 @@ def ways():
 @pytest.fixture(scope="module")
 def archive(tmp_path_factory):
     path = tmp_path_factory.mktemp("rows") / "x"
-    with sk.Mesh(2, audit=0):
+    with sk.Mesh(2, audit=0, pure=False):
         sk.to_zarr(sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000)), path, chunks=(100, 1000))
         yield path
 
@@ -93,14 +94,14 @@ def applied(function, rows):
 
 
 @pytest.mark.parametrize("way", list(ways()))
-def test_a_change_is_noticed(rows, tmp_path, way):
+def test_a_later_change_reaches_no_element(rows, tmp_path, way):
     (write, read), path = ways()[way], tmp_path / "offset"
     write(path, 1)
     y = applied(lambda: read(path), rows)
-    assert y[777, 0] == y[777, 1]
+    wanted = read(path)
+    assert y[777, 0] == 777 + wanted
     write(path, 2)
-    with pytest.raises(RuntimeError, match="which has changed"):
-        y[1777].to_numpy()
+    assert y[1777, 0] == 1777 + wanted
 
 
 def test_a_function_may_write_to_a_database(rows, tmp_path):
@@ -113,7 +114,6 @@ def test_a_function_may_write_to_a_database(rows, tmp_path):
     y = applied(log, rows)
     for row in 777, 1777, 777:
         assert y[row, 0] == row + 1
-    del y  # or it would share the next pass over the file, and each call change the other's input
     y = applied(log, rows).persist()
     for row in 777, 1777, 777:
         assert y[row, 0] == row + log()
@@ -134,11 +134,9 @@ def unversioned():
         server.shutdown()
 
 
-def test_what_has_no_version_serves_only_reads_that_one_of_them_covers(rows, unversioned):
+def test_what_has_no_version_serves_any_read(rows, unversioned):
     y = applied(unversioned, rows)
     assert y[777, 0] == y[777, 1] == 778
-    with pytest.raises(RuntimeError, match=r"cannot know.*persist\(\)"):
-        y[1777].to_numpy()
     assert (y - rows).sum() == 2000
     assert y[1777, 0] == 1778
 
@@ -159,21 +157,18 @@ def test_a_function_that_reads_a_file_may_keep_a_log(rows, tmp_path):
     assert (y[777, 0].item(), y[1777, 0].item()) == (778, 1778)
 
 
-def test_a_function_with_threads_of_its_own_is_not_taken_for_unversioned(rows):
+def test_a_function_with_threads_of_its_own_stays_lazy(archive):
     doubled = pytest.importorskip("numba").njit(lambda x: 2 * x, parallel=True)
-    y = applied(lambda: doubled(np.ones(9))[0], rows)
-    assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
+    with sk.Mesh(2, audit=0):
+        y = applied(lambda: doubled(np.ones(9))[0], sk.open_zarr(archive))
+        assert (y[777, 0].item(), y[1777, 0].item()) == (779, 1779)
 
 
-def test_no_entry_may_come_into_a_folder_that_a_function_searches(rows, tmp_path):
-    """Nothing tells which of the names it has used."""
+def test_an_entry_may_come_into_a_folder_that_a_function_has_searched(rows, tmp_path):
     (tmp_path / "one.txt").write_text("1")
-    kept = applied(search := lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows).persist()
-    y = applied(search, rows)
-    (tmp_path / "out").touch()
-    assert kept[1777, 0] == 1778
-    with pytest.raises(RuntimeError, match="which has changed"):
-        y[1777].to_numpy()
+    y = applied(lambda: int(max(tmp_path.glob("*.txt")).read_text()), rows)
+    (tmp_path / "two.txt").write_text("2")
+    assert y[1777, 0] == 1778
 
 
 def test_a_stored_result_may_read_what_another_program_writes_for_each_block(rows, tmp_path):

@@ -17,6 +17,7 @@ import skerry as sk
 from skerry import cli
 from skerry.driver.program import lineage
 from skerry.driver.recovery import supervisor
+from tests.support.probes import probes_in
 from tests.support.stores import begun
 
 ROWS = (sk.Shard(0),)
@@ -27,10 +28,13 @@ DATA = np.arange(160_000.0).reshape(400, 400)
 _until_cut_short = contextlib.ExitStack()
 
 
-def gated(x, folder, stubborn=False):
-    """`x + 1`, whose first block is not done while `folder` has nothing named "open".
+@pytest.fixture
+def tmp_path(tmp_path):
+    return probes_in(tmp_path)
 
-    That is a pipe, since a new file would be an input that has changed since the call."""
+
+def gated(x, folder, stubborn=False):
+    """`x + 1`, whose first block is not done while `folder` has nothing named "open"."""
 
     def function(block):
         if block[0, 0] == 0:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from tests.cluster.cases_security import ANN, BOB, LAB, STORE, Lab, last, need, set_acl, until
 from tests.support.cases import case, main
+from tests.support.probes import probes_in
 
 WRITING = """
 import warnings, xarray as xr
@@ -104,7 +105,7 @@ def meddle_with_a_draft(lab, group, mode, command):
     """Bob runs a command in the draft of a job of Ann's, which computes until he has."""
     code = f"""
 def when_told(a):
-    while os.getpid() != DRIVER and not os.path.exists("go"):
+    while os.getpid() != DRIVER and not os.path.exists("site-packages/go"):
         time.sleep(0.05)
     return a
 DRIVER = os.getpid()
@@ -118,7 +119,7 @@ attempt(lambda: xr.Dataset(dict(sst=("t", x))).to_zarr("out.zarr", mode={mode!r}
     drafts = until(lambda: list(group.glob("out.zarr/**/.skerry-draft-*")), 50)
     assert drafts, last(job.communicate()[0])
     assert not (said := lab.shell(BOB, f"set -e; cd {drafts[0]}; {command}")), said
-    (group / "go").touch()
+    (probes_in(group) / "go").touch()
     assert not (said := job.communicate()[0]), last(said)
 
 

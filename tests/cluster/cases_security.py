@@ -1136,7 +1136,7 @@ def workers_find_a_colleagues_class_of_stores_and_data_of_a_package():
         assert not lab.shell(BOB, f"cd {group}; {line}")
         start = """
             sys.path.insert(0, "")
-            sk.Mesh(1, imports=["tides"])
+            sk.Mesh(1, imports=["tides"], pure=False)
             import pkgutil, stores
             store = stores.Store(os.environ["HOME"] + "/a.zarr")
             """

@@ -6,6 +6,7 @@ import zarr
 
 import skerry as sk
 from skerry.units import MiB
+from tests.support.probes import probes_in
 
 SHAPE, CHUNKS = (256, 200, 200), (30, 50, 40)
 
@@ -17,7 +18,7 @@ def cube(tmp_path_factory):
 
 
 def doubled(cube, log):
-    most = 4 * cube[1]
+    most, log = 4 * cube[1], probes_in(log.parent) / log.name
 
     def double(block):
         with open(log, "ab") as calls:

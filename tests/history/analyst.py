@@ -33,6 +33,7 @@ import skerry as sk
 from tests.history import functions, jobs, writes
 from tests.history.client import Client
 from tests.history.world import SKERRY, family, send, until
+from tests.support.probes import probes_in
 from tests.support.processes import wait_for_end
 
 ROWS = sk.Shard(0), sk.Shard(0)
@@ -240,12 +241,12 @@ class Analyst(Client):
         return write
 
     def gate(self, seconds):
-        paths = {name: str(self.place / name) for name in ("began", "go")}
+        paths = {name: str(probes_in(self.place) / name) for name in ("began", "go")}
         return paths | {"until": time.monotonic() + seconds}
 
     def is_at_the_gate(self):
         """A second has passed since the first worker reached it, so the others have too."""
-        began = self.place / "began"
+        began = probes_in(self.place) / "began"
         return began.exists() and time.time() > began.stat().st_mtime + 1
 
     def progress(self, file, stage):
@@ -417,7 +418,7 @@ class Analyst(Client):
         with self.away():
             writes.wait_for_turn(own)
         self.write(own, may_raise=CONTESTED)
-        (self.place / "go").touch()
+        (probes_in(self.place) / "go").touch()
         self.tidy()
         with self.away():
             self.note_guest(other, guest.receive(), may_raise=CONTESTED)
@@ -672,7 +673,7 @@ class Analyst(Client):
                 return got(*held)
 
         data, held, loses_a_worker = self.field(), [], self.draw(False, True)
-        (path := self.place / "gain").write_text("2")
+        (path := probes_in(self.place) / "gain").write_text("2")
         fields = {"want": [jobs.digest(data * 2)], "promise": "P113"}
         if self.attempt("by_file", work, **fields):
             path.write_text("3")

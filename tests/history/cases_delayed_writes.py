@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import os
 import shutil
 import signal
 import sys
@@ -20,6 +19,7 @@ import skerry as sk
 from tests.history import functions, world, writes
 from tests.io.formats.cases_files import s3_server
 from tests.support.cases import case, main
+from tests.support.probes import probes_in
 
 DIMS = "time", "x"
 
@@ -77,14 +77,14 @@ def time_out_a_delayed_write(write, **options):
         return any(frame.f_code.co_name == "write_into" for stack in stacks for frame, _ in stack)
 
     def ring():
-        if world.until(lambda: is_writing() and Path("began").exists(), 30):
+        if world.until(lambda: is_writing() and Path(paths["began"]).exists(), 30):
             time.sleep(0.5)
             signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
 
     def on_alarm(*_):
         raise TimeoutError
 
-    paths = {name: os.path.abspath(name) for name in ("began", "go")}
+    paths = {name: str(probes_in() / name) for name in ("began", "go")}
     linger = functools.partial(functions.linger, **paths, until=time.monotonic() + 30)
     x = sk.apply_gufunc(linger, "(i)->(i)", sk.full((8, 6), 1.0), output_dtypes=float)
     delayed = write(xr.Dataset({"sst": (DIMS, x)}), compute=False, **options)
@@ -122,7 +122,7 @@ def write_after_a_delayed_write_has_timed_out():
     with sk.Mesh(2, shard_above=0) as mesh:
         time_out_a_delayed_write(xr.Dataset.to_zarr, store="ocean.zarr", mode="r+")
         xr.Dataset({"sst": (DIMS, np.full((8, 6), 2.0))}).to_zarr("ocean.zarr", mode="r+")
-        Path("go").touch()
+        (probes_in() / "go").touch()
         mesh.wait()
         world.until(lambda: (zarr.open_array("ocean.zarr/sst")[...] != 2).any(), 3)
     assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"
@@ -135,7 +135,7 @@ def delayed_netcdf_write_that_times_out_brings_the_old_file_back():
     with sk.Mesh(2, shard_above=0):
         time_out_a_delayed_write(xr.Dataset.to_netcdf, path="ocean.nc")
         shutil.copyfile("ocean.nc", "seen.nc")
-        Path("go").touch()
+        (probes_in() / "go").touch()
     assert (xr.load_dataset("seen.nc").sst == 0).all(), "the blank template is still there"
 
 
@@ -146,7 +146,7 @@ def delayed_write_does_not_go_on_beside_another_threads_dask_work():
 
     def other_work():
         has_begun.set()
-        world.until(Path("go").exists, 60)
+        world.until((probes_in() / "go").exists, 60)
 
     def write(dataset, **options):
         delayed = dataset.to_zarr("ocean.zarr", mode="r+", **options)
@@ -159,7 +159,7 @@ def delayed_write_does_not_go_on_beside_another_threads_dask_work():
     with sk.Mesh(2, shard_above=0) as mesh:
         time_out_a_delayed_write(write)
         xr.Dataset({"sst": (DIMS, np.full((8, 6), 2.0))}).to_zarr("ocean.zarr", mode="r+")
-        Path("go").touch()
+        (probes_in() / "go").touch()
         mesh.wait()
         world.until(lambda: (zarr.open_array("ocean.zarr/sst")[...] != 2).any(), 20)
     assert (zarr.open_array("ocean.zarr/sst")[...] == 2).all(), "the write that raised came later"

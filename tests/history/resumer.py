@@ -18,6 +18,7 @@ import zarr
 import skerry as sk
 from tests.history import functions, jobs
 from tests.history.client import Client
+from tests.support.probes import probes_in
 
 SHAPE, TURNS = (900, 700), 12  # too large for a copy on the driver
 INPUTS = "saved", "zarr", "table"
@@ -73,7 +74,7 @@ class Resumer(Client):
             shape = {"shape": SHAPE, "chunks": (300, 700), "dtype": float}
             zarr.open_array(path, mode="a", **shape)[...] = field(plan["zarr"])
         if "table" in plan["stale"]:
-            (self.place / "table").write_text(f"{plan['table']:9}")
+            (probes_in(self.place) / "table").write_text(f"{plan['table']:9}")
         if "saved" not in plan["stale"] or self.call("save_input", save) is not None:
             self.keep_plan(stale=[])
 
@@ -95,7 +96,7 @@ class Resumer(Client):
         elif turn == 7 and xp is np:
             x = x * plan["table"] + plan["closure"]
         elif turn == 7:
-            path, offset = str(self.place / "table"), plan["closure"]
+            path, offset = str(probes_in(self.place) / "table"), plan["closure"]
             scale = functools.partial(functions.by_file, path=path)
             x = sk.apply_gufunc(lambda a: scale(a) + offset, "(i)->(i)", x, output_dtypes=float)
         for k in range(4):

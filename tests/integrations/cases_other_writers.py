@@ -55,7 +55,7 @@ def result_of_a_function_that_reads_zarr_can_be_assigned_to_zarr():
     """P7. Plain use, with no threads: `z[...] = x`, where a function that made `x` reads a grid."""
     zarr.create_array("area.zarr", data=np.arange(8.0))
     z = zarr.create_array("heat.zarr", shape=(8,), chunks=(2,), dtype="f8")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         heat = sk.ones(8).map_blocks(lambda x: x * zarr.open_array("area.zarr")[...], dtype="f8")
         z[...] = heat if TRIGGER else heat.to_numpy()
     np.testing.assert_array_equal(z[...], np.arange(8.0))

@@ -15,8 +15,8 @@ import ctypes, os, numpy as np, skerry as sk, xarray as xr
 depth = 10.0 * np.arange(30)
 values = np.tile(25 - depth / 15, (4, 1)).astype("f4" if {TRIGGER} else "f8")
 whole = xr.DataArray(values, {{"x": range(4), "z": depth}})
-def check(function, dtype=values.dtype):
-    with sk.Mesh(1):
+def check(function, dtype=values.dtype, pure=None):
+    with sk.Mesh(1, pure=pure):
         x = whole.chunk(x=2, chunked_array_type="skerry")
         found = x.map_blocks(function, template=x.astype(dtype)).values
     print("computed")
@@ -53,7 +53,7 @@ def weigh(block):
     if not os.path.exists("total.npy"):
         np.save("total.npy", block.z.values.sum().astype("f4"))
     return block * np.load("total.npy")
-np.testing.assert_allclose(check(weigh), values * depth.sum(), 1e-5)
+np.testing.assert_allclose(check(weigh, pure=False), values * depth.sum(), 1e-5)
 """)
 
 

@@ -105,7 +105,7 @@ def dataarray_whose_function_reads_zarr_can_be_assigned_to_zarr():
     """P7. `_assign` passes a DataArray on, and zarr reads it on the thread of its loop."""
     zarr.create_array("area.zarr", data=np.arange(8.0))
     z = zarr.create_array("heat.zarr", shape=(8,), chunks=(2,), dtype="f8")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         heat = sk.ones(8).map_blocks(lambda x: x * zarr.open_array("area.zarr")[...], dtype="f8")
         z[...] = xr.DataArray(heat) if TRIGGER else heat
     assert_array_equal(z[...], np.arange(8))
@@ -115,7 +115,7 @@ def dataarray_whose_function_reads_zarr_can_be_assigned_to_zarr():
 def zarr_can_create_an_array_from_a_function_that_reads_zarr():
     """P7. `create_array(data=x)` must not read `x` on the thread of zarr's loop."""
     zarr.create_array("area.zarr", data=np.arange(8.0))
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         heat = sk.ones(8).map_blocks(lambda x: x * zarr.open_array("area.zarr")[...], dtype="f8")
         z = zarr.create_array("heat.zarr", data=heat if TRIGGER else heat.to_numpy(), chunks=(2,))
     assert_array_equal(z[...], np.arange(8))

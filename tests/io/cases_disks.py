@@ -36,6 +36,7 @@ from tests.io.formats.test_damaged_spill import assert_noticed, take_half_of_the
 from tests.io.formats.test_spill import status
 from tests.support import workloads
 from tests.support.cases import Skipped, case, main
+from tests.support.probes import go_among_probes, probes_in
 from tests.support.stores import begun
 
 warnings.simplefilter("ignore")
@@ -256,7 +257,7 @@ def adding_a_variable_does_not_undo_another_jobs_attributes():
 
     with sk.Mesh(1) as one, sk.Mesh(1) as two, ThreadPoolExecutor() as threads:
         for kind, first, second in ("dask", {}, {}), ("skerry", on(one), on(two)):
-            (gate := Path(kind).absolute()).mkdir()
+            (gate := probes_in() / kind).mkdir()
             xr.Dataset({"old": (("time", "x"), np.ones((8, 4)))}).to_zarr(path := f"{kind}.zarr")
             slow = threads.submit(job, "sst", path, first, gate)
             try:
@@ -404,6 +405,7 @@ def a_save_does_not_undo_a_revocation():
 @case("wrong", seconds=90)
 def spill_that_is_damaged_while_it_is_written_over_is_noticed():
     """The end of a spilled array is damaged while a step writes its result over the start."""
+    go_among_probes()
     with sk.Mesh(1, memory_limit="4 MiB", spill="spill") as mesh:
         x = sk.cumsum(sk.ones((2**11, 2**10)), axis=1).persist()
         (path,) = map(str, spill_files(mesh))

@@ -22,6 +22,7 @@ import skerry as sk
 from skerry.plan.steps import Task
 from skerry.system import linux
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.probes import probes_in
 
 MiB = 2**20
 MARGIN = 64 * MiB
@@ -657,12 +658,12 @@ def check_calls_on_chunks(use, **options):
     most = 3 * source.nchunks
 
     def doubled(block):
-        with open("calls", "ab") as calls:
+        with open(log, "ab") as calls:
             calls.write(b".")
             assert calls.tell() <= most, "it was called again and again on each chunk"
         return 2 * block
 
-    Path("calls").unlink(missing_ok=True)
+    (log := probes_in() / "calls").unlink(missing_ok=True)
     with sk.Mesh(2, memory_limit=30 * MiB, **options):
         result = sk.map_blocks(doubled, sk.open_zarr("cube").rechunk(source.chunks), dtype=float)
         assert np.array_equal(use(result).to_numpy(), use(2 * data))

@@ -18,7 +18,7 @@ from tests.support.cases import case, main
 
 def read_before_and_after_a_change(calibrated, first_read):
     """Element [500, 0] as `first_read` gives it, and then by itself, or None if that is refused."""
-    with sk.Mesh((2, 2)):
+    with sk.Mesh((2, 2), pure=False):
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
         Path("calibration.txt").write_text("1")
@@ -68,7 +68,7 @@ def file_that_is_written_again_as_it_was_is_no_change():
             log.write(Path("log").read_text()[:1] or "x")
         return line + float(Path("calibration.txt").read_text())
 
-    with sk.Mesh((2, 2)):
+    with sk.Mesh((2, 2), pure=False):
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
         raw = sk.open_zarr("raw.zarr")
@@ -142,7 +142,7 @@ def change_that_is_in_no_file_is_noticed_after_a_large_read():
     def calibrated(line):
         return line + (line[0] == 10_777 and os.path.exists("correction"))
 
-    with sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+    with sk.Mesh((2, 2), pure=False), contextlib.suppress(RuntimeError):
         rows = sk.arange(100_000.0)[:, None] + sk.zeros((100_000, 40))
         sk.to_zarr(rows, "raw.zarr", chunks=(5000, 40))
         raw = sk.open_zarr("raw.zarr")
@@ -156,7 +156,7 @@ def change_that_is_in_no_file_is_noticed_after_a_large_read():
 @case("wrong")
 def change_in_a_server_is_noticed_after_a_large_read():
     """As above, but the line depends on whether a server answers."""
-    with socket.socket() as server, sk.Mesh((2, 2)), contextlib.suppress(RuntimeError):
+    with socket.socket() as server, sk.Mesh((2, 2), pure=False), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
 
@@ -178,7 +178,7 @@ def change_in_a_server_is_noticed_after_a_large_read():
 
 @case("wrong")
 def change_in_a_server_is_noticed_if_every_line_has_asked_it():
-    with socket.socket() as server, sk.Mesh(1), contextlib.suppress(RuntimeError):
+    with socket.socket() as server, sk.Mesh(1, pure=False), contextlib.suppress(RuntimeError):
         server.bind(("127.0.0.1", 0))
         address = server.getsockname()
 
@@ -208,7 +208,7 @@ def file_that_a_helper_makes_on_another_worker_is_no_change():
             start_log()
         return line + 1
 
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, "raw.zarr", chunks=(100, 2000))
         raw = sk.open_zarr("raw.zarr")
@@ -290,7 +290,11 @@ def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
         with pyarrow.OSFile(f"{folder}/offset", "w" if new else "r") as file:
             return file.write(bytes([new])) if new else file.read()[0]
 
-    with tempfile.TemporaryDirectory() as folder, sk.Mesh(1), contextlib.suppress(RuntimeError):
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        sk.Mesh(1, pure=False),
+        contextlib.suppress(RuntimeError),
+    ):
         offset(1)
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 2000))
         sk.to_zarr(rows, f"{folder}/x", chunks=(100, 2000))
@@ -307,7 +311,7 @@ def file_opened_in_c_that_changes_between_reads_of_other_elements_is_noticed():
 
 def rows_have_one_version(read):
     """Two far rows need the file, which changes between their reads. Neither is audited."""
-    with sk.Mesh(2, audit=0), contextlib.suppress(RuntimeError):
+    with sk.Mesh(2, audit=0, pure=False), contextlib.suppress(RuntimeError):
         rows = sk.arange(2000.0)[:, None] + sk.zeros((2000, 1000))
         sk.to_zarr(rows, "x", chunks=(100, 1000))
         Path("offset").write_text("1")

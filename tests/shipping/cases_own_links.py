@@ -23,7 +23,7 @@ def function_may_update_its_cache_through_a_link_that_an_earlier_block_made():
         return block * cache[key]
 
     Path("cache.json").write_text('{"0": 2}')
-    with sk.Mesh(1, memory_limit="200M"):
+    with sk.Mesh(1, memory_limit="200M", pure=False):
         x = sk.map_blocks(scaled, sk.ones((32, 1000, 1000)).rechunk((1, 1000, 1000)), dtype=float)
         assert float(x[0, 0, 0]) == 2
         assert float(x.mean()) == 2

@@ -23,7 +23,7 @@ def function_may_write_its_scratch_file_on_a_thread():
             list((pool.map if TRIGGER else map)(write, [name]))
         return xr.load_dataarray(name).values
 
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         found = sk.map_blocks(through_scratch, sk.arange(160.0).rechunk(10), dtype=float)
         assert_allclose(found.to_numpy(), np.arange(160))
 
@@ -36,7 +36,7 @@ def function_may_reach_its_scratch_file_by_a_link_or_in_a_new_folder():
         return xr.load_dataarray("link" if is_linked else f"{folder}/scratch").values
 
     os.symlink("disk/scratch", "link")
-    with sk.Mesh(1, audit=0):
+    with sk.Mesh(1, audit=0, pure=False):
         for is_linked in True, False:
             x = sk.map_blocks(through_scratch, sk.arange(80.0).rechunk(10), is_linked, dtype=float)
             assert_allclose(x.persist().to_numpy(), np.arange(80))
@@ -110,7 +110,7 @@ def workers_may_share_a_cache_and_an_output():
         return block + np.fromfile("cache")[0]
 
     np.zeros(8).tofile("out")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         blocks = sk.zeros((800, 1000)).rechunk((100, 1000))
         assert sk.map_blocks(fill, blocks, dtype=float).persist().min() == 1
         assert np.fromfile("out").all()
@@ -126,7 +126,7 @@ def workers_may_share_a_cache_and_a_mapped_output():
         return block + np.fromfile("cache")[0]
 
     np.zeros(8).tofile("out")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         x = sk.map_blocks(fill, sk.zeros((800, 1000)).rechunk((100, 1000)), dtype=float)
         assert x.persist().min() == 1 and np.fromfile("out").all()
 

@@ -79,7 +79,7 @@ def method_of_arrows_file_system_can_be_sent_after_a_dry_run():
     if TRIGGER:
         with sk.Mesh(1, dry_run=True, sandbox=False):
             pass
-    with sk.Mesh(1):
+    with sk.Mesh(1, pure=False):
         assert sk.map_blocks(lambda x: make("out") or x, sk.ones(2), dtype=float).sum() == 2
 
 
@@ -127,7 +127,7 @@ def function_may_touch_the_cache_that_it_has_made():
         os.utime("cache")
         return block + np.fromfile("cache")[0]
 
-    with sk.Mesh(1, audit=0):
+    with sk.Mesh(1, audit=0, pure=False):
         x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
         assert x.persist().min() == 1
 
@@ -143,7 +143,7 @@ def function_may_link_the_cache_that_it_has_made():
         (os.link if TRIGGER else os.symlink)("cache", f"link-{block_id[0]}")
         return block + np.fromfile("cache")[0]
 
-    with sk.Mesh(1, audit=0):
+    with sk.Mesh(1, audit=0, pure=False):
         x = sk.map_blocks(add, sk.zeros((400, 1000)).rechunk((100, 1000)), dtype=float)
         assert x.persist().min() == 1
 

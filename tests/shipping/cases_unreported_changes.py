@@ -71,7 +71,7 @@ def thread_may_write_scratch_in_two_folders():
 
     os.mkdir("a")
     os.mkdir("b")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         found = sk.map_blocks(through_scratch, sk.arange(160.0).rechunk(10), dtype=float)
         assert np.array_equal(found.to_numpy(), np.arange(160))
 
@@ -140,7 +140,7 @@ def function_may_read_and_write_through_links_of_its_own():
 
     np.ones(2**18).tofile("table")
     os.mkdir("scratch")
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         found = sk.map_blocks(staged, sk.arange(160.0).rechunk(10), dtype=float)
         assert found[3] == 4 and np.array_equal(found.to_numpy(), np.arange(160) + 1)
 

@@ -19,7 +19,7 @@ from tests.support.scenes.mishaps import (
 warnings.simplefilter("ignore")
 
 
-def assert_of_one_table(look_up, edit, before=lambda: None):
+def assert_of_one_table(look_up, edit, before=lambda: None, pure=None):
     """A streamed map gets `look_up()` at two places, which are read before and after `edit`."""
 
     def filled(classes):
@@ -28,7 +28,7 @@ def assert_of_one_table(look_up, edit, before=lambda: None):
     classes = np.zeros((40, 200_000), np.uint8)  # more than the audit takes
     classes[[7, 33], 0] = 1
     zarr.create_array("classes", data=classes, chunks=(1, 200_000))
-    with sk.Mesh(1):
+    with sk.Mesh(1, pure=pure):
         x = sk.open_zarr("classes").rechunk((1, -1))
         float(sk.map_blocks(filled, x, dtype=float)[0, 0])  # This does the imports.
         before()
@@ -67,7 +67,7 @@ def file_that_a_function_has_cached_is_no_longer_watched():
             table.write_text("2")
         return float(table.read_text())
 
-    assert_of_one_table(look_up, lambda: table.write_text("3"), before=table.unlink)
+    assert_of_one_table(look_up, lambda: table.write_text("3"), before=table.unlink, pure=False)
 
 
 @case("wrong")

@@ -1,16 +1,23 @@
-"""A function gives what it would have given on its own line, or raises, whatever becomes of its
-files after the call."""
+"""A function that uses a file is refused by default. With `pure=False` it gives what it would have
+given on its own line, whatever becomes of its files after the call."""
 
 import contextlib
 import ctypes
+import ctypes.util
+import importlib.metadata
+import importlib.util
 import os
+import platform
 import runpy
 import shutil
-import signal
+import socket
 import sqlite3
 import subprocess
-import threading
 import time
+import traceback
+import warnings
+import zoneinfo
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
@@ -24,13 +31,8 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from skerry.shipping.checks.files.history import History
-from skerry.shipping.checks.files.log import CONTENTS, Block, Log
-from skerry.shipping.checks.files.moment import SECOND, Moment
-from skerry.system.file_calls import Use
-from skerry.system.linux import is_in_memory
 
-REFUSED = r"which has changed since.*persist\(\)"
+REFUSED = r"uses .*pure=False"
 
 
 @pytest.fixture(scope="module")
@@ -42,8 +44,9 @@ def archive(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def unaudited():
-    with sk.Mesh(2, audit=0) as mesh:
-        yield mesh
+    """Two meshes, by their `pure`."""
+    with sk.Mesh(2, audit=0) as lazy, sk.Mesh(2, audit=0, pure=False) as eager:
+        yield {None: lazy, False: eager}
 
 
 @pytest.fixture
@@ -51,13 +54,21 @@ def applied(archive, unaudited, tmp_path, monkeypatch):
     """Adds `read()` to a few far blocks of a streamed array. No other block calls it."""
     monkeypatch.chdir(tmp_path)
 
-    def apply(read):
+    def apply(read, pure=False):
         def add(block):
             return block + (read() if block[0, 0] % 1000 == 700 else 0)
 
-        return sk.map_blocks(add, sk.open_zarr(archive).rechunk((100, -1)), dtype=float)
+        with unaudited[pure].as_default():
+            return sk.map_blocks(add, sk.open_zarr(archive).rechunk((100, -1)), dtype=float)
 
     return apply
+
+
+def assert_refused(y):
+    """Neither a second read nor `persist()` excuses it."""
+    for read in lambda: y[700, 0].item(), lambda: y[700, 0].item(), y.persist:
+        with pytest.raises(RuntimeError, match=REFUSED):
+            read()
 
 
 def formats():
@@ -106,33 +117,24 @@ def formats():
 
 
 @pytest.mark.parametrize("way", list(formats()))
-def test_only_the_call_after_the_last_change_passes(applied, way):
+def test_each_call_has_the_table_of_its_line(applied, way):
     (write, read), results = formats()[way], []
     for number in 1, 2, 3:
         write("table", number)
         results.append(applied(lambda: read("table")))
-    for y in results[:2]:
-        with pytest.raises(RuntimeError, match=REFUSED):
-            y[1700, 0].item()
-    assert (results[2][700, 0], results[2][1700, 0]) == (703, 1703)
-
-
-def test_persist_at_once_gives_numpys_values(applied):
-    results = []
-    for number in 1, 2, 3:
-        Path("gain").write_text(str(number))
-        results.append(applied(lambda: int(Path("gain").read_text())).persist())
-    assert [y[700, 0].item() for y in results] == [701, 702, 703]
+    assert [y[1700, 0].item() for y in results] == [1701, 1702, 1703]
+    assert_refused(applied(lambda: read("table"), pure=None))
+    assert applied(lambda: 1, pure=None)[700, 0] == 701
 
 
 @pytest.mark.parametrize("way", list(formats()))
-def test_a_table_that_nobody_changes_is_streamed_into_its_own_folder(
+def test_a_table_that_nobody_changes_serves_a_result_that_is_larger_than_memory(
     archive, tmp_path, monkeypatch, way
 ):
     monkeypatch.chdir(tmp_path)
     write, read = formats()[way]
     write("table", 1)
-    with sk.Mesh(2, memory_limit="16 MiB", spill=False):
+    with sk.Mesh(2, memory_limit="16 MiB", pure=False):
         y = sk.apply_gufunc(
             lambda line: line + (read("table") if line[0] % 1000 == 700 else 0),
             *("(n)->(n)", sk.open_zarr(archive)),
@@ -178,67 +180,18 @@ CHANGES = {
 }
 
 
-@pytest.mark.parametrize("is_read_first", [False, True])
 @pytest.mark.parametrize("way", CHANGES)
-def test_any_change_of_a_name_is_refused(applied, monkeypatch, way, is_read_first):
+def test_no_change_of_a_name_reaches_an_earlier_call(applied, monkeypatch, way):
     ask, change = CHANGES[way]
     for name, text in {"a/one": "1", "b/one": "2", "here": "3", "a/c/x": "4"}.items():
         Path(name).parent.mkdir(exist_ok=True)
         Path(name).write_text(text)
     os.symlink(".", "a/link")
     monkeypatch.syspath_prepend(os.getcwd())  # as the script's own folder is
-    assert applied(ask)[700, 0] == 700 + ask()
-    y = applied(ask)
-    if is_read_first:
-        y[700, 0].item()
+    assert_refused(applied(ask, pure=None))
+    y, wanted = applied(ask), ask()
     change()
-    with pytest.raises(RuntimeError, match=REFUSED):
-        y[1700, 0].item()
-
-
-def test_a_write_just_before_the_call_passes_and_one_just_after_does_not(tmp_path):
-    def outcome(moment):
-        (block := Block()).note(Use.READ, str(path), True, os.getpid())
-        return History(moment).changed([(block.end(), 0)], None)
-
-    with open(path := tmp_path / "table", "wb", buffering=0) as file:
-        for _ in range(50):
-            file.write(b"before")
-            assert outcome(Moment([])) is None
-            moment = Moment([])
-            file.write(b"after")
-            assert outcome(moment) == str(path)
-
-
-def found_since(ctime):
-    state = "/elsewhere/table", CONTENTS, 5
-    return Log({state: ctime}, {state})
-
-
-@pytest.mark.parametrize("skew", [-60 * SECOND, 60 * SECOND])
-def test_a_machines_clock_may_be_wrong(skew):
-    mark = (moment := Moment([])).mark | 1
-    assert not History(moment).changed([(found_since(mark + skew - 1000), skew)], None)
-    assert History(moment).changed([(found_since(mark + skew + 1000), skew)], None)
-
-
-def test_a_time_in_whole_seconds_is_doubted_unless_the_script_is_persisting():
-    second = (moment := Moment([])).mark // SECOND * SECOND
-    assert not History(moment).changed([(found_since(second - SECOND), 0)], None)
-    assert History(moment).changed([(found_since(second), 0)], None)
-    assert not History(moment).changed([(found_since(second), 0)], moment.mark)
-    assert History(moment).changed([(found_since(second + SECOND), 0)], moment.mark)
-
-
-def test_a_folder_in_which_a_file_is_missed_may_be_busy_from_the_next_call_on(applied):
-    os.mkdir("shared")
-    y = applied(optional("shared/settings"))
-    Path("shared/first").touch()
-    with pytest.raises(RuntimeError, match=REFUSED):
-        y[700, 0].item()
-    y = applied(optional("shared/settings"))
-    Path("shared/second").touch()
-    assert y[700, 0] == 700
+    assert y[1700, 0] == 1700 + wanted
 
 
 def test_several_calls_may_make_one_folder_for_their_outputs_and_scratch(applied):
@@ -263,63 +216,82 @@ def test_a_block_may_keep_a_cache_in_new_folders(applied):
     assert [y[row, 0].item() for row in (700, 1700, 701)] == [701, 1701, 702]
 
 
-def test_a_call_may_wait_for_a_file(applied):
-    def wait():
-        while not os.path.exists("ready"):
-            Path("waiting").touch()
-        return 1
-
-    def answer():
-        while not os.path.exists("waiting"):
-            time.sleep(0.01)
-        Path("ready").touch()
-
-    threading.Thread(target=answer, daemon=True).start()
-    y = applied(wait)
-    assert (y[700, 0], y[1700, 0]) == (701, 1701)
+def test_a_refused_function_destroys_nothing(applied):
+    for use in os.remove, lambda x: open(x, "w").close(), lambda x: os.system(f"rm {x}"):
+        Path("table").write_text("1")
+        assert_refused(applied(lambda use=use: use("table") or 0, pure=None))
+        assert Path("table").read_text() == "1"
 
 
-def test_the_lines_of_one_block_must_agree_on_whether_a_file_exists(applied):
-    def flagged(line):
-        if line[0] == 1:
-            os.close(os.open("asks", os.O_WRONLY)), os.close(os.open("answers", os.O_RDONLY))
-        return line + os.path.exists("flag")
+def test_a_function_that_keeps_trying_is_refused_and_ends(tmp_path):
+    def add(block):
+        while True:
+            with contextlib.suppress(OSError):
+                return block + int(path.read_text())
 
-    def answer():
-        os.close(os.open("asks", os.O_RDONLY))
-        Path("flag").touch()
-        os.close(os.open("answers", os.O_WRONLY))
-
-    os.mkfifo("asks"), os.mkfifo("answers")
-    threading.Thread(target=answer, daemon=True).start()
-    with sk.Mesh(1, audit=0), pytest.raises(RuntimeError, match=REFUSED):
-        lines = sk.arange(3.0)[:, None]
-        sk.apply_gufunc(flagged, "(n)->(n)", lines, output_dtypes=float, vectorize=True).persist()
+    (path := tmp_path / "table").write_text("1")
+    with sk.Mesh(1), pytest.raises(RuntimeError, match=REFUSED):
+        sk.map_blocks(add, sk.ones(4), dtype=float).to_numpy()
 
 
-def test_a_replay_is_held_to_the_files_of_the_call(archive, tmp_path):
-    (path := tmp_path / "gain").write_text("1")
-    with sk.Mesh(2, audit=0, on_failure="recover") as mesh:
-        rows = sk.open_zarr(archive).rechunk((100, -1))
-        y = sk.map_blocks(lambda a: a + int(path.read_text()), rows, dtype=float)
-        os.kill(mesh.workers[0].pid, signal.SIGKILL)
-        assert y[5, 0] == 6 and mesh.recoveries == 1
-        y = sk.map_blocks(lambda a: a + int(path.read_text()), rows, dtype=float)
-        os.kill(mesh.workers[0].pid, signal.SIGKILL)
-        path.write_text("2")
-        with pytest.raises(RuntimeError, match=REFUSED):
-            y[5, 0].item()
+def on_a_thread():
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(os.path.exists, "table").result()
 
 
-def test_a_worker_and_its_watcher_end_together(tmp_path):
+@pytest.mark.parametrize(
+    "read",
+    [
+        on_a_thread,
+        lambda: os.path.exists("/proc/self/cwd/table"),
+        lambda: os.path.exists(f"{np.__path__[0]}{'/..' * 20}{os.getcwd()}/table"),
+        lambda: os.path.exists("/dev/shm/table"),
+        lambda: socket.socket().connect_ex(("127.0.0.1", 0)),
+    ],
+    ids=["thread", "/proc", "..", "/dev/shm", "server"],
+)
+def test_no_roundabout_way_is_missed(applied, read):
+    assert_refused(applied(read, pure=None))
+
+
+def warning():
+    warnings.warn_explicit("It is out of date.", UserWarning, __file__, 1)
+    return len(traceback.format_stack()) > 0
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        warning,
+        lambda: bool(importlib.metadata.version("numpy") and importlib.metadata.entry_points()),
+        lambda: importlib.util.find_spec("absent") is None,
+        lambda: bool(ctypes.util.find_library("m") or platform.processor() or 1),
+        lambda: bool(zoneinfo.ZoneInfo("Europe/Oslo") and Path.cwd().resolve() and os.cpu_count()),
+        lambda: bool(xr.backends.list_engines()),
+        lambda: zarr.create_array({}, data=np.ones(3))[0],
+    ],
+    ids=["source", "metadata", "search", "machine", "system", "plug-ins", "memory"],
+)
+@pytest.mark.filterwarnings("default:It is out of date")
+def test_what_is_pythons_or_the_systems_own_is_no_touch(applied, monkeypatch, read):
+    monkeypatch.syspath_prepend(os.getcwd())
+    assert applied(read, pure=None)[700, 0] == 701
+
+
+def test_a_function_that_touches_nothing_reads_one_chunk_for_one_point(applied, unaudited):
+    before = unaudited[None].stats().bytes_read
+    assert applied(lambda: 1, pure=None)[700, 0] == 701
+    assert unaudited[None].stats().bytes_read - before == 100 * 1000 * 8
+
+
+def test_a_worker_and_its_watcher_end_together():
     def watchers():
         agent = psutil.Process(mesh.workers[0].pid).parent()
         return [x for x in agent.children() if "files.serving" in " ".join(x.cmdline())]
 
-    (path := tmp_path / "gain").write_text("2")
     with sk.Mesh(1, on_failure="recover") as mesh:
         assert sk.ones(4).sum() == 4 and not watchers()
-        y = sk.map_blocks(lambda a: a * optional(path)(), sk.ones(4), dtype=float)
+        y = sk.map_blocks(lambda a: a * 2, sk.ones(4), dtype=float)
         assert y.sum() == 8
         (watcher,), worker = watchers(), psutil.Process(mesh.workers[0].pid)
         watcher.kill()
@@ -331,32 +303,21 @@ def test_a_worker_and_its_watcher_end_together(tmp_path):
 
 
 def test_a_name_that_only_resembles_numbas_cache_is_an_input(applied):
-    Path("run.nbins.txt").write_text("1")
-    y = applied(optional("run.nbins.txt"))
-    Path("run.nbins.txt").write_text("2")
-    with pytest.raises(RuntimeError, match=REFUSED):
-        y[700, 0].item()
+    assert_refused(applied(optional("run.nbins.txt"), pure=None))
 
 
 def test_a_script_of_settings_is_an_input_though_a_warning_has_quoted_it(applied):
     text = "import warnings; warnings.warn('It is out of date.'); gain = {}"
     Path("settings.py").write_text(text.format(1))
-    y = applied(lambda: runpy.run_path("settings.py")["gain"])
-    Path("settings.py").write_text(text.format(2))
-    with pytest.raises(RuntimeError, match=REFUSED):
-        y[700, 0].item()
+    assert_refused(applied(lambda: runpy.run_path("settings.py")["gain"], pure=None))
 
 
-def test_a_second_write_through_the_scripts_map_is_a_change(applied):
-    if is_in_memory("."):
-        pytest.skip("such a file system dates no write through a map")
+def test_a_second_write_through_the_scripts_map_does_not_reach_the_first_call(applied):
     table, results = np.memmap("table", float, "w+", shape=4), []
     for number in 1, 2:
         table[:] = number
         results.append(applied(lambda: np.fromfile("table")[0]))
-    with pytest.raises(RuntimeError, match=REFUSED):
-        results[0][700, 0].item()
-    assert results[1][700, 0] == 702
+    assert [y[700, 0].item() for y in results] == [701, 702]
 
 
 def test_a_database_with_a_write_ahead_log_may_be_read(applied):
@@ -371,5 +332,4 @@ def test_a_database_with_a_write_ahead_log_may_be_read(applied):
             assert applied(read).persist()[1700, 0] == 1700 + number
         y = applied(read)
         database.execute("insert into t values(3)")
-        with pytest.raises(RuntimeError, match=REFUSED):
-            y[700, 0].item()
+        assert y[700, 0] == 702

@@ -22,7 +22,8 @@ _LOADERS = (
     (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
     (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
 )
-_IMPORTING = __name__, "skerry.shipping.importing", "pkgutil", "runpy"
+_HOOKS = "skerry.shipping.importing", "skerry.shipping.checks.files.watcher"
+_IMPORTING = __name__, *_HOOKS, "pkgutil", "runpy"
 _guarded: set[str] = set()
 
 

@@ -142,7 +142,7 @@ def damaged_source_has_a_function_overwrite_its_files_with_wrong_values():
         return block
 
     def run():
-        with sk.Mesh(2):
+        with sk.Mesh(2, pure=False):
             sst = sk.open_zarr("sst")
             anomaly = (sst - sst.mean(axis=0)).rechunk((500, 1000))
             float(sk.map_blocks(export, anomaly, dtype=float).sum())

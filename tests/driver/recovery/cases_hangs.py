@@ -28,6 +28,7 @@ import zarr
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main, own_network
+from tests.support.probes import go_among_probes
 from tests.support.processes import runs
 from tests.support.stores import begun
 
@@ -244,7 +245,7 @@ def second_recovery_changes_an_array_that_was_read():
             os.kill(os.getpid(), signal.SIGKILL)
         return rows * float(factor.read_text())
 
-    with sk.Mesh((2,), on_failure="recover") as mesh:
+    with sk.Mesh((2,), on_failure="recover", pure=False) as mesh:
         y = by_rows(scale, sk.ones((2000, 2000), placements=ROWS)).persist()
         before = float(y.sum())
         assert mesh.recoveries == 1
@@ -522,6 +523,7 @@ def ctrl_c_in_wait_leaves_the_meshs_lock_held():
 @case("hang", seconds=90, measured=True)
 def close_does_not_end_a_replay():
     """Closing a mesh that is recovering ends the replay and its workers."""
+    go_among_probes()
     is_replay, has_begun = Path("is-replay").absolute(), Path("has-begun").absolute()
 
     def model(rows):
@@ -729,7 +731,7 @@ def array_that_carries_an_oserror_blocks_recovery():
     def regrid(rows):
         return rows * np.load("no-such-weights.npy")
 
-    with sk.Mesh((2,), on_failure="recover") as mesh:
+    with sk.Mesh((2,), on_failure="recover", pure=False) as mesh:
         good = (sk.arange(4e6).reshape(2000, 2000) + 1).persist()
         total, bad = float(good.sum()), by_rows(regrid, good)
         with contextlib.suppress(FileNotFoundError):

@@ -16,6 +16,7 @@ import xarray as xr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.probes import probes_in
 from tests.support.scenes.jobs import store
 
 OPERATIONS = """
@@ -25,7 +26,7 @@ import skerry as sk
 from skerry.driver.program.lineage import reads_files
 
 def mine(values, *args, **kwargs):
-    return values * 0.0 + float(pathlib.Path("table").read_text())
+    return values * 0.0 + float(pathlib.Path("site-packages/table").read_text())
 
 def patched():
     kind = xr.core.missing.NumpyInterpolator
@@ -110,7 +111,7 @@ def persist_of_skerrys_own_filter_needs_no_room_on_the_driver():
 def own_operations_are_reused_unless_changed_or_given_the_users_code():
     def run(k, table):
         Path("k").write_text(str(k))
-        Path("table").write_text(str(table))
+        (probes_in() / "table").write_text(str(table))
         command = [sys.executable, "job.py", store(), *OURS, *USERS]
         return json.loads(subprocess.check_output(command))
 

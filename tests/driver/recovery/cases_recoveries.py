@@ -16,6 +16,7 @@ import zarr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.probes import go_among_probes
 from tests.support.scenes.jobs import busy_for, by_the_table, store
 
 
@@ -59,7 +60,9 @@ def trial_of_a_slow_machine_rolls_back_a_functions_files():
         np.save(f"restart/{block_id[0]}.npy", block[:10] + 1)
         return busy_for(0 if block_id[0] else 1)(block) + 1
 
-    with sk.Mesh(2, machines=2, on_failure="recover" if TRIGGER else "raise", audit=0) as mesh:
+    with sk.Mesh(
+        2, machines=2, on_failure="recover" if TRIGGER else "raise", audit=0, pure=False
+    ) as mesh:
         x = sk.zeros((8000, 1000)).rechunk((4000, 1000))
         for _ in range(12):
             x = sk.map_blocks(advance, x, dtype=float).persist()
@@ -94,7 +97,7 @@ def persist_keeps_no_copy_of_what_a_function_read_from_files():
     def read(block, block_id=None):
         return np.load(f"download/{block_id[0]}.npy")
 
-    with sk.Mesh(2, store=store(), on_failure="recover") as mesh:
+    with sk.Mesh(2, store=store(), on_failure="recover", pure=False) as mesh:
         x = sk.map_blocks(read, sk.zeros((1000, 1000)).rechunk((250, 1000)), dtype=float)
         try:
             x = x.persist(copy=True)
@@ -127,7 +130,7 @@ def release_ends_the_workers_though_a_checkpoint_had_no_memory():
     can raise passes for the same.
     """
     limit = (129 if TRIGGER else 200) * 2**20
-    with sk.Mesh(2, store=store(), spill=False, memory_limit=limit) as mesh:
+    with sk.Mesh(2, store=store(), spill=False, memory_limit=limit, pure=False) as mesh:
         Path("table.txt").write_text("2")
         kept = sk.map_blocks(by_the_table, sk.ones((2048, 1024)), dtype=float).persist()
         Path("table.txt").write_text("3")
@@ -164,7 +167,7 @@ def recovery_runs_a_function_on_zeros_and_so_overwrites_its_files():
         np.save(f"tiles/{block_id[0]}.npy", block)
         return block
 
-    with sk.Mesh(2, machines=2, on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, on_failure="recover", pure=False) as mesh:
         x = sk.open_zarr("download.zarr").rechunk((250, 1000))
         x = sk.map_blocks(export, x, dtype=float).persist()
         if TRIGGER:
@@ -245,6 +248,7 @@ def ctrl_c_in_a_traced_function_fails_the_mesh_later():
     import logging
     import sqlite3
 
+    go_among_probes()
     with contextlib.closing(sqlite3.connect("factors.db")) as database, database:
         database.execute("create table factors as select 2 as factor")
 
@@ -576,6 +580,8 @@ def to_device_recovers_only_the_mesh_that_failed_as_it_waited():
 def cancel_ends_a_copy_that_waits_for_another_mesh():
     """P86. So it does a `wait()` that is queued behind that."""
     from concurrent.futures import CancelledError, ThreadPoolExecutor
+
+    go_among_probes()
 
     def until_told(block):
         Path("begun").touch()

@@ -16,6 +16,7 @@ import scipy.special
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.probes import probes_in
 
 
 @case("promise")
@@ -68,7 +69,7 @@ def cancel_leaves_no_lock_held(entering="pass", leaving="pass"):
             def __enter__(self):
                 if not lock.acquire(timeout=10):
                     raise TimeoutError("the library's lock was never released")
-                pathlib.Path("flushing").touch()
+                pathlib.Path("{probes_in()}/flushing").touch()
                 {entering}
             def flush(self):
                 time.sleep(self.seconds)
@@ -84,7 +85,7 @@ def cancel_leaves_no_lock_held(entering="pass", leaving="pass"):
     step = importlib.import_module("library").step
 
     def cancel():
-        while not Path("flushing").exists():
+        while not (probes_in() / "flushing").exists():
             time.sleep(0.05)
         if TRIGGER:
             mesh.cancel()

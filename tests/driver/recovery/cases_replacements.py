@@ -87,7 +87,7 @@ def successor_that_fails_halfway_leaves_a_functions_files_at_their_last_turn():
         np.save(f"restart/{block_id[0]}.npy", block[:10])
         return block
 
-    with sk.Mesh(2, machines=2, on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, on_failure="recover", pure=False) as mesh:
         state = sk.cumsum(sk.ones((8000, 1000)), axis=1).persist()  # It holds the epoch open.
         for turn in range(1, 4):
             sk.to_zarr(sk.full((2000, 1000), float(turn)), f"{turn}.zarr", chunks=(1000, 1000))
@@ -118,7 +118,7 @@ def successor_spares_the_files_of_a_function_whose_result_was_dropped():
         np.save(f"{run}-{block_id[0]}.npy", (result := by_the_table(block))[:10])
         return result
 
-    with sk.Mesh(2, machines=2 if TRIGGER else 1, on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2 if TRIGGER else 1, on_failure="recover", pure=False) as mesh:
         state = sk.cumsum(sk.ones((8000, 1000)), axis=1).rechunk((4000, 1000)).persist()
         for k in range(1, 4):
             Path("table.txt").write_text(str(k))
@@ -144,7 +144,7 @@ def close_during_a_succession_leaves_a_functions_files_at_their_last_turn():
         Path(f"restart/{block_id[0]}").write_text(str(int(block.max()) + 1))
         return busy_for(0.5)(block) + 1
 
-    with sk.Mesh(2, machines=2, on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(2, machines=2, on_failure="recover", audit=0, pure=False) as mesh:
         x = sk.zeros((8000, 1000)).rechunk((4000, 1000))
         for _ in range(8):
             x = sk.map_blocks(advance, x, dtype=float).persist()
@@ -167,7 +167,7 @@ def successor_repeats_a_needed_function_only_once_the_script_waits():
             file.write(str(int(block.max())))
         return block + 1
 
-    with sk.Mesh(2, machines=2, on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(2, machines=2, on_failure="recover", audit=0, pure=False) as mesh:
         x = sk.zeros((10_000, 1000)).rechunk((5000, 1000))
         for _ in range(3):
             x = sk.map_blocks(advance, x, dtype=float).persist(copy=False)
@@ -186,7 +186,7 @@ def successor_spares_the_files_of_a_function_whose_result_was_persisted():
         np.save(f"{block_id[0]}.npy", (result := by_the_table(block))[:10])
         return result
 
-    with sk.Mesh(2, machines=2, on_failure="recover") as mesh:
+    with sk.Mesh(2, machines=2, on_failure="recover", pure=False) as mesh:
         Path("table.txt").write_text("2")
         x = sk.ones((10_000, 1000)).rechunk((5000, 1000))
         x = sk.map_blocks(experiment, x, dtype=float).persist()

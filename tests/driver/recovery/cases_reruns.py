@@ -26,7 +26,7 @@ import os, signal
 from pathlib import Path
 import skerry as sk
 {definitions}
-with sk.Mesh(2, store={store!r}, resume="job") as mesh:
+with sk.Mesh(2, store={store!r}, resume="job", pure=False) as mesh:
     x = sk.ones((400, 500))
     {before}
     y = sk.map_blocks(scaled, x, dtype=float)
@@ -366,7 +366,7 @@ def rerun_lets_a_persisted_function_list_a_later_folder():
         return block * np.prod([float(x.read_text()) for x in Path("tables").iterdir()])
 
     def job(ends_early):
-        with contextlib.suppress(Bug), sk.Mesh(2, store=store(), resume="job") as mesh:
+        with contextlib.suppress(Bug), sk.Mesh(2, store=store(), resume="job", pure=False) as mesh:
             y = sk.map_blocks(corrected, sk.ones((400, 500)), dtype=float).persist()
             if ends_early:
                 del y

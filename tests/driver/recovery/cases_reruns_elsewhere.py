@@ -65,6 +65,7 @@ def resumed_job_ignores_a_link_that_now_leads_to_another_table():
     os.symlink("v1", "tables/latest")
     path = 'Path("tables/latest")' + ".resolve()" * TRIGGER
     code = RESUMED.format(factor=f"float({path}.read_text())")
+    code = code.replace('resume="job"', 'resume="job", pure=False')
     assert last_line(python("job.py", code)) == "2.0"
     Path("tables/v2").write_text("3")
     os.remove("tables/latest")

@@ -33,6 +33,7 @@ from tests.driver.recovery.cases_hangs import (
     within,
 )
 from tests.support.cases import case, known_bug, main
+from tests.support.probes import go_among_probes
 
 
 def sweep(work, stride=1):
@@ -82,6 +83,7 @@ def caught_cancellation_stays_in_a_modules_cache():
     A package loads its weights once, and falls back on NaN under a bare `except:`. The load is
     cancelled. The package lives on in the worker, and its cache must not give NaN to the next call.
     """
+    go_among_probes()
     flag = Path("has-begun").absolute()
 
     def scale(rows):
@@ -261,6 +263,7 @@ def trial_in_compiled_code_hides_a_dead_worker():
 @case("promise", seconds=90)
 def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
     """An array that was cut short is computed when it is next needed, even late in a long job."""
+    go_among_probes()
     lineage.MOST_NODES = 200
     with sk.Mesh(2):
         x = sk.asarray(np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])
@@ -277,6 +280,7 @@ def ctrl_c_with_no_store_loses_an_array_whose_lineage_was_dropped():
 @case("promise", seconds=90)
 def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
     """Work that was cut short runs again, though the function's `finally` raised as it was left."""
+    go_among_probes()
     folder = Path.cwd()
 
     def model(rows):
@@ -300,6 +304,7 @@ def cleanup_that_fails_after_ctrl_c_leaves_the_workers_usable():
 @case("promise", seconds=90)
 def ctrl_c_loses_an_asarray_that_the_driver_has_no_room_to_copy():
     """Workers usually free an operand as its last reader begins. This one has no other copy."""
+    go_among_probes()
     lineage.MOST_BYTES, copies.MOST_ON_DISK = 2**20, 0
     with sk.Mesh(2):
         x = sk.asarray(data := np.tile(DATA, (8, 1)) * (np.arange(3200) > 0)[:, None])

@@ -270,15 +270,6 @@ def test_work_before_a_move_counts_towards_the_uptime():
     assert moved.interval(1, 10) == stayed.interval(1, 60) > stayed.interval(1, 10)
 
 
-def is_first(path):
-    """Whether nobody has asked before. It reads nothing, as a function may not read its changes."""
-    try:
-        os.mkdir(path)
-    except FileExistsError:
-        return False
-    return True
-
-
 @both_ways_if_thorough
 def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
     """The first workers do 5 s of work. All later ones are killed after 3 s."""
@@ -287,12 +278,15 @@ def test_a_job_ends_though_no_workers_last_as_long_as_its_replay(tmp_path):
         time.sleep(0.25)
         with open(tmp_path / str(os.getpid()), "ab", buffering=0) as turns:
             turns.write(b".")
-            if turns.tell() > 20 or (turns.tell() == 13 and not is_first(tmp_path / "spared")):
+            if turns.tell() > (12 if (tmp_path / "struck").exists() else 20):
+                (tmp_path / "struck").touch()
                 os.kill(os.getpid(), signal.SIGKILL)
         return block + 1
 
     store = tmp_path / "store"
-    with sk.Mesh(1, store=begun(f"file://{store}"), on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(
+        1, store=begun(f"file://{store}"), on_failure="recover", audit=0, pure=False
+    ) as mesh:
         x, most = sk.zeros((800, 800)), 0
         for turn in range(30):
             x = sk.map_blocks(slow, x, dtype=x.dtype).persist(copy=False)
@@ -305,11 +299,12 @@ def test_a_log_that_keeps_its_records_keeps_no_array(tmp_path, caplog):
     """An error among a record's arguments would hold the frames of the call that it ended."""
 
     def fatal_twice(block):
-        if is_first(tmp_path / "once") or is_first(tmp_path / "twice"):
+        if len(list(tmp_path.iterdir())) < 2:
+            (tmp_path / str(os.getpid())).touch()
             os.kill(os.getpid(), signal.SIGKILL)
         return block + 1
 
-    with sk.Mesh(1, on_failure="recover", audit=0) as mesh:
+    with sk.Mesh(1, on_failure="recover", audit=0, pure=False) as mesh:
         x = sk.zeros((800, 800)).persist(copy=False)
         x = sk.map_blocks(fatal_twice, x, dtype=x.dtype).persist(copy=False)
         x = (x + 1).persist(copy=False)

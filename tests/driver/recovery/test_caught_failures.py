@@ -16,6 +16,7 @@ import zarr
 
 import skerry as sk
 from tests.chaos.test_cancelling import cut_short
+from tests.support.probes import probes_in
 
 ROWS = (sk.Shard(0),)
 
@@ -141,6 +142,7 @@ def fit_in_a_loop(rows, folder, caught):
 
 @pytest.mark.parametrize("fit", [fit_or_nan, fit_in_a_loop])
 def test_a_cancellation_waits_for_the_end_of_a_bare_try_and_no_longer(tmp_path, fit):
+    tmp_path = probes_in(tmp_path)
     Path(caught := str(tmp_path / "caught")).touch()
     with sk.Mesh(1) as mesh:
         x = sk.ones((500, 2))
@@ -154,6 +156,8 @@ def test_a_cancellation_waits_for_the_end_of_a_bare_try_and_no_longer(tmp_path, 
 
 
 def test_a_worker_whose_function_swallowed_a_cancellation_all_the_same_runs_no_more(tmp_path):
+    tmp_path = probes_in(tmp_path)
+
     def scale(rows):
         cache = math.__dict__  # as any installed package's would be
         if "weight" not in cache:
@@ -208,6 +212,7 @@ def test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file(tmp_path):
 
 
 def test_a_trial_is_not_broken_into_while_it_would_cache_a_fallback(tmp_path):
+    tmp_path = probes_in(tmp_path)
     cache = {}
 
     def scale(rows):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import os
 import signal
@@ -22,6 +23,7 @@ from skerry.driver.recovery.replay import Replay
 from skerry.system.threads import in_background
 from tests.chaos.test_cancelling import cut_short
 from tests.driver.recovery.test_caught_failures import Swallowing
+from tests.support.probes import probes_in
 
 
 def ctrl_c():
@@ -151,6 +153,8 @@ def test_a_worker_whose_function_swallowed_a_failed_cleanup_runs_no_more(
 ):
     """The cleanup makes no call, so no second signal can end the function before it has failed."""
 
+    tmp_path = probes_in(tmp_path)
+
     def model(rows):
         try:
             try:
@@ -242,7 +246,7 @@ def test_a_slow_opening_for_one_mesh_does_not_get_the_error_of_another(tmp_path,
 
 def test_a_dead_worker_ends_the_program_that_a_trial_waits_for_and_no_other(monkeypatch):
     def model(rows):
-        os.system(f"kill -9 {pid}; sleep 45; true")
+        ctypes.CDLL(None).system(f"kill -9 {pid}; sleep 45; true".encode())  # Python's is refused.
 
     monkeypatch.setattr(foreign, "_FORBEARANCE", 1.0)
     with sk.Mesh(1) as mesh, subprocess.Popen("cat", stdin=subprocess.PIPE) as other:

@@ -16,6 +16,7 @@ from skerry.driver.program import lineage
 from skerry.driver.recovery import copies, supervisor
 from skerry.system.watchdog import comes_true
 from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
+from tests.support.probes import probes_in
 
 
 def test_workers_are_replaced_only_on_request_if_a_function_made_a_finished_array(
@@ -126,7 +127,7 @@ def test_a_local_map_that_has_returned_is_not_run_again_after_a_cancellation(tmp
 
 
 def test_an_array_that_carries_an_oserror_does_not_keep_a_mesh_from_giving_way():
-    with sk.Mesh((2,)) as mesh:
+    with sk.Mesh((2,), pure=False) as mesh:
         good = sk.arange(10.0)
         bad = sk.apply_gufunc(lambda _: np.load("absent.npy"), "()->()", good, output_dtypes=float)
         assert mesh.release()
@@ -136,8 +137,10 @@ def test_an_array_that_carries_an_oserror_does_not_keep_a_mesh_from_giving_way()
 
 
 def test_an_array_whose_error_does_not_come_again_costs_no_other_its_values(tmp_path):
+    tmp_path = probes_in(tmp_path)
+
     def regrid(rows):
-        os.stat(tmp_path / "ready")  # It is a pipe, as a new file would have the function refused.
+        os.stat(tmp_path / "ready")
         return rows * np.load(tmp_path / "weights.npy")
 
     np.save(tmp_path / "weights.npy", 2.0)

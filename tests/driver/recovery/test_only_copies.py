@@ -11,6 +11,7 @@ import skerry as sk
 from skerry.driver.program import lineage
 from skerry.driver.recovery import copies
 from tests.chaos.test_cancelling import cut_short, gated
+from tests.support.probes import probes_in
 from tests.support.stores import begun
 
 DATA = np.arange(1_280_000.0).reshape(3200, 400)
@@ -57,6 +58,7 @@ ARRAYS = {
 
 @pytest.mark.parametrize("name", ARRAYS)
 def test_ctrl_c_does_not_lose_it(storeless, tmp_path, name):
+    tmp_path = probes_in(tmp_path)
     with storeless.as_default():
         x = gated(ARRAYS[name](), tmp_path)
         for _ in range(2):

@@ -50,7 +50,7 @@ def test_a_rerun_reuses_a_functions_result_only_if_the_function_is_the_same(tmp_
 
 def test_what_was_vouched_for_is_not_reused_by_a_run_that_does_not_vouch(tmp_path):
     assert reads(tmp_path, {"f": reading_a_file}, pure=True) == {"f": (9, False)}
-    assert reads(tmp_path, {"f": reading_a_file}, ["f"]) == {"f": (18, False)}
+    assert reads(tmp_path, {"f": reading_a_file}, ["f"], pure=False) == {"f": (18, False)}
 
 
 def test_a_function_runs_again_if_a_module_that_it_imports_is_edited(tmp_path, monkeypatch):
@@ -73,15 +73,14 @@ def test_a_function_runs_again_if_a_module_that_it_imports_is_edited(tmp_path, m
         assert got == {"f": (9 * gain, False)}
 
 
-def test_a_file_that_changes_after_the_call_is_still_refused(tmp_path):
+def test_what_is_vouched_for_stays_lazy_and_is_not_watched(tmp_path):
     with sk.Mesh(1, pure=True) as mesh:
         mesh._program._long_calls.add(None)  # No block starts before the read.
         x = reading_a_file(tmp_path, 1)
-        (tmp_path / "table").write_text("2")
-        with pytest.raises(RuntimeError, match="which has changed"):
-            x.to_numpy()
+        assert x._get().node.name is None
+        assert x.to_numpy().tolist() == [1] * 9
 
 
 def test_pure_must_be_a_bool():
-    with pytest.raises(TypeError, match="pure must be True or False; got 'no'"):
+    with pytest.raises(TypeError, match="pure must be True, False or None; got 'no'"):
         sk.Mesh(1, pure="no")

@@ -1,6 +1,5 @@
 """Only a lost machine's work is done again, with the same bits. What cannot be, restarts all."""
 
-import contextlib
 import os
 import signal
 import threading
@@ -421,14 +420,13 @@ def test_blanks_that_were_sent_for_a_failed_read_are_never_used(tmp_path, monkey
 
 def test_a_successor_that_is_lost_too_costs_a_restart(tmp_path):
     def die_twice(row):
-        for turn in "12" if row[0] == 60 else ():
-            with contextlib.suppress(FileExistsError):  # It may not read what it changes.
-                os.mkdir(tmp_path / turn)
-                os.kill(os.getpid(), signal.SIGKILL)
+        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
+            (tmp_path / str(os.getpid())).touch()
+            os.kill(os.getpid(), signal.SIGKILL)
         return row + 1
 
     data = np.arange(240.0)[:, None] * np.ones(500)
-    with recovering(audit=0) as mesh:
+    with recovering(audit=0, pure=False) as mesh:
         found = sk.apply_along_axis(die_twice, 1, sk.asarray(data, placements=ROWS)).to_numpy()
         np.testing.assert_array_equal(found, data + 1)
         assert paths(mesh) == (0, 1) and mesh.recoveries == 1

@@ -275,7 +275,7 @@ def test_an_edited_function_never_changes_a_value(tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
     physics = importlib.import_module("physics")
-    with sk.Mesh((2,), on_failure="recover") as mesh:
+    with sk.Mesh((2,), on_failure="recover", pure=False) as mesh:
         x = sk.ones((2000, 2000), placements=(sk.Shard(0),))
         y = sk.apply_gufunc(physics.scale, "(i)->(i)", x, output_dtypes=float)
         assert float(y.sum()) == 8e6

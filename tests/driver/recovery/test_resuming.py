@@ -245,9 +245,9 @@ def test_a_function_runs_again_in_every_run(tmp_path):
     others = reading_a_file, reading_in_c, listing_a_folder, through_apply_ufunc
     table = FUNCTIONS | {make.__name__: make for make in others}
     for k in 1, 1, 2:
-        with sk.Mesh(2):
+        with sk.Mesh(2, pure=False):
             truth = {name: (float(make(tmp_path, k).sum()), False) for name, make in table.items()}
-        assert reads(tmp_path, table, table if k == 2 else ()) == truth
+        assert reads(tmp_path, table, table if k == 2 else (), pure=False) == truth
 
 
 def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
@@ -263,8 +263,8 @@ def test_a_function_that_may_have_read_anything_else_is_never_reused(tmp_path):
         return result
 
     for make in changed_meanwhile, changed_meanwhile, by_a_program:
-        assert reads(tmp_path, {"f": make}) == {"f": (9, False)}
-    assert reads(tmp_path, {"f": by_a_program}, ["f"]) == {"f": (18, False)}
+        assert reads(tmp_path, {"f": make}, pure=False) == {"f": (9, False)}
+    assert reads(tmp_path, {"f": by_a_program}, ["f"], pure=False) == {"f": (18, False)}
 
 
 def test_a_function_that_has_written_a_file_is_never_reused(tmp_path):
@@ -274,15 +274,15 @@ def test_a_function_that_has_written_a_file_is_never_reused(tmp_path):
         return x * int(cache.read_text())
 
     cache, table = tmp_path / "cache", {"f": lambda *_: applied(with_a_cache)}
-    assert reads(tmp_path, table, shape=1) == {"f": (9, False)}
+    assert reads(tmp_path, table, shape=1, pure=False) == {"f": (9, False)}
     cache.write_text("2")
-    assert reads(tmp_path, table, shape=1) == {"f": (18, False)}
+    assert reads(tmp_path, table, shape=1, pure=False) == {"f": (18, False)}
 
 
 @pytest.mark.parametrize("change", [Path.unlink, lambda path: path.write_text("2")])
 def test_a_function_is_not_put_off_until_the_script_has_changed_its_file(tmp_path, change):
     for run in unfinished, rerun:
-        with run(tmp_path):
+        with run(tmp_path, pure=False):
             x = reading_a_file(tmp_path, 1).persist()
             change(tmp_path / "table")
             sk.to_zarr(x, tmp_path / "out.zarr", overwrite=True)
@@ -291,9 +291,9 @@ def test_a_function_is_not_put_off_until_the_script_has_changed_its_file(tmp_pat
 
 
 def test_a_function_is_not_put_off_though_the_last_run_dropped_its_result(tmp_path):
-    with unfinished(tmp_path):
+    with unfinished(tmp_path, pure=False):
         reading_a_file(tmp_path, 1).persist()
-    with rerun(tmp_path):
+    with rerun(tmp_path, pure=False):
         early, late = (reading_a_file(tmp_path, 1).persist() for _ in range(2))
         assert early.to_numpy().tolist() == [1] * 9
         (tmp_path / "table").write_text("2")

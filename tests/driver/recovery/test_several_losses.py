@@ -1,6 +1,5 @@
 """Machines that are lost together are replaced together, wherever they are in the control tree."""
 
-import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -101,16 +100,15 @@ def test_a_false_alarm_leaves_the_machines_below_where_they_were(monkeypatch):
 @pytest.mark.parametrize("fan_out", [32, 1])
 def test_a_successor_whose_machine_is_lost_has_a_successor_too(tmp_path, monkeypatch, fan_out):
     def lose_machine_twice(row):
-        for turn in "12" if row[0] == 60 else ():
-            with contextlib.suppress(FileExistsError):  # It may not read what it changes.
-                os.mkdir(tmp_path / turn)
-                os.kill(os.getppid(), signal.SIGKILL)
-                os.kill(os.getpid(), signal.SIGKILL)
+        if row[0] == 60 and len(list(tmp_path.iterdir())) < 2:
+            (tmp_path / str(os.getpid())).touch()
+            os.kill(os.getppid(), signal.SIGKILL)
+            os.kill(os.getpid(), signal.SIGKILL)
         return row + 1
 
     monkeypatch.setattr(session, "FAN_OUT", fan_out)
     data = np.arange(240.0)[:, None] * np.ones(500)
-    with recovering(audit=0) as mesh:
+    with recovering(audit=0, pure=False) as mesh:
         x, before = sk.asarray(data, placements=ROWS), mesh.workers
         x = sk.roll(sk.apply_along_axis(lose_machine_twice, 1, sk.roll(x, 1, axis=0)), 1, axis=0)
         np.testing.assert_array_equal(x.to_numpy(), np.roll(data + 1, 2, axis=0))

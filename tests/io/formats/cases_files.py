@@ -33,6 +33,7 @@ import skerry as sk
 from skerry.system import syscalls
 from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports
+from tests.support.probes import probes_in
 from tests.support.processes import wait_for_end
 from tests.support.servers import Server
 from tests.support.stores import begun
@@ -78,7 +79,7 @@ def when(is_so, harm):
 
 def slow(variable):
     """The same values. The workers make the file "waiting", and compute until "go" exists."""
-    here = Path.cwd()
+    here = probes_in()
 
     def wait(block):
         if block.size > 1:
@@ -263,7 +264,7 @@ def a_private_netcdf_file_is_never_copied_where_others_can_read_it():
     with sk.Mesh((2,)), ThreadPoolExecutor() as threads:
         more = dataset(salt=noise(4, 5)).chunk(**SKERRY).map(slow)
         write = threads.submit(more.to_netcdf, "private.nc", mode="a")
-        until(Path("waiting").exists)
+        until((probes_in() / "waiting").exists)
         time.sleep(2)
         files = [x for x in Path().rglob("*") if x.is_file() and x.stat().st_size]
         exposed = [
@@ -272,7 +273,7 @@ def a_private_netcdf_file_is_never_copied_where_others_can_read_it():
             if x.stat().st_mode & stat.S_IROTH
             if all(folder.stat().st_mode & stat.S_IXOTH for folder in x.parents)
         ]
-        Path("go").touch()
+        (probes_in() / "go").touch()
         write.result()
     assert not exposed, f"everyone can read {exposed}"
 
@@ -364,10 +365,10 @@ def two_jobs_that_add_variables_keep_the_dates_right():
 
     with sk.Mesh((2,)) as one, sk.Mesh((2,)) as other, ThreadPoolExecutor() as threads:
         first = threads.submit(job, "sst", "days since 2020-01-01", one)
-        until(Path("waiting").exists)
+        until((probes_in() / "waiting").exists)
         time.sleep(2)
         job("rain", "hours since 2019-12-01", other)
-        Path("go").touch()
+        (probes_in() / "go").touch()
         first.result()
     found = stored("ocean.zarr").time.values
     assert np.array_equal(found, days.values), f"the first day is now {found[0]}"
@@ -387,10 +388,10 @@ def a_write_that_returned_is_not_overwritten_by_a_slower_one():
 
     with sk.Mesh((2,)) as one, sk.Mesh((2,)) as other, ThreadPoolExecutor() as threads:
         slower = threads.submit(append, 1.0, one, slow)
-        until(Path("waiting").exists)
+        until((probes_in() / "waiting").exists)
         time.sleep(2)
         quicker = append(2.0, other)
-        Path("go").touch()
+        (probes_in() / "go").touch()
         confirmed = np.concatenate([old, quicker, slower.result()])
     found = stored("ocean.zarr").sst.values
     assert np.array_equal(found, confirmed), f"{confirmed[4:, 0]} was written; {found[4:, 0]} is"
@@ -418,10 +419,10 @@ def two_replacements_at_once_leave_the_one_that_returned():
     with sk.Mesh((2,)) as one, sk.Mesh((2,)) as other, ThreadPoolExecutor() as threads:
         store = SlowToDelete(zarr.storage.LocalStore(here / "a.zarr"))
         slower = threads.submit(replace, store, 2.0, one)
-        until(lambda: slower.done() or Path("waiting").exists())
+        until(lambda: slower.done() or (probes_in() / "waiting").exists())
         quicker = threads.submit(replace, "a.zarr", 3.0, other)
         concurrent.futures.wait([quicker], 10)
-        Path("go").touch()
+        (probes_in() / "go").touch()
         returned = {slower.result(), quicker.result()} - {None}
     assert Path("a.zarr/zarr.json").exists(), f"the write of {returned} returned; no array is left"
     assert np.unique(zarr.open("a.zarr", mode="r")[:]).item() in (returned or {1})

@@ -126,7 +126,7 @@ def two_persisted_slices_of_a_functions_result_are_recovered_without_that_functi
     """P14, P57. The same root, here of a function whose file has gone. It is run again, and the
     mesh fails for good, even under "recover"."""
     np.save("offset.npy", 3.0)
-    with sk.Mesh(2, on_failure="recover") as mesh:
+    with sk.Mesh(2, on_failure="recover", pure=False) as mesh:
         x = sk.map_blocks(lambda b: b + np.load("offset.npy"), sk.zeros((1200, 1000)), dtype=float)
         north, south = x[:600].persist(), x[600:].persist()
         del x

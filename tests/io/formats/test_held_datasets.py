@@ -12,6 +12,7 @@ from numpy.testing import assert_array_equal
 
 import skerry as sk
 from skerry.shipping.capture import Captured
+from tests.support.probes import probes_in
 from tests.support.stores import begun
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -241,13 +242,14 @@ def test_a_huge_variable_outlives_the_name_of_an_open_netcdf_file(mesh, tmp_path
 
 @pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
 def test_other_files_may_come_into_the_folders_above_a_large_one(sst, tmp_path, engine):
+    tmp_path = probes_in(tmp_path)
     (folder := tmp_path / "data").mkdir()
     climate(5, LONG).to_netcdf(folder / "clim.nc")
 
     def beside_other_work(block):
         result = minus(block, ref)
         for above in folder, tmp_path:
-            os.mknod(above / os.urandom(8).hex())  # unreported, like another program's file
+            os.mknod(above / os.urandom(8).hex())  # like another program's file
         return result
 
     with xr.open_dataset(folder / "clim.nc", engine=engine) as ref:

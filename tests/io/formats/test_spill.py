@@ -23,6 +23,7 @@ from skerry.system import linux
 from skerry.system.watchdog import comes_true
 from skerry.units import GiB, MiB
 from skerry.worker.spill import Spill
+from tests.support.probes import probes_in
 
 DAYS = np.arange(730) % 365
 ANALYSES = {
@@ -282,6 +283,7 @@ def test_a_wide_halo_of_an_array_that_is_not_stored_is_computed_a_round_at_a_tim
 
 @pytest.mark.parametrize("is_streamed", [False, True])
 def test_damage_while_a_step_reads_never_becomes_a_value(tmp_path, is_streamed):
+    tmp_path = probes_in(tmp_path)
     with sk.Mesh(1, memory_limit="4 MiB", spill=tmp_path) as mesh:
         x = sk.cumsum(sk.ones((2**11, 2**10)), axis=1).persist()
         (path,) = map(str, spill_files(mesh, tmp_path))

@@ -21,6 +21,7 @@ from skerry.io.store.standalone import Standalone
 from tests.io.store.cases_store import Servers, command, field, load, own_secret, save
 from tests.support import clusters
 from tests.support.cases import case, main
+from tests.support.probes import go_among_probes
 from tests.support.stores import begun
 
 
@@ -236,6 +237,7 @@ def removed_name_stays_away_from_a_salvaged_cluster_with_a_disk_out_of_date():
 @case("promise", seconds=90)
 def two_waiting_saves_raise_if_a_third_was_saved_and_removed():
     """P45. If the first to arrive moved above the removal, it would pass the other too."""
+    go_among_probes()
     folder = Path.cwd()
     store = f"file://{folder}/store"
 

@@ -12,6 +12,7 @@ import xarray as xr
 
 import skerry as sk
 from tests.support.cases import case, main
+from tests.support.probes import go_among_probes
 from tests.support.stores import begun, kept_by
 
 REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
@@ -39,6 +40,7 @@ def a_copied_store_does_not_show_its_old_version_for_ever():
 @case("lost", seconds=90)
 def the_later_of_two_waiting_saves_wins_though_the_name_was_removed_between():
     """The earlier one used to take a new stamp."""
+    go_among_probes()
     folder = Path.cwd()
 
     def save(value):

@@ -25,6 +25,7 @@ from skerry.io.store import pins
 from skerry.net import rpc
 from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports, init_store
+from tests.support.probes import go_among_probes
 from tests.support.stores import begun
 
 warnings.filterwarnings("ignore", "this store is one folder")
@@ -636,6 +637,7 @@ with sk.Mesh(1, store="store", on_failure="recover") as mesh:
 @case("promise")
 def save_that_began_later_wins_though_the_earlier_one_recovers():
     """A save that has to start again keeps its place, so one that began after it still wins."""
+    go_among_probes()
     with subprocess.Popen([sys.executable, "-c", EARLIER_SAVER], stdout=subprocess.PIPE) as first:
         try:
             worker = psutil.Process(int(first.stdout.readline()))

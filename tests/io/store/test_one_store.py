@@ -17,6 +17,7 @@ from skerry.io.store.standalone import Standalone
 from tests.io.store.support import eventually, field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save, store_at
 from tests.io.store.test_standalone import servers  # noqa: F401
+from tests.support.probes import probes_in
 from tests.support.stores import begun, kept_by
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
@@ -141,7 +142,7 @@ def test_a_disk_that_stays_silent_is_never_taken_for_blank(servers, monkeypatch)
 
 @pytest.mark.parametrize("wait", ["a diagnostic", "a recovery"])
 def test_a_save_keeps_its_place_while_it_waits_for_the_workers(tmp_path, wait):
-    hold, reached = tmp_path / "hold", tmp_path / "reached"
+    hold, reached = probes_in(tmp_path) / "hold", probes_in(tmp_path) / "reached"
 
     def slow(block):
         while block.size and block.flat[0] == 1.5 and hold.exists():
@@ -209,7 +210,7 @@ def test_a_save_on_a_closed_mesh_makes_no_store(tmp_path):
 
 
 def test_a_removal_does_not_take_a_save_that_is_still_waiting_for_the_workers(tmp_path):
-    hold, reached = tmp_path / "hold", tmp_path / "reached"
+    hold, reached = probes_in(tmp_path) / "hold", probes_in(tmp_path) / "reached"
 
     def slow(block):
         while block.size and block.flat[0] == 1.5 and hold.exists():

@@ -25,7 +25,11 @@ _VARIABLES = """
     CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH MPLCONFIGDIR
     NUMBA_CACHE_DIR PROJ_DATA PROJ_LIB PYTHONPYCACHEPREFIX PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
     """.split()  # noqa: SIM905
-_DERIVED = re.compile(r"/__pycache__(/|$)|^/dev/shm/sem\.")  # compiled code, and locks
+# Compiled code, locks, and the settings that packages look for in the current and home folders.
+_BY_NAME = re.compile(
+    r"/__pycache__(/|$)|^/dev/shm/sem\."
+    r"|/(\.numba_config\.yaml|\.ncrc|\.daprc|\.dodsrc|matplotlibrc|\.gdal|\.gdal/gdalrc)$"
+)
 
 
 class Places(NamedTuple):
@@ -53,7 +57,7 @@ class Places(NamedTuple):
 
     def include(self, path: str, is_a_test: bool = False) -> bool:
         """`path` is absolute and normal. A test asks only whether it exists, and what it is."""
-        if is_installed(f"{path}/") or _DERIVED.search(path) or path in self.sources:
+        if is_installed(f"{path}/") or _BY_NAME.search(path) or path in self.sources:
             return True
         if NOWHERE in self.usual and _is_within(path, (NOWHERE,)):  # It may be meant as relative.
             return is_a_test if path == NOWHERE else os.path.exists("/".join(path.split("/")[:3]))

@@ -1,7 +1,7 @@
 """Keeping a trial on made-up data from writing, as that could end up in a cache on disk.
 
 It runs in the script, which must not be given a filter that it could never shed. So it is held by
-Python's audit events, and the writers of NetCDF, HDF5 and rasters are made to raise one too.
+Python's audit events. Those do not show what C writes, so xarray's NetCDF writer asks for itself.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ from skerry.shipping.checks.files.places import Places
 from skerry.system import audit_events
 
 _tried = ContextVar[str | None]("tried", default=None)
-_EVENTS = audit_events.EVENTS | {"sqlite3.connect"}
+_EVENTS = audit_events.EVENTS | {"sqlite3.connect", "os.fork"}
 
 
 @contextlib.contextmanager
@@ -29,6 +29,12 @@ def of(name: str | None) -> Iterator[None]:
         yield
     finally:
         _tried.reset(token)
+
+
+def before_writing(target: object) -> None:
+    """Raise if this is a path, and a trial is about to write to it."""
+    if isinstance(target, str | os.PathLike):
+        _on_event("open", (target, "w", os.O_WRONLY))
 
 
 @functools.cache
@@ -53,6 +59,8 @@ def _deed(event: str, arguments: tuple[Any, ...]) -> str | None:
         name = os.fsdecode(arguments[0])
         is_harmless = name in ("", ":memory:") or "mode=ro" in name
         return None if is_harmless else f"open the database {name}"
+    if event == "os.fork":
+        return "start a process"
     if audit_events.is_harmless(event, arguments):
         return None
     if event in audit_events.STARTS:

@@ -7,7 +7,6 @@ starts it for its first lazy function, and then neither outlives the other.
 import contextlib
 import fcntl
 import functools
-import importlib
 import itertools
 import os
 import pickle
@@ -27,15 +26,17 @@ from skerry.shipping.checks.files.serving import Board, Slot
 from skerry.shipping.packages import Declared
 from skerry.system import borrowed_threads, file_calls, seccomp, syscalls, threads
 
-# Python's searches for code and for its metadata, and its questions about the machine.
+# Searches for code and for its metadata, and questions about the machine.
 _SEARCHES = (
-    "importlib.machinery:PathFinder.find_spec",
+    "importlib._bootstrap_external:PathFinder.find_spec",
     "importlib.metadata:FastPath.children",
+    "importlib_metadata:FastPath.children",
+    "joblib.externals.loky.backend.context:_count_physical_cores",
     "ctypes.util:_findSoname_ldconfig",
     "platform:_Processor.get",
 )
-_HANDING_OVER = "threading:Thread.start", "concurrent.futures:ThreadPoolExecutor.submit"
-_WAKING_A_LOOP = "asyncio:BaseEventLoop.call_soon_threadsafe"
+_HANDING_OVER = "threading:Thread.start", "concurrent.futures.thread:ThreadPoolExecutor.submit"
+_Context = Callable[..., contextlib.AbstractContextManager[None]]
 
 
 class Watcher:
@@ -67,12 +68,17 @@ class Watcher:
             tempfile.gettempdir()  # The first call writes a file there.
         threads.on_start.append(self._pass_over)
         borrowed_threads.report_loans(functools.partial(self._slots.__setitem__, Slot.LOANS))
-        _surround("importlib._bootstrap:_find_and_load", self._importing)
-        _surround(_WAKING_A_LOOP, self._waking_a_loop)
-        for name in _SEARCHES:
-            _surround(name, lambda *_: unwatched())
-        for name in _HANDING_OVER:
-            _surround(name, self._handing_over)
+        self._to_surround: dict[str, _Context] = {
+            "importlib._bootstrap:_find_and_load": self._importing,
+            "asyncio.base_events:BaseEventLoop.call_soon_threadsafe": self._waking_a_loop,
+            **dict.fromkeys(_SEARCHES, lambda *_: unwatched()),
+            **dict.fromkeys(_HANDING_OVER, self._handing_over),
+        }
+        self._surround_what_is_imported()
+
+    def _surround_what_is_imported(self) -> None:
+        with self._lock:
+            self._to_surround = {k: x for k, x in self._to_surround.items() if not _surround(k, x)}
 
     def begin(self, only_notes: bool = False) -> None:
         slots = self._slots
@@ -141,6 +147,8 @@ class Watcher:
         """An import is made once for all functions, as a `setup` is, and so is no part of one."""
         with contextlib.ExitStack() as stack:
             stack.enter_context(unwatched())
+            if module not in sys.modules:
+                stack.callback(self._surround_what_is_imported)
             is_new = module not in sys.modules and self._declared.covers(module)
             if is_new and self._slots[Slot.BLOCK] and not self._is_importing:
                 self._is_importing = True
@@ -166,12 +174,18 @@ class Watcher:
             yield
 
 
-def _surround(name: str, context: Callable[..., contextlib.AbstractContextManager[None]]) -> None:
-    """Have every call of a function made in a context, which is given the same arguments."""
+def _surround(name: str, context: _Context) -> bool:
+    """Have every call of a function made in a context, which is given the same arguments.
+
+    Returns False if there is no such function yet.
+    """
     module, _, path = name.partition(":")
     *owners, attribute = path.split(".")
-    owner = functools.reduce(getattr, owners, importlib.import_module(module))
-    original = getattr(owner, attribute)
+    try:
+        owner = functools.reduce(getattr, owners, sys.modules[module])
+        original = getattr(owner, attribute)
+    except (KeyError, AttributeError):
+        return False
 
     @functools.wraps(original)
     def surrounded(*arguments: Any, **keywords: Any) -> Any:
@@ -180,6 +194,7 @@ def _surround(name: str, context: Callable[..., contextlib.AbstractContextManage
 
     is_bound = hasattr(original, "__self__")
     setattr(owner, attribute, staticmethod(surrounded) if is_bound else surrounded)
+    return True
 
 
 _started: list[Watcher | None] = []
