@@ -1,7 +1,9 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
+import contextlib
+import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from skerry.cluster.launcher import MemoryPlan
 from skerry.driver.passes import decoding
@@ -21,6 +23,7 @@ class Ledger(MemoryPlan):
         self._granted, self.is_one_machine = limit, is_one_machine
         self._ceiling = math.inf  # see `lower_limit`
         self.needed = 0  # the limit after `raise_limit`
+        self._stretch = 0  # see `stretched`
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self._is_capped = False  # That is less than the disk has room for; see `cap_spill`.
         self.peak = self.moved = self.decoded = self.spilled = 0
@@ -30,11 +33,16 @@ class Ledger(MemoryPlan):
     def limit(self) -> int | None:
         """The bytes that batches are planned for: what the workers were granted, or less."""
         lowered = max(min(self._ceiling, self.room), self.needed)
-        return self._granted and int(min(self._granted, lowered))
+        return self._granted and int(min(self._granted, lowered)) + self._stretch
 
     @limit.setter
     def limit(self, granted: int | None) -> None:
         self._granted = granted
+
+    @property
+    def highest_limit(self) -> int | None:
+        """What `raise_limit` could bring the limit to."""
+        return self._granted and self._granted + self._stretch
 
     @property
     def high_water(self) -> int:
@@ -70,30 +78,45 @@ class Ledger(MemoryPlan):
 
     def raise_limit(self) -> bool:
         """Double a lowered limit, for work that does not fit. Return False if it is not lowered."""
-        if not (limit := self.limit) or limit == self._granted:
+        if not (limit := self.limit) or limit == self.highest_limit:
             return False
         self.needed = min(2 * limit, self._granted or 0)
         return True
 
+    @contextlib.contextmanager
+    def stretched(self, nbytes: int) -> Iterator[None]:
+        """Plan this block's batches for a limit that is so much higher."""
+        try:
+            self._stretch = nbytes
+            yield
+        finally:
+            self._stretch = 0
+
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk, self.is_one_machine)
+
+    def at_highest(self) -> "Ledger":
+        """Return a copy whose limit has been raised as far as it goes."""
+        highest = copy.copy(self)
+        highest.needed = self._granted or 0
+        return highest
 
     def can_spill(self, step: Step, large: int) -> bool:
         """Whether it could run with its results on disk. Spill is no way to give every worker a
         whole `large` array."""
-        if self.disk is None or self.limit is None:
+        if self.disk is None or (limit := self.highest_limit) is None:
             return False
-        if step.scratch_when_spilled(self.limit) > self.limit + SLACK:
+        if step.scratch_when_spilled(limit) > limit + SLACK:
             return False
         copied = (x for x in step.results if x.layout.size == x.layout.largest)
-        if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, self.limit) for x in copied):
+        if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, limit) for x in copied):
             return False
         return sum(x.shard_bytes for x in step.results) <= self.disk
 
     def refusal(self, step: Step, needed: int, held: int, has_others: bool = True) -> PlanError:
         """Why a step cannot run, if a worker that holds `held` now would then hold `needed`.
         Unless it `has_others`, the work itself needs all that is held."""
-        limit, making, advice = self.limit or 1, "this operation", []
+        limit, making, advice = self.highest_limit or 1, "this operation", []
         for spec in step.results[:1]:
             making = f"making {spec}"
             share = spec.nbytes // math.prod(spec.layout.mesh)
