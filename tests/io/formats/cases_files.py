@@ -400,13 +400,13 @@ def a_write_that_returned_is_not_overwritten_by_a_slower_one():
 @case("lost", seconds=90)
 def two_replacements_at_once_leave_the_one_that_returned():
     """Two programs replace one array, and neither deletes what the other has returned from."""
-    here = Path.cwd()
+    here, probes = Path.cwd(), probes_in()
 
     class SlowToDelete(zarr.storage.WrapperStore):
         async def delete(self, key):
             if key == "zarr.json":
-                (here / "waiting").touch()
-                while not (here / "go").exists():
+                (probes / "waiting").touch()
+                while not (probes / "go").exists():
                     await asyncio.sleep(0.01)
             await super().delete(key)
 

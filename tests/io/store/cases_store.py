@@ -25,7 +25,7 @@ from skerry.io.store import pins
 from skerry.net import rpc
 from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports, init_store
-from tests.support.probes import go_among_probes
+from tests.support.probes import go_among_probes, probes_in
 from tests.support.stores import begun
 
 warnings.filterwarnings("ignore", "this store is one folder")
@@ -1129,7 +1129,7 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
 @case("promise", seconds=90, measured=True)
 def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
     """The earlier one took its place only once it had waited for a quarter of a second."""
-    hold, store = Path("hold").absolute(), f"file://{Path('store').absolute()}"
+    hold, store = probes_in() / "hold", f"file://{Path('store').absolute()}"
 
     def slow(block):
         while block.size and block.flat[0] == 1.5 and hold.exists():

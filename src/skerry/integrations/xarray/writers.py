@@ -44,6 +44,7 @@ from skerry.io.formats.netcdf import staged_writes as file_staged_writes
 from skerry.io.formats.publishing import publish_steps
 from skerry.io.formats.zarr import filters, groups, stores
 from skerry.io.store import kinds
+from skerry.shipping.checks.files import trials
 from skerry.system import signals
 from skerry.units import KiB, MiB
 
@@ -376,6 +377,7 @@ def _manage(original: Function, manager: Any, /, *args: Any, **kwargs: Any) -> A
 @unless_dry_run
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := arrays_of(data)):
+        trials.before_writing(args[0] if args else kwargs.get("path_or_file"))
         return original(data, *args, **kwargs)
     call = by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"

@@ -15,21 +15,20 @@ from skerry.shipping.checks.files.places import Places
 from skerry.system import file_calls, seccomp
 from skerry.system.file_calls import Use
 
-_ROOM = 2**22  # bytes, for each of the board's three parts. Only the pages in use take memory.
+_ROOM = 2**20  # bytes, for each of the board's three parts. Only the pages in use take memory.
 _DENYING = 2.0  # seconds, after which a function that keeps trying is let through so that it ends
 
 
 class Slot(IntEnum):
     BLOCK = 0  # the number of the one that is being watched, or 0
     THREAD = 1  # that runs it
-    ONLY_NOTES = 2  # Nothing is denied, and every touch is noted.
-    PAUSES = 3  # While there are any, no thread is watched.
-    LOANS = 4  # While the worker has any of the libraries' threads, only `THREAD` is watched.
-    PLACES = 5  # how often they have been replaced
-    END_OF_TOUCHES = 6
-    HAS_PASSED = 7  # A touch has not been denied.
-    END_OF_UNWATCHED = 8
-    UNWATCHED = 9  # From here on are threads, such as the worker's own.
+    PAUSES = 2  # While there are any, no thread is watched.
+    LOANS = 3  # While the worker has any of the libraries' threads, only `THREAD` is watched.
+    PLACES = 4  # how often they have been replaced
+    TOUCH = 5  # the length of the text that names the block's first
+    HAS_PASSED = 6  # It has kept trying, and has been let through.
+    END_OF_UNWATCHED = 7
+    UNWATCHED = 8  # From here on are threads, such as the worker's own.
 
 
 class Board:
@@ -40,7 +39,7 @@ class Board:
     def __init__(self, descriptor: int) -> None:
         memory = memoryview(mmap.mmap(descriptor, self.SIZE))
         self.slots = memory[:_ROOM].cast("q")
-        self.places, self.touches = memory[_ROOM : 2 * _ROOM], memory[2 * _ROOM :]
+        self.places, self.touch = memory[_ROOM : 2 * _ROOM], memory[2 * _ROOM :]
 
 
 def main() -> None:
@@ -62,7 +61,7 @@ class _Server:
     def __init__(self, listener: int, board: Board, worker: int) -> None:
         self._listener, self._board, self._worker = listener, board, worker
         self._places, self._places_number = Places.here(), 0
-        self._noted, self._first_touch = set[str](), 0.0
+        self._first_touch = 0.0
 
     def serve(self, link: socket.socket) -> None:
         seccomp.answer_on_the_callers_core(self._listener)
@@ -106,18 +105,11 @@ class _Server:
             return False
         if not touches or block != slots[Slot.BLOCK]:
             return False
-        for _, name in touches:
-            self._note(name)
-        if slots[Slot.ONLY_NOTES] or touches[0][0] in (Use.TEST, Use.ADD):
+        use, name = touches[0]
+        if not slots[Slot.TOUCH]:
+            text, self._first_touch = os.fsencode(name), time.monotonic()
+            self._board.touch[: len(text)], slots[Slot.TOUCH] = text, len(text)
+        if use in (Use.TEST, Use.ADD):
             return False
         slots[Slot.HAS_PASSED] |= time.monotonic() > self._first_touch + _DENYING
         return not slots[Slot.HAS_PASSED]
-
-    def _note(self, name: str) -> None:
-        slots, text = self._board.slots, os.fsencode(name) + b"\0"
-        if not (end := slots[Slot.END_OF_TOUCHES]):
-            self._noted, self._first_touch = set(), time.monotonic()
-        if name not in self._noted and end + len(text) <= _ROOM:
-            self._noted.add(name)
-            self._board.touches[end : end + len(text)] = text
-            slots[Slot.END_OF_TOUCHES] = end + len(text)

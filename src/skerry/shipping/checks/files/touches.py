@@ -37,9 +37,9 @@ class Lazy(NamedTuple):
             is_ending = True
             raise
         finally:
-            if touches := own.end():
+            if touched := own.end():
                 holders = self.identity, *self.packages, *[_ALL] * own.has_let_one_pass
-                _spoilt.update(dict.fromkeys(holders, touches[0]))
+                _spoilt.update(dict.fromkeys(holders, touched))
             if not is_ending:
                 self._check()
 

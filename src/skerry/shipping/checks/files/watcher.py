@@ -46,7 +46,7 @@ class Watcher:
         self._places: Places | None = None
         self._declared, self._is_importing = Declared(), False
         self._turn: contextlib.ExitStack | None = None  # at the libraries' threads
-        self._touches: list[str] = []  # that the kernel does not show
+        self._connection: str | None = None  # that the function may have used, unseen
         with open(syscalls.memfd_create("watcher"), "r+b") as memory:
             memory.truncate(Board.SIZE)
             self._board = Board(memory.fileno())
@@ -80,7 +80,7 @@ class Watcher:
         with self._lock:
             self._to_surround = {k: x for k, x in self._to_surround.items() if not _surround(k, x)}
 
-    def begin(self, only_notes: bool = False) -> None:
+    def begin(self) -> None:
         slots = self._slots
         with self._lock:
             slots[Slot.END_OF_UNWATCHED] = Slot.UNWATCHED
@@ -88,18 +88,18 @@ class Watcher:
             is_ours = thread.name.startswith("skerry") or thread is threading.main_thread()
             if is_ours and thread.native_id and thread is not threading.current_thread():
                 self._pass_over(thread.native_id)
-        slots[Slot.THREAD], slots[Slot.ONLY_NOTES] = threading.get_native_id(), only_notes
-        slots[Slot.END_OF_TOUCHES] = slots[Slot.HAS_PASSED] = 0
+        slots[Slot.THREAD] = threading.get_native_id()
+        slots[Slot.TOUCH] = slots[Slot.HAS_PASSED] = 0
         slots[Slot.BLOCK] = next(self._blocks)
 
-    def end(self) -> list[str]:
-        """Return what the block that has just run has touched, in order."""
+    def end(self) -> str | None:
+        """Return the first thing that the block which has just run has touched, if any."""
         self._slots[Slot.BLOCK] = 0
         if self._turn:
             self._turn.close()
-        text = os.fsdecode(self._board.touches[: self._slots[Slot.END_OF_TOUCHES]].tobytes())
-        touches, self._touches, self._turn = [*text.split("\0")[:-1], *self._touches], [], None
-        return touches
+        text = os.fsdecode(self._board.touch[: self._slots[Slot.TOUCH]].tobytes())
+        touched, self._connection, self._turn = text or self._connection, None, None
+        return touched
 
     @property
     def has_let_one_pass(self) -> bool:
@@ -167,9 +167,9 @@ class Watcher:
     @contextlib.contextmanager
     def _waking_a_loop(self, *_: object) -> Iterator[None]:
         """A loop keeps its connections, so it may ask a server without making one."""
-        if self._is_in_the_function and not self._slots[Slot.ONLY_NOTES]:
+        if self._is_in_the_function and not self._connection:
             with unwatched():
-                self._touches += leftovers.connections()
+                self._connection = next(leftovers.connections(), None)
         with self._handing_over():
             yield
 
