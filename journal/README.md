@@ -1214,3 +1214,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The cache of plans left a descriptor open for each mesh](bugs/plan-cache-leaked-descriptors.md)
 - [On btrfs, `to_zarr` deleted the new array's metadata](bugs/zarr-metadata-deleted-on-btrfs.md)
 - [Just after a restore on NFS, a new script saved into the store that had been moved away](bugs/save-went-into-a-moved-store-on-nfs.md)
+- [`scale` of a released mesh first queued for all its old cores](bugs/scale-woke-a-mesh-at-its-old-size.md)
+- [`scale` returned 0 if a worker was lost meanwhile](bugs/scale-returned-no-cores.md)
+- [`min_cores=` is counted in groups of cores](bugs/min-cores-counts-groups-of-cores.md). **Open.**
+- [One slow reboot takes a store's free room for good](bugs/surplus-copies-stay.md). **Open.**

@@ -1,7 +1,8 @@
 """Moving ranks to where the mesh would be faster, once staying has cost as much as a move would."""
 
+import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from skerry.cluster.hosts import Move
 from skerry.cluster.launcher import Launcher
@@ -53,17 +54,27 @@ class Mover:
         if waste > self._wariness * restart or self._replaceable(self._plain_move()):
             self._program.before_next.append(self._move)
 
-    def scale(self, cores: int) -> None:
-        """Restart on so many cores, or on as many as can be had. The workers must be idle."""
+    def scale(self, cores: int, wait: Callable[[], object]) -> None:
+        """Restart on so many cores, or on as many as can be had. `wait` is for the workers."""
         launcher = self._launcher
-        present, asked = launcher.hosts.cores(), launcher.want(cores)
-        try:
+        with self._wanting(cores) if self._supervisor.released else contextlib.nullcontext():
+            wait()  # A mesh that wakes here must not queue for the cores that it had.
+        present = launcher.hosts.cores()
+        with self._wanting(cores) as asked:
             had = min(present, asked)  # Workers that need much memory have more cores than asked.
             is_nearer = cores < had or (cores > had and launcher.could_have_more())
             if is_nearer and not self._restart(keeps_machines=False):
                 raise PlanError(f"the mesh keeps its {present} cores, since {_NO_CHECKPOINT}")
+        wait()  # A worker may have been lost meanwhile.
+
+    @contextlib.contextmanager
+    def _wanting(self, cores: int) -> Iterator[int]:
+        """Give the number that was asked for before, and go back to that if the block raises."""
+        asked = self._launcher.want(cores)
+        try:
+            yield asked
         except BaseException:
-            launcher.want(asked)  # The arrays may need all the memory that they had.
+            self._launcher.want(asked)  # The arrays may need all the memory that they had.
             raise
 
     def _move(self) -> None:
