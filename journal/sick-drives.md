@@ -29,7 +29,7 @@ All but the chosen ones were weighed and not built.
 ## What was tried
 
 Four servers had 16 saves and `--repair-after=2`. One drive was made sick, a save was made, another machine was lost, and then every save was loaded and one more was made. The first drive was that of the server which repairs.
-Errors and hangs were put into the server's calls by a preloaded library. The figures are the seconds until every copy had been made again, or the vote had gone, on a shared machine.
+Errors and hangs were put into the server's calls by a preloaded library. The figures are the seconds until every copy had been made again, or the vote had gone, on a shared machine. All but the last row are from before a failing drive was given time to recover.
 
 | The drive | First | Further |
 |---|---|---|
@@ -38,7 +38,7 @@ Errors and hangs were put into the server's calls by a preloaded library. The fi
 | Gives EIO on writes, or on syncs | 9, 9 | Nothing to do |
 | Hangs on reads, on lists, on writes, or on all | 26, 19, 29, 20 | 24, 19, 29, 19 |
 | Is unmounted, has vanished, or is another account's | 1, 1, 1 | 2, 1, 2 |
-| Is read-only | RO_FIRST | Nothing to do |
+| Is read-only | 15 | Nothing to do |
 
 No save was lost, and nothing was deleted from a sick drive. One run failed: a first drive that could list nothing kept its vote, since it could still write, and the next loss stopped saves.
 So a disk is now unfit too while it cannot list its records. The case for that showed a second mistake: repair sent copies to that disk's sound drive, and could never count them. A disk that has not listed an array is now given none of it.
@@ -48,7 +48,16 @@ the votes with a disk that was away. A failing drive now has `--repair-after` to
 
 ## What it costs
 
-COST
+These are microseconds of processor time for one request to a disk in memory. Each is the median of three runs, old and new in turn, on a shared machine whose runs differed by up to a half.
+
+| Request | One drive, before | After | Four drives, before | After |
+|---|---|---|---|---|
+| Write 4 KiB | 257 | 297 | 2,894 | 3,772 |
+| Read 4 KiB | 375 | 395 | 771 | 759 |
+| Write 4 MiB | 2,740 | 2,979 | 5,807 | 6,087 |
+| Read 4 MiB | 713 | 768 | 850 | 1,083 |
+
+The checks take a thousandth of a core for each drive.
 
 A drive that cannot read 16 files takes no more, so a store of two machines with one drive each then refuses saves until it is replaced. Drives no longer spin down.
 

@@ -220,7 +220,8 @@ class Folders(Spread):
 
     def _write_list(self, others: Sequence[str]) -> None:
         own = f"{_OWNER}{self._root}", _OWNER + fingerprint(str(self._root))
-        self.replace(_OTHERS, os.fsencode("\n".join([*others, *own])))
+        text = os.fsencode("\n".join([*others, *own]))
+        self._using_ballast(partial(self.replace, _OTHERS, text))  # A full disk needs a drive most.
 
     @cached_property
     def _all(self) -> list[Folder]:
