@@ -1217,4 +1217,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`scale` of a released mesh first queued for all its old cores](bugs/scale-woke-a-mesh-at-its-old-size.md)
 - [`scale` returned 0 if a worker was lost meanwhile](bugs/scale-returned-no-cores.md)
 - [`min_cores=` is counted in groups of cores](bugs/min-cores-counts-groups-of-cores.md). **Open.**
-- [One slow reboot takes a store's free room for good](bugs/surplus-copies-stay.md). **Open.**
+- [The copies that are made while a machine is off stay when it is back](bugs/surplus-copies-stay.md). **Open.**
