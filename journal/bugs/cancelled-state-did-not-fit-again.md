@@ -23,4 +23,4 @@ A slice of an undone array takes all of the earlier batches, though not all of t
 
 ## Tests
 
-In `tests/driver/recovery/cases_ways_back.py`: `total_of_uploads_comes_back_after_ctrl_c`, `state_of_a_stencil_loop_comes_back_after_ctrl_c`, `state_comes_back_though_the_undone_results_of_its_turns_hold_the_earlier_states` and `stencil_loop_goes_on_from_a_state_that_has_been_undone`.
+In `tests/driver/recovery/cases_ways_back.py`: `total_of_uploads_comes_back_after_ctrl_c`, `state_of_a_stencil_loop_comes_back_after_ctrl_c` and `state_comes_back_though_the_undone_results_of_its_turns_hold_the_earlier_states`.

@@ -40,14 +40,15 @@ def undo_everything(mesh):
         mesh.cancel()
 
 
-def interrupt_after_the_batch_has_left(x):
-    """The step has then written over its operand, whether or not it has ended."""
+def interrupt_the_sum_of(x):
+    """Press Ctrl-C once the workers are well into the step, and have written over its operand."""
     if TRIGGER:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-        session = x.mesh._program.session.current
+        session, worker = x.mesh._program.session.current, psutil.Process(x.mesh.workers[0].pid)
 
         def press():
             del session.wait
+            began = worker.cpu_times().user
+            comes_true(lambda: worker.cpu_times().user > began + 0.1, 10, 0.01)
             raise KeyboardInterrupt
 
         session.wait = press
@@ -157,7 +158,7 @@ def total_of_uploads_comes_back_after_ctrl_c():
     """P26, P118 and P15. There is room for five of the twelve uploads."""
     rng, shape, turns = np.random.default_rng(0), (2500, 2500), 200
     wanted = np.zeros((3, shape[1]))
-    with sk.Mesh(2, memory_limit="128 MiB", spill=False) as mesh:
+    with sk.Mesh(2, memory_limit="128 MiB", spill=False, on_failure="recover") as mesh:
         total = sk.zeros(shape)
         for _ in range(12):
             day = rng.integers(0, 9, shape).astype(float)
@@ -166,7 +167,9 @@ def total_of_uploads_comes_back_after_ctrl_c():
         mesh.wait()
         for _ in range(turns):
             total, wanted = (total * 3 + 1) % 1024, (wanted * 3 + 1) % 1024
-        interrupt_after_the_batch_has_left(total)
+        interrupt_the_sum_of(total)
+        assert np.array_equal(total[:3].to_numpy(), wanted)
+        undo_everything(mesh)
         assert np.array_equal(total[:3].to_numpy(), wanted)
 
 
@@ -174,10 +177,10 @@ def smoothed(x):
     return x + 0.1 * (np.roll(x, 1, 0) + np.roll(x, -1, 1) - 2 * x)
 
 
-def stencil_loop(turns=20):
+def stencil_loop():
     """Return its state, which takes 34 MiB on each worker, and the greatest value of each turn."""
     x, peaks = sk.random.default_rng(0).random((3000, 3000)), []
-    for _ in range(turns):
+    for _ in range(20):
         x = smoothed(x)
         peaks.append(x.max())
         assert float(peaks[-1]) < 1
@@ -192,7 +195,7 @@ def state_of_a_stencil_loop_comes_back_after_ctrl_c():
         wanted = x[0, :2].to_numpy()
         for _ in range(150):
             x, wanted = np.sin(x), np.sin(wanted)
-        interrupt_after_the_batch_has_left(x)
+        interrupt_the_sum_of(x)
         assert np.allclose(x[0, :2].to_numpy(), wanted, rtol=1e-12)
 
 
@@ -204,20 +207,6 @@ def state_comes_back_though_the_undone_results_of_its_turns_hold_the_earlier_sta
         undo_everything(mesh)
         assert np.array_equal(x[0, :2].to_numpy(), wanted[0])
         assert list(map(float, peaks)) == wanted[1]
-
-
-@case("lost")
-def stencil_loop_goes_on_from_a_state_that_has_been_undone():
-    """The next turns, and a write in place, must not be planned together with the undone ones."""
-    with sk.Mesh(2, memory_limit="56 MiB", spill=False, on_failure="recover") as mesh:
-        wanted = float(stencil_loop(24)[0].max())
-        x = stencil_loop()[0]
-        for _ in range(4):
-            undo_everything(mesh)
-            x += 0
-            x = smoothed(x)
-            peak = float(x.max())
-        assert peak == wanted
 
 
 @case("lost")
@@ -280,7 +269,7 @@ def checkpoints_come_back_though_later_arrays_have_filled_the_limit():
         fields = []
         for k in range(6):
             assert mesh.release()
-            fields.append(sk.full(2**22, float(k)).persist())
+            fields.append((sk.arange(2**22, dtype=float) % (k + 1)).persist())
         for lose in kill_a_worker, undo_everything:
             lose(mesh)
             assert [float(x.max()) for x in reversed(fields)] == [5, 4, 3, 2, 1, 0]

@@ -117,7 +117,11 @@ class Replay:
                 raise
             self.left_out = [x for x, clone in clones.items() if _has_lost_a_source(program, clone)]
             self.why_left_out = str(refusal).removeprefix(_REFUSED)
+        self._hand_over(program, clones)
 
+    def _hand_over(self, program: Program, clones: dict[Node, Value]) -> None:
+        """Give the main program what the workers now hold, and make its other values pending."""
+        main = self._main
         with signals.held_back():
             unsound = [clones.pop(node).node.name for node in self.left_out]
             for node in [node for node in main.graph.stored if node not in clones]:
