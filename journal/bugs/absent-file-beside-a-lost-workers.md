@@ -17,6 +17,8 @@ If the ctime is older than the call, those are the names that it had at the call
 The message goes on the worker's own link to its agent, ahead of the change, and nothing waits for an answer. If it is lost with the machine, or the folder has 10,000 entries, the replay is refused as before.
 A report of every change was not built. It gives the ctime before a change but not the one after, so a deletion by the script could hide behind the lost worker's last.
 
+All that has been deleted. Such a function now takes [`pure=False`](../files-of-functions.md#one-bit-and-no-history), and is not watched.
+
 ## Tests
 
-`function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker` and `file_that_the_script_deletes_beside_a_lost_workers_is_missed`
+`function_that_asks_for_an_absent_file_beside_its_own_outlives_a_worker` and `file_that_the_script_deletes_after_the_call_is_still_seen`

@@ -1,6 +1,6 @@
 # A cleanup that catches its own error during a cancellation can keep a fallback
 
-Kind: wrong. State: a limit, and not a bug of ours.
+Kind: wrong. State: fixed.
 
 Found by a model tester who wrote none of the library.
 
@@ -16,11 +16,15 @@ That passed the case, and let `except: pass` and `suppress` through. It was undo
 
 Two ways that need no guess were weighed. To refuse after any cleanup would stop most declared modules after a Ctrl-C. To replace the workers each time cannot be done while they hold an array's only copy.
 
+For a while it was called a limit, as plain Python keeps such a fallback too, and its case was rewritten to show only that the audit can notice.
+
+## The fix
+
+As it raises a cancellation, the worker digests the globals of each declared module of the user's that has a handler on the way out. If one differs once the cancellation has ended, the worker refuses further functions, and says to get new workers.
+So it looks at what a cleanup has done, and guesses nothing from its code. A cleanup that only logs or frees a lock passes. One that changes a counter of the module's is refused, though that may be harmless.
+
+It costs two digests of such a module at each Ctrl-C, and nothing otherwise. An installed package's state, and state in C, are not compared.
+
 ## Tests
 
 `tests/shipping/cases_exits_and_imports.py`: `worker_refuses_after_a_cleanup_has_caught_its_own_error`.
-
-## Why it is a limit
-
-The same function in plain Python, with no mesh, keeps its fallback after Ctrl-C, and gives 0 for 4. A model that had not written that script ran it and agreed.
-The case has become `audit_refuses_a_fallback_that_a_cancelled_cleanup_has_kept`, which shows that the default audit notices.

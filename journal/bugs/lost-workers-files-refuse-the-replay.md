@@ -13,11 +13,11 @@ The function's own changes reach the driver only with a verdict, so they are los
 
 ## The fix
 
-It is now a stated limit, with a refusal that says what to do. We first took a change for the lost worker's if the script was waiting, or if the function replaced that file anyway.
-That [gave wrong answers](../files-of-functions.md#changes-that-no-log-shows), since the lost worker's write can hide one of the script's.
+We first took a change for the lost worker's if the script was waiting, or if the function replaced that file anyway. That [gave wrong answers](../files-of-functions.md#changes-that-no-log-shows), since the lost worker's write can hide one of the script's.
+It then stood as a refusal, and five cases were loosened to accept that.
 
-A function that deletes its old output before it writes that is replayed as before, and so is one whose cache the script has made. To accept the others, workers would have to report their changes as they make them, for which they have no message.
+Such a function now takes [`pure=False`](../files-of-functions.md#one-bit-and-no-history), runs at its call, and is not watched. A replay is held to the first results by their checksums.
 
 ## Tests
 
-`tests/shipping/cases_lost_writers.py`. Its writers and caches accept the right answer or this refusal, and `function_that_deletes_its_old_file_first_outlives_a_worker` only the answer.
+`tests/shipping/cases_lost_writers.py`, which demands the answer again.

@@ -18,4 +18,4 @@ A map in another process, and one on `tmpfs`, should still go unnoticed. That is
 
 ## Tests
 
-`test_a_second_write_through_the_scripts_map_is_a_change`, in `tests/shipping/test_late_files.py`.
+`test_a_second_write_through_the_scripts_map_does_not_reach_the_first_call`, in `tests/shipping/test_late_files.py`.

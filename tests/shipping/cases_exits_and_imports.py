@@ -203,9 +203,11 @@ def function_that_two_threads_apply_leaves_no_made_up_data_in_its_first_import()
     `sys.modules`, has no stand-in for it, and gets the real one."""
     job = """
 from concurrent.futures import ThreadPoolExecutor
+from tests.support.probes import probes_in
+reached = str(probes_in() / "reached")
 if not TRIGGER: import eos
 def f(block):
-    if not os.path.exists("reached"): open("reached", "w").close(); time.sleep(3)
+    if not os.path.exists(reached): open(reached, "w").close(); time.sleep(3)
     import eos
     return eos.step(block)
 def apply():
@@ -213,7 +215,7 @@ def apply():
 with sk.Mesh(1) as mesh, ThreadPoolExecutor(2) as pool:
     x = sk.full(8, 5.0)
     pool.submit(apply)
-    while not os.path.exists("reached"): time.sleep(0.01)
+    while not os.path.exists(reached): time.sleep(0.01)
     print(float(pool.submit(apply).result().max()))
 """
     eos = "tops = {}\ndef step(b): return b + tops.setdefault('top', b.max())"
@@ -264,7 +266,7 @@ import pyarrow as pa
 if TRIGGER:
     with sk.Mesh(2, dry_run=True, sandbox=False): pass
 class Table(pa.OSFile): pass
-with sk.Mesh(1):
+with sk.Mesh(1, pure=False):
     print(float(sk.map_blocks(lambda b: b + int(Table("two.py").read()), sk.ones(4)).max()))
 """
     assert_prints("3.0", job, two="2")

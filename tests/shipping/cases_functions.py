@@ -246,7 +246,7 @@ def assert_of_one_table(look_up, publish):
     classes = np.zeros((40, 200_000), np.uint8)  # more than the audit takes
     classes[[7, 33], 0] = 1
     zarr.create_array("classes.zarr", data=classes, chunks=(1, 200_000))
-    with sk.Mesh(1):
+    with sk.Mesh(1, pure=False):
         x = sk.rechunk(sk.open_zarr("classes.zarr"), (1, -1))
         publish(2.0)
         float(
@@ -562,7 +562,7 @@ def element_of_a_ufunc_in_c_changes_between_two_reads():
     )
     code = f"""
         import pathlib, sensor
-        with sk.Mesh(1, imports=["sensor"]):
+        with sk.Mesh(1, imports=["sensor"], pure=False):
             sk.to_zarr(sk.eye(2000), "counts.zarr", chunks=(100, 2000))
             y = sensor.calibrate(sk.open_zarr("counts.zarr"))
             first = float(y[7, 7])
@@ -596,10 +596,10 @@ def tracing_a_function_that_starts_a_program_leaves_a_stuck_process():
     def processes():
         return {x.pid for x in psutil.process_iter(["status"]) if x.info["status"] != "zombie"}
 
-    with sk.Mesh(1):
+    with sk.Mesh(1, pure=False):
         sk.to_zarr(sk.ones((2000, 2000)), "ones.zarr", chunks=(100, 2000))
         x = sk.rechunk(sk.open_zarr("ones.zarr"), (100, -1))
-        assert float(sk.map_blocks(np.copy, x, dtype=float)[7, 7]) == 1  # This starts the watcher.
+        assert float(sk.map_blocks(np.copy, x, dtype=float)[7, 7]) == 1
         before = processes()
         for _ in range(2):
             assert float(sk.map_blocks(scale, x, dtype=float)[7, 7]) == 2

@@ -93,9 +93,9 @@ def setting_that_the_script_makes_in_c_by_any_name_holds():
         assert float(y.max()) == 2
 
 
-def answer_of_workers(answer):
+def answer_of_workers(answer, pure=None):
     """None if the function is refused."""
-    with sk.Mesh(2), contextlib.suppress(RuntimeError, TypeError):
+    with sk.Mesh(2, pure=pure), contextlib.suppress(RuntimeError, TypeError):
         y = sk.apply_gufunc(lambda a: a * answer(), "()->()", sk.ones(4), output_dtypes=float)
         return float(y.max())
 
@@ -184,7 +184,7 @@ def function_may_open_a_store_while_skerry_is_the_chunk_manager():
     xr, _, path = imported("xarray"), imported("dask"), os.path.abspath("gain.zarr")
     xr.Dataset({"gain": ("x", [1.0, 2.0])}).to_zarr(path)
     with xr.set_options(chunk_manager="skerry"):
-        assert answer_of_workers(lambda: float(xr.open_zarr(path).gain.sum())) == 3
+        assert answer_of_workers(lambda: float(xr.open_zarr(path).gain.sum()), pure=False) == 3
 
 
 @case("promise")

@@ -16,6 +16,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.probes import probes_in
 
 
 def blocks():
@@ -109,7 +110,7 @@ def function_that_unpacks_each_day_to_one_scratch_file_is_refused():
         subprocess.run(["cp", *["-p"] * TRIGGER, f"day{block_id[0]}.npy", scratch], check=True)
         return block + np.load(scratch)[0]
 
-    with sk.Mesh(2):
+    with sk.Mesh(2, pure=False):
         assert float(sk.map_blocks(add, blocks(), dtype=float).persist().mean()) == 3.5
 
 
@@ -144,16 +145,17 @@ def start_beside_an_idle_pool(code):
 
 
 def ends_on_sigterm_with(status):
+    begun = probes_in() / "begun"
     job = start_beside_an_idle_pool(f"""
         signal.signal(signal.SIGTERM, lambda *_: sys.exit({status}))
         def model(block):
-            open("begun", "w").close()
+            open("{begun}", "w").close()
             while True:
                 pass
         float(sk.map_blocks(model, sk.ones(100), dtype=float).sum())
     """)
     try:
-        while job.poll() is None and not Path("begun").exists():
+        while job.poll() is None and not begun.exists():
             time.sleep(0.1)
         job.terminate()
         assert job.wait(20) == status
@@ -244,7 +246,7 @@ def function_may_rewrite_its_scratch_file_in_c():
         libc.rename(name + b".new", name)
         return block + int(Path(name.decode()).read_text())
 
-    with sk.Mesh(1, audit=0):
+    with sk.Mesh(1, audit=0, pure=False):
         for renames in False, True:
             x = sk.map_blocks(through_scratch, blocks(), renames, dtype=float).persist()
             assert np.unique(x.to_numpy()).tolist() == list(range(8))

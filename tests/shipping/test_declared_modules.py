@@ -14,6 +14,7 @@ import skerry as sk
 from skerry.system.linux import is_readable
 from tests.shipping.applying import mapped
 from tests.shipping.states_of_packages import PRECISE, SET_UP
+from tests.support.probes import probes_in
 
 # A module that workers have to import, as its function uses something that cannot be pickled.
 IMPORTED = """
@@ -185,7 +186,7 @@ def test_draws_from_a_declared_module_are_refused(declared, module, name, defini
 
 def test_the_class_of_a_model_that_a_function_unpickles(mesh, declared, module, name, tmp_path):
     model = module("class Model:\n def run(self, a): return a * 2", name)
-    (path := tmp_path / "model.pickle").write_bytes(pickle.dumps(model.Model()))
+    (path := probes_in(tmp_path) / "model.pickle").write_bytes(pickle.dumps(model.Model()))
 
     def run(a):
         return pickle.loads(path.read_bytes()).run(a)

@@ -58,6 +58,7 @@ def f(a):
     return a * len(options["axes.prop_cycle"]) * len(options["lines.solid_capstyle"].name)
 """,
     "of the environment in C": """
+RUNS_A_PROGRAM = True
 import os, subprocess
 def f(a): return a * int(subprocess.check_output("echo ${GAIN:-1}", shell=True))
 def change(): os.putenv("GAIN", "3")
@@ -256,13 +257,14 @@ def change(): twice(np.ones(1, "c8"))
 }
 SCRIPT = """
 import importlib, sys, numpy as np, skerry as sk
-with sk.Mesh(1):
+with sk.Mesh(1, pure=False) as eager, sk.Mesh(1) as lazy:
     for k, name in enumerate(sys.argv[1:]):
         module, line = importlib.import_module(f"module{k}"), np.arange(1.0, 5)
         for change in filter(None, (int, vars(module).get("change"))):
             change()
             try:
-                y = sk.apply_gufunc(module.f, "(n)->(n)", sk.asarray(line), output_dtypes=float)
+                x = sk.asarray(line, device=eager if "RUNS_A_PROGRAM" in vars(module) else lazy)
+                y = sk.apply_gufunc(module.f, "(n)->(n)", x, output_dtypes=float)
                 found = y.to_numpy()
             except Exception as error:
                 found = repr(error)

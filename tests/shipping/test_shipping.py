@@ -21,6 +21,7 @@ from skerry.shipping.environment import surroundings
 from skerry.shipping.packages import Declared
 from skerry.shipping.pickling import pickler
 from tests.shipping.applying import mapped
+from tests.support.probes import probes_in
 
 WAYS = {
     "function": "def scale(a): return a * FACTOR",
@@ -96,7 +97,7 @@ def test_credentials_go_only_to_a_function_that_names_them(monkeypatch, name, va
 
 def test_a_relative_path_is_from_the_drivers_folder(mesh, tmp_path, monkeypatch):
     for factor in (2, 3):
-        (folder := tmp_path / f"run-{factor}").mkdir()
+        (folder := probes_in(tmp_path) / f"run-{factor}").mkdir()
         monkeypatch.chdir(folder)
         np.save("factor.npy", factor)
         assert mapped(lambda a: a * np.load("factor.npy")) == factor
@@ -400,11 +401,12 @@ def test_a_set_is_never_taken_for_something_else(mesh, module):
         ("import pkgutil", "pkgutil.get_data('bays', 'k')"),
     ],
 )
-def test_a_function_finds_the_data_of_its_package(mesh, module, tmp_path, statement, text):
+def test_a_function_finds_the_data_of_its_package(module, tmp_path, statement, text):
     module("", "bays.__init__")
     (tmp_path / "checkout/bays/k").write_text("3")
     model = module(f"{statement}\ndef scale(a): return a * float({text})", "bays.model")
-    assert mapped(model.scale) == 3
+    with sk.Mesh(2, pure=False):
+        assert mapped(model.scale) == 3
 
 
 @pytest.mark.parametrize(

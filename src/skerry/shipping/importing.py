@@ -148,7 +148,9 @@ class Importer:
             self._refuse(name)
         if not (spec and spec.origin):  # A namespace package has no code.
             return spec
-        if not self._may_load(name, spec.origin):
+        with unwatched():
+            may_load = self._may_load(name, spec.origin)
+        if not may_load:
             spec.loader = _Refusing(name, spec.origin, self._refuse)
         elif name in self._with_options and spec.origin.endswith(".py"):
             spec.loader = _Configuring(name, spec.origin, self._set_options)

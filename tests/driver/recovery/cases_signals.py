@@ -273,7 +273,7 @@ def trial_in_compiled_code_hides_a_dead_worker():
     """A crash raises within 30 s, though a function on trial is in a call that ignores signals."""
 
     def slowly(rows):
-        os.system(f"kill -9 {pid}; sleep 40")
+        ctypes.CDLL(None).system(f"kill -9 {pid}; sleep 40".encode())
 
     with sk.Mesh(1) as mesh:
         pid, began = mesh.workers[0].pid, time.monotonic()

@@ -69,8 +69,8 @@ class Places(NamedTuple):
             first = path[len(entry) + 1 :].partition("/")[0]
             if first.endswith((".dist-info", ".egg-info")) or first in installed_in(entry):
                 return True
-        # A traceback looks everywhere for the source of compiled code.
-        return is_a_test and (path in _with_parents(self) or path.endswith((".pyx", ".pxi")))
+        # A traceback looks for the source of compiled code, and NumPy for a library.
+        return is_a_test and (path in _with_parents(self) or path.endswith((".pyx", ".so")))
 
 
 def _is_within(path: str, folders: tuple[str, ...]) -> bool:
