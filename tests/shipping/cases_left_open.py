@@ -222,12 +222,12 @@ def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lac
 @known_bug
 @case("wrong")
 def change_to_a_declared_module_reaches_a_line_that_the_audit_leaves_out():
-    tides = module("tides", "DATUM = 0\ndef height(a): return a - DATUM * (a[0] == 1234)")
+    tides = module("tides", "DATUM = 0\ndef height(a): return a - DATUM * (a[0] == 1235)")
     tides.DATUM = 1
     with sk.Mesh(2, imports=["tides"]), contextlib.suppress(RuntimeError):
         rows = sk.arange(4000.0)[:, None] + sk.zeros((4000, 1000))
         y = sk.apply_gufunc(tides.height, "(n)->(n)", rows, output_dtypes=float, vectorize=True)
-        assert y.persist()[1234, 0] == 1233
+        assert y.persist()[1235, 0] == 1234
 
 
 @known_bug

@@ -25,9 +25,10 @@ _VARIABLES = """
     CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH MPLCONFIGDIR
     NUMBA_CACHE_DIR PROJ_DATA PROJ_LIB PYTHONPYCACHEPREFIX PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
     """.split()  # noqa: SIM905
-# Compiled code, locks, and the settings that packages look for in the current and home folders.
+# Compiled code, sources such as `<string>`, locks, and the settings that packages look for in the
+# current and home folders.
 _BY_NAME = re.compile(
-    r"/__pycache__(/|$)|^/dev/shm/sem\."
+    r"/__pycache__(/|$)|/<[^/]*>$|^/dev/shm/sem\."
     r"|/(\.numba_config\.yaml|\.ncrc|\.daprc|\.dodsrc|matplotlibrc|\.gdal|\.gdal/gdalrc)$"
 )
 
