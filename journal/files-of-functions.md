@@ -1,5 +1,7 @@
 # Holding a function to the files of its call
 
+[The last section](#one-bit-and-no-history) has today's design. The others describe the one that it replaced.
+
 ## The problem
 
 A script wrote a settings file, applied a function that read it, and did the same with 2 and 3. NumPy gives 1, 2, 3. We gave 3, 3, 3 in silence, since a function runs only when its result is needed.
@@ -97,6 +99,53 @@ A held call fails with `EINTR` under a signal that does not restart it, and an i
 
 NFS, Lustre, Yama, ARM and kernels before 6.13 were not run. The tests imitate a wrong clock, whole seconds, and a kernel without `seccomp`.
 
-## Tests
+## One bit and no history
 
-`tests/shipping/test_late_files.py`, `cases_lost_writers.py` and `cases_kept_tables.py`, and `older_kernel_runs_a_function_on_its_line` in `tests/shipping/cases_unseen.py`.
+An hour's testing found [eleven more ways past the judging](bugs/ways-past-the-judging-of-files.md). It also did harm: it [lost committed rows](bugs/watcher-dropped-sqlites-locks.md), and [made a shell miss files](bugs/held-calls-failed-in-a-shell.md).
+So the dates, clocks, listings and excuses were deleted, and the watcher's code went from 1,109 lines to 788.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Mend each | Every mend so far had been a new excuse, and had hidden another change |
+| Run every function on its line | One point of a file's function takes 0.9 s for 0.1 s below, and that grows with the archive. Chosen for `pure=False` |
+| Refuse a lazy function that touches anything outside | Chosen as the default. `pure=True` is lazy and unwatched, since its word is that nothing is read |
+
+The rest was decided as follows.
+
+- **A touch is denied, and not only noted.** Otherwise a listed package could cache the late file for the next function, and a refused function could destroy an output. A test for a file and an append are let through, so that whoever waits for a file goes on. A function that keeps trying is let through after 2 s, and its worker then refuses all others.
+- **A refusal sticks** to the function's snapshot and to its declared packages, either of which may have cached a fallback.
+- **Only calls from the worker's own C library are held,** so no program that it starts is ever slowed or interrupted. Starting one is itself the touch.
+- **Imports are not watched,** as `setup` is not. Refusing a module that loads a table would gain nothing, since `pure=False` imports it no earlier. What those and `local_map` leave open is found by comparing the descriptors, maps and children before and after.
+- **A dataset that a function holds stays lazy,** since each read of it is checked against its version already.
+
+### Wrong guesses
+
+- **That every write could be denied.** A case whose other thread waits for the function's marker then never ended.
+- **That a function could wait for the worker's own requests.** That was dropped unbuilt, as each block would have waited out a round trip. Libraries' threads go unwatched while the worker has requests on them, and a function waits only if it hands work to a thread.
+- **That packages read their settings only as they are imported.** Numba looks for `.numba_config.yaml` at each compilation, and `importlib_metadata` lists the import path. Each was refused until a test showed it.
+- **That `/proc` is always the system's.** A worker that lacks the script's folder goes there, so a relative name looked like one of its own.
+
+### What it costs
+
+Each is the best of five, with 400 chunks of 160 kB on two workers, old and new in turn, twice. The machine was shared, with a load of about 90 for its 32 cores, so only the large differences mean anything.
+
+| | Before | After |
+|---|---|---|
+| The mean of a function that reads nothing | 2.29, 1.22 s | 1.16, 0.82 s |
+| One point of that | 0.24, 0.22 s | 0.15, 0.11 s |
+| The mean of one that reads a file for each chunk | 2.10, 1.47 s | 0.92, 0.63 s |
+| One point of that | 0.15, 0.08 s | 0.88, 0.97 s |
+| An empty `local_map`, the best of twenty | 33, 24 ms | 40, 43 ms |
+
+With `pure=False` every function's result is stored whole, so one that is larger than memory needs spill.
+
+### What is still unseen
+
+- A call that does not go through the C library, as Go's do not.
+- A request by obstore or Icechunk on a connection that the worker has kept, or on their own threads while the worker has requests under way.
+- Data that is kept among the installed packages, or in `/etc`. The tests keep their probes there; see `tests/support/probes.py`.
+- [A trial's writes through C](bugs/trial-writes-through-c.md), and [a worker's other folder of the same name](bugs/worker-has-another-folder-of-that-name.md).
+
+### Tests
+
+`tests/shipping/test_late_files.py`, `cases_outside.py`, `cases_left_open.py`, `cases_lost_writers.py` and `cases_kept_tables.py`, and `older_kernel_runs_a_function_on_its_line` in `tests/shipping/cases_unseen.py`.
