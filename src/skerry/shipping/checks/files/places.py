@@ -25,9 +25,10 @@ _VARIABLES = """
     CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH MPLCONFIGDIR
     NUMBA_CACHE_DIR PROJ_DATA PROJ_LIB PYTHONPYCACHEPREFIX PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
     """.split()  # noqa: SIM905
-# Compiled code, locks, and the settings that packages look for in the current and home folders.
+# Compiled code, sources such as `<string>`, locks, and the settings that packages look for in the
+# current and home folders.
 _BY_NAME = re.compile(
-    r"/__pycache__(/|$)|^/dev/shm/sem\."
+    r"/__pycache__(/|$)|/<[^/]*>$|^/dev/shm/sem\."
     r"|/(\.numba_config\.yaml|\.ncrc|\.daprc|\.dodsrc|matplotlibrc|\.gdal|\.gdal/gdalrc)$"
 )
 
@@ -69,8 +70,8 @@ class Places(NamedTuple):
             first = path[len(entry) + 1 :].partition("/")[0]
             if first.endswith((".dist-info", ".egg-info")) or first in installed_in(entry):
                 return True
-        # A traceback looks everywhere for the source of compiled code.
-        return is_a_test and (path in _with_parents(self) or path.endswith((".pyx", ".pxi")))
+        # A traceback looks for the source of compiled code, and NumPy for a library.
+        return is_a_test and (path in _with_parents(self) or path.endswith((".pyx", ".so")))
 
 
 def _is_within(path: str, folders: tuple[str, ...]) -> bool:
