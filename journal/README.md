@@ -129,6 +129,8 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Admitting a write on its line](admitting-writes.md)
 - [A folder store is begun on purpose](beginning-on-purpose.md)
 - [The order of saves](order-of-saves.md)
+- [Telling a sick drive from a sound one](sick-drives.md)
+- [Three losses that stay as limits, and old suspects](store-limits-tried.md)
 - [Saving datasets, and pickling opened ones](saving-datasets.md)
 - [Saves in Google's buckets](googles-buckets.md)
 - [A large Zarr array is listed where it is read, and not as it is opened](late-listing.md)
@@ -173,6 +175,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Failover as a pure state machine](failover-states.md)
 - [An elastic mesh: its shape stays, and its ranks move](elastic-mesh.md)
 - [A second loss after a full recovery](second-loss.md). **Partly superseded** by [floors-of-a-loss](floors-of-a-loss.md).
+- [Keeping a way back](ways-back.md)
 - [One save for a checkpoint's arrays](shared-checkpoints.md)
 - [Workers that are killed for memory](killed-for-memory.md)
 - [Functions that the user vouches for](pure-functions.md)
@@ -226,6 +229,9 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Verdicts on what was known at 444eece](verdicts.md)
 - [Leads on files](leads/files.md)
 - [Leads from trying the fixes](leads/from-the-fixes.md)
+- [Records under faults, at 23b8f574](readings/records-under-faults.md)
+- [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
+- [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [The tests with no pins, on conda-forge's Python, and with the oldest versions](with-no-pins.md)
 - [Where the pages disagreed](disagreements.md)
@@ -443,7 +449,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`np.ma.median`, `np.asanyarray` and `np.vectorize` drop a mask](bugs/numpys-functions-read-without-the-mask.md)
 - [`x.byteswap().view(x.dtype.newbyteorder())` raises](bugs/big-endian-has-no-byteswap.md)
 - [A write to an opened file with a large persisted slice is refused](bugs/write-above-a-large-persisted-slice.md). **Open.**
-- [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md). **Open.**
+- [An opened file whose save a rerun skipped still needs that file](bugs/skipped-save-of-an-opened-file.md)
 - [`select` wrapped a choice that NumPy refuses](bugs/select-wraps-a-choice.md)
 - [A date from a big-endian array had swapped ticks](bugs/time-scalar-kept-its-byte-order.md)
 - [An empty group of integers summed to -9223372036854775808](bugs/empty-group-summed-to-the-least-integer.md)
@@ -462,11 +468,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Writes to persisted slices of a huge file were refused](bugs/write-beside-a-persisted-slice-of-a-huge-file.md)
 - [A slice that had been read left no room for the next](bugs/read-slice-stays-stored.md)
 - [The default `memory_limit` ignores `ulimit -d`](bugs/default-limit-ignores-a-cap.md)
-- [A replay cannot start from the save of a view or of a partial sum](bugs/replay-passes-over-some-saves.md). **Open.**
+- [A replay cannot start from the save of a view or of a partial sum](bugs/replay-passes-over-some-saves.md)
 - [A replay discarded the only copy of a pending array](bugs/replay-discarded-a-pending-arrays-copy.md)
 - [A release gave up arrays whose files had gone](bugs/release-gave-up-arrays-whose-files-had-gone.md)
 - [One array with an error kept a released mesh from coming back](bugs/faulty-array-kept-a-mesh-from-waking.md)
-- [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md). **Partly fixed.**
+- [Closing a mesh at exit removed a failed script's checkpoint](bugs/close-at-exit-removed-a-checkpoint.md)
 - [A spill disk that was full for a moment spoilt arrays for good](bugs/full-spill-disk-spoilt-arrays-for-good.md)
 - [Four plans are not the cheapest](bugs/plans-that-are-not-the-cheapest.md). **Open.**
 - [A write to its parent lost a persisted slice](bugs/persisted-slice-lost-to-its-parent.md)
@@ -946,7 +952,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`skerry explain` misses a thread that is not joined](bugs/explain-misses-an-unjoined-thread.md). **Partly fixed.**
 - [A collective's documented options could not be given by position](bugs/collectives-options-by-position.md)
 - [The folder of `skerry up` cannot be opened by itself](bugs/folder-of-up-cannot-be-opened.md). **Open.**
-- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md). **Open.**
+- [A disk that takes no write for good keeps its vote](bugs/frozen-disk-keeps-its-vote.md)
 - [A mesh under MPI could not recover in a removed folder](bugs/mpiexec-in-a-removed-folder.md)
 - [New records used up the room that `rm` needs](bugs/new-records-used-up-the-ballast.md)
 - [A disk from before a move stops the store, outside its newest folder](bugs/old-disk-beside-a-moved-store.md). **Open.**
@@ -1218,3 +1224,54 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [`scale` returned 0 if a worker was lost meanwhile](bugs/scale-returned-no-cores.md)
 - [`min_cores=` is counted in groups of cores](bugs/min-cores-counts-groups-of-cores.md). **Open.**
 - [The copies that are made while a machine is off stay when it is back](bugs/surplus-copies-stay.md). **Open.**
+- [After Ctrl-C, an array that the job had held with ease could not be made again](bugs/cancelled-state-did-not-fit-again.md)
+- [A change to a declared module is noticed only by the audit's sample](bugs/change-to-a-declared-module-is-missed.md). **Open.**
+- [A checkpoint that evicted one of its own arrays raised an AssertionError](bugs/checkpoint-evicted-its-own-array.md)
+- [A copy that was used under the store's own paths passed for the store](bugs/copy-under-the-same-paths.md)
+- [Ctrl-C at the end of a save left its array with no way back](bugs/ctrl-c-between-a-lineage-and-its-save.md)
+- [Dask's dates in another unit than stated were saved as other dates](bugs/dask-dates-in-another-unit.md)
+- [A dead further drive counted as sound](bugs/dead-further-drive-counted-as-sound.md)
+- [A replacement failed for want of a checkpoint that had been discarded](bugs/discarded-checkpoint-that-a-replacement-needed.md)
+- [An earlier thread's save of Dask's or NumPy's arrays replaced a later save](bugs/earlier-save-of-foreign-arrays-won.md)
+- [Dates far from 1970 came back as other dates](bugs/far-dates-came-back-as-others.md)
+- [A file that went round a slow or full disk left its group](bugs/file-left-its-group.md)
+- [A release dropped the only copy of a raster whose file had gone](bugs/file-with-no-version-passed-for-unchanged.md)
+- [A server whose first drive was full did not start when it was given another](bugs/full-disk-could-not-be-given-a-drive.md)
+- [A save that filled the disk returned with its link on the old version](bugs/full-disk-left-the-link-behind.md)
+- [A function's shell script took files for absent](bugs/held-calls-failed-in-a-shell.md)
+- [Judging a function's 10,000 files hid a lost worker](bugs/judging-of-files-hid-a-lost-worker.md)
+- [A jump of a file server's clock removed a version that was being read](bugs/jump-of-a-clock-removed-a-pin.md)
+- [A disk that first answered as a save began was given no files](bugs/late-disk-given-no-files.md)
+- [The late listing trusted our clock, folders' dates and versioned buckets](bugs/late-listing-trusted-dates.md)
+- [A mesh that opened while its store was out of reach replaced later saves](bugs/late-look-passed-for-the-opening.md)
+- [A mesh that woke on too few cores kept them, and never got its arrays back](bugs/mesh-kept-too-few-cores.md)
+- [A further drive that had moved was missed at its old path for ever](bugs/moved-drive-missed-for-ever.md)
+- [A NetCDF file that the script was still writing was read stale](bugs/netcdf-being-written-was-read-stale.md)
+- [New workers did not run the `setup` of `add_imports`](bugs/new-workers-lacked-added-setups.md)
+- [No store could be begun on btrfs](bugs/no-store-on-btrfs.md)
+- [Nobody repaired a cluster while the head's disk server was paused](bugs/only-the-heads-process-repaired.md)
+- [Other engines ran on the workers without the script's state](bugs/other-engines-lost-the-scripts-state.md)
+- [Files of two dtypes were joined without a cast if one was persisted](bugs/persisted-file-joined-without-a-cast.md)
+- [A forked pool hung on a pickled archive](bugs/pool-hung-on-a-pickled-archive.md)
+- [A read-only further drive blocked the repair onto its machine](bugs/read-only-drive-blocked-a-repair.md)
+- [A refused operation undid a lowered memory limit for good](bugs/refusal-raised-a-lowered-limit.md)
+- [A save that was repeated after a lost worker replaced an unseen save](bugs/refusal-that-never-reached-the-script.md)
+- [A copy that could not be read stopped the repair from the others](bugs/repair-stopped-at-an-unreadable-source.md)
+- [Nothing could be removed from a full XFS disk](bugs/rm-on-a-full-xfs-disk.md)
+- [A save dropped the names of an enumerated variable, and other encodings](bugs/save-dropped-encodings.md)
+- [Each scale back up divided a mesh's memory](bugs/scale-divided-the-memory.md)
+- [A store that was named `link/../st` went beside the link](bugs/store-beside-a-link.md)
+- [A kill could hide a save that came just as its store changed its kind](bugs/store-left-aside.md)
+- [A template deleted the only way back to the values that were to fill it](bugs/template-took-the-only-way-back.md)
+- [Scaled floats, unstacked times and a lone number given to h5py had the wrong dtype](bugs/three-small-differences-in-dtype.md)
+- [A trial can leave made-up data in a cache that C writes](bugs/trial-writes-through-c.md). **Open.**
+- [The trial for dtypes left made-up data in a cache on disk](bugs/trial-wrote-a-cache.md)
+- [Two kills lowered the memory limit](bugs/two-kills-lowered-the-limit.md)
+- [A disk that could list nothing was excused for ever](bugs/unlistable-disk-excused-for-ever.md)
+- [An unpickled dataset took a replaced file for its own](bugs/unpickled-dataset-took-a-replaced-file.md)
+- [`verify` passed a dataset whose Zarr metadata was damaged](bugs/verify-passed-damaged-labels.md)
+- [A filter that turns warnings into errors stops no overflow](bugs/warnings-as-errors-stop-no-overflow.md). **Open.**
+- [Committed rows were lost from a database that a function read](bugs/watcher-dropped-sqlites-locks.md)
+- [Eleven ways past the judging of a function's files](bugs/ways-past-the-judging-of-files.md)
+- [With `pure=False`, a worker's folder of the same name may lack a file](bugs/worker-has-another-folder-of-that-name.md). **Open.**
+- [A worker that lacked the script's folder went without a file](bugs/worker-lacked-the-scripts-folder.md)
