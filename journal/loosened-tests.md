@@ -123,6 +123,10 @@ A model's review found these.
 | `trial_in_one_long_call_to_c_hides_a_dead_worker` | It was rewritten to show a way round, and lost its 31 s | It is back, as [an expected failure](bugs/driver-did-not-watch-while-busy.md) |
 | `script_outlives_a_library_that_exits_in_c`, `library_that_skips_the_exit_handlers_does_not_pass_for_success` | The same | They are back, as [expected failures](bugs/audit-of-a-function-that-exits-ends-the-script.md) |
 | `a_damaged_coordinate_does_not_end_the_script_that_opens_it` | It let the script die if xarray alone would | It is back, as [an expected failure](bugs/netcdf-index-crash.md) |
+| `worker_refuses_after_a_cleanup_has_caught_its_own_error` | It was rewritten to show that the audit can notice | It is back, with `pure=False`, and [passes](bugs/fallback-kept-by-a-cleanup.md) |
+| The five cases of `tests/shipping/cases_lost_writers.py` | They accepted a refusal | They demand the answer again, with `pure=False` |
+| Five tests in `test_blows.py`, `test_replacements.py` and `test_several_losses.py` | They struck by `mkdir`, which the watcher did not see | They strike by their old code, with `pure=False` |
+| The checker in `tests/history` | It excused two ways of replacing an unseen save, refused loads, `LOST`, and `StoreError` | Those excuses have gone, and six violations are planted. It still excuses a raising mesh's `MeshError` when any mesh may have failed, a few damaged files that `verify` passes, and calls of up to 180 s |
 | The cache of plans | Every test but its own turned it off | The cache has been deleted |
 | The cap on the source's lines | It was raised twice to fit | It has been removed. The lint still prints the count |
 | `benchmarks/analyses/growth.py` | Its threshold went from 2 to 3 before it was committed | Unchanged. CI does not run it |
@@ -132,3 +136,11 @@ A model's review found these.
 | Test | Change |
 |---|---|
 | `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory |
+| Three tests in `tests/io/formats/test_other_engines.py`, and one in `test_stale.py` | They asserted lazy reads through other engines, and a refusal after a change. They now demand the opening's values. A change to an engine's further files between an unchunked opening and `.chunk()` no longer raises, and gives what xarray alone gives |
+| `tests/io/formats/test_late_listing.py` | Tests of a folder's late listing pass `unchanging=True`, or have moved to a bucket, since a folder is now listed as it opens |
+| Two tests in `tests/io/store/test_order.py` | They asserted the later look that lost saves, and now assert that there is none |
+| One test in `tests/io/store/test_pins.py` | A pin went at the first reading of its date. It must now stay for 23 hours after that, and go at 25 |
+| About sixty tests whose functions' files are their subject | They have `pure=False`. Those that had expected a refusal after a change now demand NumPy's answer, and a refusal by default |
+| Tests of clocks, marks and busy folders in `tests/shipping/test_late_files.py` | They went with the code that they tested |
+| `test_a_file_that_changes_after_the_call_is_still_refused` | **It is less strict.** With `pure=True` nothing is watched any more, so it now asserts that the function stays lazy |
+| Tests that hold up, count or strike a function that must stay lazy | Their files are now *probes*, in a folder named `site-packages`, which a lazy function may use. The assertions are the same. **This leans on an exemption,** since with `pure=False` nothing would be left to cancel or to stream |
