@@ -443,15 +443,8 @@ def _holders(
     members = catalog.reach().membership.members
     unheard = {*disk_pool.addresses, *members} - heard
     catalog.unlisted |= (unlisted := frozenset(unheard))
-    fits, uncounted = dict[Copy, bool](), defaultdict[Index, list[str]](list)
-    for disk, sizes in listings.items():
-        for name, size in sizes.items():
-            if (index := saved.index_of(name)) is not None and size == UNCOUNTED:
-                uncounted[index].append(disk)
-            elif index is not None:
-                fits[disk, index] = size == saved.file(index).size
+    found, bad, uncounted = _by_size(saved, listing)
     unheard.update(disk for disk, sizes in listings.items() if UNCOUNTED in sizes.values())
-    found, bad = [x for x in fits if fits[x]], [x for x in fits if not fits[x]]
     if fix:
         _clear_old_staged_writes(catalog, saved, listing)
     if deep:
@@ -474,6 +467,23 @@ def _holders(
                 uncounted[index] += blind
         unheard.update(filter(str.isprintable, others))  # Its owner may have made them up.
     return copies.Held(version, saved, holders, uncounted, unlisted), bad, unheard
+
+
+def _by_size(
+    saved: Saved, listing: inventory.Listing
+) -> tuple[list[Copy], list[Copy], dict[Index, list[str]]]:
+    """Return the copies of the right size, those of another, and the disks of those that do not
+    count."""
+    right, wrong, uncounted = list[Copy](), list[Copy](), defaultdict[Index, list[str]](list)
+    for disk, sizes in listing.sizes.items():
+        for name, size in sizes.items():
+            if (index := saved.index_of(name)) is None:
+                continue
+            if size == UNCOUNTED:
+                uncounted[index].append(disk)
+            else:
+                (right if size == saved.file(index).size else wrong).append((disk, index))
+    return right, wrong, uncounted
 
 
 def _clear_old_staged_writes(catalog: Catalog, saved: Saved, listing: inventory.Listing) -> None:
