@@ -74,3 +74,7 @@ CPU-seconds on six cores, from which we **estimate** four minutes on 32. That ru
 in `tests/io/formats/test_sweep.py` failed at step 4. The paused writer's output ended with no
 outcome, and it printed no error. The test did not record its exit status. To get that, we ran
 the step 12 more times, and it never failed. The test is unchanged.
+A model later sent SIGHUP to that paused writer at each of its 12 steps. It always ended in just that way, with
+no outcome and no error, and every element of the store was old or right. A shell's exit sends that signal to a
+stopped process, as in [chaos.md](chaos.md). The pause also passed at all 12 steps. So a hang-up fits, and loses nothing,
+though it is not proved to have been the cause.
