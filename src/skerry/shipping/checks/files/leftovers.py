@@ -26,8 +26,9 @@ def noted() -> Iterator[None]:
     try:
         yield
     finally:
-        places, new = Places.here(), _open_now() - before
-        _left.update(x for x in new if not (x.startswith("/") and places.include(x)))
+        if new := _open_now() - before:
+            places = Places.here()
+            _left.update(x for x in new if not (x.startswith("/") and places.include(x)))
 
 
 def one() -> str | None:
