@@ -112,6 +112,12 @@ def test_a_variable_without_a_dimension_must_be_the_same_in_all_its_blocks(
         x.map_blocks(changed, template=x).area.compute()
 
 
+@pytest.mark.parametrize("days", [MAPS, MAPS.to_dataset()], ids=["array", "dataset"])
+def test_an_argument_of_the_same_name_does_not_hide_a_reduction(mesh, days):
+    x, normal = days.chunk(time=10, **OURS), MAPS[0].to_dataset()
+    assert (x.map_blocks(lambda b, c: (b - c).count("time"), [normal]).t.values == 40).all()
+
+
 WAYS = {
     "template": lambda f, x: x.map_blocks(f, template=x),
     "ufunc": lambda f, x: xr.apply_ufunc(f, x, dask="parallelized", output_dtypes=[x.dtype]),
@@ -153,3 +159,11 @@ def test_a_librarys_function_keeps_its_own_kind(mesh):
         for x in (MAPS.chunk(lat=2, **OURS), MAPS)
     )
     np.testing.assert_array_equal(*(x.values for x in both), strict=True)
+
+
+def test_a_librarys_function_may_give_reals_among_its_complex_numbers(mesh):
+    x = xr.DataArray([[[0.0, -1], [1, 0]], [[2, 0], [0, 3]]], dims=DIMS)
+    how = {"input_core_dims": [DIMS[1:]], "output_core_dims": [["lat"]], "dask": "parallelized"}
+    chunked = x.chunk(time=1, **OURS)
+    found = xr.apply_ufunc(np.linalg.eigvals, chunked, output_dtypes=[complex], **how)
+    np.testing.assert_array_equal(found.values, np.linalg.eigvals(x), strict=True)

@@ -71,19 +71,20 @@ def _map_blocks(
 
 def _reduced(model: "_Parts", labelled: Sequence[Any], grid: Grid) -> list[Hashable]:
     """The dimensions that the function takes away from some data. It gets those whole, since no
-    block's answer would be that of all. A variable that came without one is only passed along."""
+    block's answer would be that of all. A variable that never had one is only passed along."""
     given = [
         (name, v.dims)
         for x in labelled
         for name, v in (x.variables if isinstance(x, xr.Dataset) else x.coords).items()
     ]
+    arrays = [(x.name, x.dims) for x in labelled if isinstance(x, xr.DataArray)]
     data = {name: v for name, v in model.variables.items() if name not in model.coords}
     return [
         d
         for d, lengths in grid.items()
         for name, v in data.items()
         if len(lengths) > 1 and d not in v.dims
-        if not any(own == name and d not in dims for own, dims in given)
+        if name not in dict(given) or any(own == name and d in dims for own, dims in given + arrays)
     ]
 
 

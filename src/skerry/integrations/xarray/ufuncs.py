@@ -136,8 +136,10 @@ def is_installed(func: Any) -> bool:
 def _with_true_dtypes(apply: Function, stated: Any, operands: Sequence[np.dtype]) -> Any:
     """Packages often state an input's dtype for a result that is a fraction, a count or a double,
     and Dask gives what the function returns. So a trial's dtype is preferred to `stated` integers,
-    and to all that is stated for a package's function, which has `operands`."""
+    and to all but complex doubles for a package's function, which has `operands`."""
     dtypes = [] if stated is None else list(map(np.dtype, np.ravel(stated)))
+    if operands and {x.char for x in dtypes} == {"D"}:
+        return apply(casting="same values")  # As with `eigvals`, a trial or a block may be real.
     if any(x.kind in "biu" or (operands and x.kind in "fc") for x in dtypes):
         with _trial_may_fail():
             return apply(output_dtypes=None)
