@@ -25,6 +25,7 @@ from skerry.io.store import pins
 from skerry.net import rpc
 from tests.support.cases import Skipped, case, main
 from tests.support.clusters import free_ports, init_store
+from tests.support.probes import go_among_probes, probes_in
 from tests.support.stores import begun
 
 warnings.filterwarnings("ignore", "this store is one folder")
@@ -636,6 +637,7 @@ with sk.Mesh(1, store="store", on_failure="recover") as mesh:
 @case("promise")
 def save_that_began_later_wins_though_the_earlier_one_recovers():
     """A save that has to start again keeps its place, so one that began after it still wins."""
+    go_among_probes()
     with subprocess.Popen([sys.executable, "-c", EARLIER_SAVER], stdout=subprocess.PIPE) as first:
         try:
             worker = psutil.Process(int(first.stdout.readline()))
@@ -1127,7 +1129,7 @@ def a_reader_passes_over_a_silent_disk_though_the_other_was_once_slow():
 @case("promise", seconds=90, measured=True)
 def save_that_began_a_moment_later_wins_though_the_earlier_one_waits():
     """The earlier one took its place only once it had waited for a quarter of a second."""
-    hold, store = Path("hold").absolute(), f"file://{Path('store').absolute()}"
+    hold, store = probes_in() / "hold", f"file://{Path('store').absolute()}"
 
     def slow(block):
         while block.size and block.flat[0] == 1.5 and hold.exists():
