@@ -24,7 +24,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple, NewType, TypeVar
 
 import cloudpickle
@@ -423,8 +423,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._module(obj)
         if kind is FunctionType:
             return self._function(obj)
-        if kind is CodeType:
-            self._source_files.add(obj.co_filename)
         if issubclass(kind, type):
             return self._class(obj)
         if issubclass(kind, np.ndarray):
@@ -598,6 +596,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return reduced
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        self._source_files.add(function.__code__.co_filename)
         return super()._dynamic_function_reduce(reductions.with_readable_annotations(function))
 
     def _note_held(self, function: FunctionType) -> None:
