@@ -13,6 +13,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.scenes.stores import Servers
 
 
 def another_script_saves(store, name, value):
@@ -67,6 +68,28 @@ def mesh_that_opened_before_its_store_was_begun_spares_a_later_save():
             sk.save(sk.zeros(3), "result")
         found = sk.load("result").to_numpy().tolist()
     assert found == [7] * 5, f"the other script's save was replaced by {found}, with no refusal"
+
+
+@case("promise", 120)
+def job_that_waited_for_its_store_as_it_opened_replaces_what_was_there():
+    """With `resume=`, a mesh does not open until its store answers. So it may replace what was
+    there by then, and nothing later."""
+    with Servers("ab") as servers:
+        servers.begin()
+        another_script_saves(servers.url, "result", 1)
+        if TRIGGER:
+            servers.stop("a", "b")
+        (back := threading.Timer(10, servers.start, "ab" if TRIGGER else "")).start()
+        try:
+            mesh = sk.Mesh(1, store=servers.url, resume="job")
+        finally:
+            back.join()
+        with mesh:
+            another_script_saves(servers.url, "later", 7)
+            sk.save(sk.full(5, 2), "result")
+            with contextlib.suppress(sk.StoreError):
+                sk.save(sk.full(5, 2), "later")
+            assert [sk.load(x).to_numpy()[0] for x in ("result", "later")] == [2, 7]
 
 
 @case("lost", 60)

@@ -403,6 +403,10 @@ class Store:
         if not self.is_repaired_by_daemons:
             self._scrubber = Scrubber(self.catalog, grace=0.0)
 
+    def look_again(self) -> None:
+        """For a mesh that is still opening, and has outwaited a store that was in trouble."""
+        self.knowledge.has_looked = self.knowledge.has_looked or self._note_saves(_AT_OPENING)
+
     def _note_saves(self, patience: float = 0.0) -> bool:
         """Returns False if the store is in trouble, which a save or a load will report."""
         with contextlib.suppress(OSError, RuntimeError), self.catalog(linger=HURRIED) as catalog:
