@@ -425,6 +425,9 @@ def was_forestalled(history, save):
     # A load shows only saves that were committed. One that failed may have reached only some disks.
     by_loads = max((x["t"] for x in shown if x.get("number", 0) is not None), default=-math.inf)
     by_others = max((x["t"] for x in shown if x["op"] != "load"), default=-math.inf)
+    for x in history.where("remove", "ok"):  # What has been removed keeps no save out.
+        if x["name"] == save["name"] and x["status"] == 0 and x["end"] < save["t"]:
+            by_loads = max(by_loads, x["t"])
     return any(
         x["end"] > by_loads if x["event"] == "ok" else x["end"] + SETTLED > by_others
         for x in rivals_of(history, save)

@@ -113,6 +113,15 @@ def a_mesh_that_opened_in_an_outage_replaces_a_later_save(f):
 
 
 @plants("P47")
+def a_refusal_for_a_save_that_had_been_removed(f):
+    f.call("open")
+    f.rivals_save()
+    f.call("remove", name="seen", status=0)
+    text = f"{check.FORESTALLED[0]}. Your arrays have been saved as 'k'"
+    f.call("save", "error", name="seen", number=22, digest="22", kinds=["StoreError"], text=text)
+
+
+@plants("P47")
 def a_refusal_that_blames_an_outage_which_never_was(f):
     f.rivals_save()
     f.call("open")
