@@ -135,7 +135,9 @@ A model's review found these.
 
 | Test | Change |
 |---|---|
-| `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory |
+| `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory. The stencil's is weaker in one point: it streams only after `rechunk`, where it once needed no argument |
+| `test_our_functions_give_on_a_worker_what_they_give_in_the_script` | It stated floats for `argsort`, which is now refused. It states each function's true dtype, and is as strict |
+| `tests/io/formats/test_other_engines.py` | Looser in one point: a change to an engine's other files before `.chunk()` no longer raises |
 | Three tests in `tests/io/formats/test_other_engines.py`, and one in `test_stale.py` | They asserted lazy reads through other engines, and a refusal after a change. They now demand the opening's values. A change to an engine's further files between an unchunked opening and `.chunk()` no longer raises, and gives what xarray alone gives |
 | `tests/io/formats/test_late_listing.py` | Tests of a folder's late listing pass `unchanging=True`, or have moved to a bucket, since a folder is now listed as it opens |
 | Two tests in `tests/io/store/test_order.py` | They asserted the later look that lost saves, and now assert that there is none |

@@ -30,9 +30,14 @@ So it was not built. It would call functions on blocks that their users never as
 
 ## Dimensions that a function takes away
 
-Comparing all the blocks' results is not enough: `count("time")` is 10 in every block of ten days, and 40 for NumPy. So a dimension that new data lacks is given whole, which is NumPy's answer.
-Variables that are passed along, and coordinates, would make every such call one block if they were treated so. They are compared across the blocks instead.
-A coordinate that would be too large to keep for every block is compared between the first two.
+Comparing all the blocks' results is not enough: `count("time")` is 10 in every block of ten days, and 40 for NumPy. So a dimension that all the result's data lack is given whole, which is NumPy's answer.
+
+At first it was enough that one new variable lacked it. A model tester showed that `.assign(crs=0)` then joined the user's chunks in silence, which changed 180 of 240 values, and made an archive one block.
+So where some data keep the dimension, the blocks stay as they were asked for, and the variables that lack it are compared across them.
+The first block along it is also run on its first half, for a new variable, since only that tells a count from a constant. A function that raises on the half is not held to it, for it may need whole years.
+Two blocks joined would have served too, but take twice the memory and another pass.
+
+A coordinate that the input had, and that would be too large to keep for every block, is compared between the first two. [That leaves a hole](bugs/replaced-coordinate-is-sampled.md).
 
 ## Dtypes
 

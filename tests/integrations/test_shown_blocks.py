@@ -65,11 +65,23 @@ def test_nor_do_apply_gufunc_and_map_overlap(mesh, large, source):
 def test_a_block_that_does_not_fit_is_refused_with_chunks_that_do(call):
     with sk.Mesh((4, 4), dry_run=True, sandbox=False, memory_limit="2 GiB"):
         x = xr.DataArray(sk.zeros((3650, 720, 1440), "f4"), dims=DIMS).chunk(time=-1)
-        with pytest.raises(sk.PlanError, match="too much for a memory_limit") as refusal:
+        with pytest.raises(sk.PlanError, match="chunks say, and memory_limit is") as refusal:
             call(x)
         advice = re.search(r"\.chunk\(\{.*\}\)", str(refusal.value))[0]
         assert "time" not in advice
         call(eval(f"x{advice}", {"x": x}))
+
+
+def test_the_advice_names_the_operands_own_axes():
+    def summed(x):
+        return sk.apply_gufunc(lambda b: b.cumsum(-1), "(t)->(t)", x, axis=0, output_dtypes="f4")
+
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False, memory_limit="4 GiB"):
+        x = sk.zeros((1461, 720, 1440), "f4").rechunk({0: 10})
+        with pytest.raises(sk.PlanError, match=r"each place along \[1\]") as refusal:
+            summed(x)
+        advice = re.search(r"\.rechunk\(\{.*\}\)", str(refusal.value))[0]
+        assert summed(eval(f"x{advice}", {"x": x})).persist().shape == x.shape
 
 
 def test_a_listed_function_needs_no_chunks_however_large_the_array():
@@ -85,7 +97,7 @@ def test_a_listed_function_needs_no_chunks_however_large_the_array():
         lambda x: x.mean("time"),
         lambda x: x.count("time"),  # which every block of ten days agrees on
         lambda x: x.sum(),
-        lambda x: xr.Dataset({"twice": 2 * x, "most": x.max("time")}),
+        lambda x: xr.Dataset({"least": x.min("time"), "most": x.max("time")}),
     ],
 )
 def test_map_blocks_reduces_over_all_of_a_dimension(mesh, function, days):
@@ -167,3 +179,49 @@ def test_a_librarys_function_may_give_reals_among_its_complex_numbers(mesh):
     chunked = x.chunk(time=1, **OURS)
     found = xr.apply_ufunc(np.linalg.eigvals, chunked, output_dtypes=[complex], **how)
     np.testing.assert_array_equal(found.values, np.linalg.eigvals(x), strict=True)
+
+
+@pytest.mark.parametrize("needs_ten_days", [False, True])
+def test_a_static_variable_in_the_result_does_not_join_the_chunks(mesh, needs_ten_days):
+    def less_its_first_day(block):
+        assert block.sizes["time"] == 10 or not needs_ten_days
+        return (block - block.isel(time=0)).assign(crs=0, weights=np.cos(block.lat))
+
+    ds = MAPS.to_dataset().assign_coords(lat=range(4))
+    blocks = [less_its_first_day(ds.isel(time=slice(k, k + 10))) for k in range(0, 40, 10)]
+    expected = xr.concat(blocks, "time", data_vars="minimal")
+    x = ds.chunk(time=10, lat=2, **OURS)
+    found = x.map_blocks(less_its_first_day, template=expected).compute()
+    xr.testing.assert_identical(found, expected)
+
+
+def test_a_scalar_in_the_result_does_not_make_the_archive_one_block():
+    with sk.Mesh((4, 4), dry_run=True, sandbox=False, memory_limit="4 GiB"):
+        ds = xr.Dataset({"t": (DIMS, sk.zeros((1461, 720, 1440), "f4"))}).chunk(time=10)
+        assert ds.map_blocks(lambda b: (2 * b).assign(crs=0)).t.persist().chunks == ds.t.chunks
+
+
+@pytest.mark.parametrize("days", [1, 10])
+@pytest.mark.parametrize("reduction", ["count", "max"])
+@pytest.mark.parametrize("is_coordinate", [False, True])
+def test_a_reduction_beside_data_that_keep_the_dimension_is_refused(
+    mesh, days, reduction, is_coordinate
+):
+    def with_reduction(block):
+        found = block.assign(reduced=getattr(block.t, reduction)("time"))
+        return found.set_coords(["reduced"] * is_coordinate)
+
+    ds = MAPS.to_dataset()
+    x, expected = ds.chunk(time=days, **OURS), with_reduction(ds)
+    with pytest.raises(ValueError, match=r"different values .* \.chunk\(\{'time': -1\}\)"):
+        x.map_blocks(with_reduction, template=expected).reduced.compute()
+    found = x.chunk(time=-1).map_blocks(with_reduction, template=expected)
+    xr.testing.assert_identical(found.compute(), expected)
+
+
+def test_a_large_new_coordinate_is_compared_in_all_blocks(mesh):
+    x = xr.DataArray(np.zeros((40, 600, 600), "f4"), dims=DIMS)
+    x[35] = 9
+    found = x.chunk(time=10, **OURS).map_blocks(lambda b: b.assign_coords(hot=b.any("time")))
+    with pytest.raises(ValueError, match="different values"):
+        found.hot.compute()

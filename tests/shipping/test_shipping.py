@@ -301,8 +301,9 @@ def test_our_functions_give_on_a_worker_what_they_give_in_the_script(mesh):
         lambda block: sk.argsort(block, kind="stable"),
         lambda block: np.ones_like(block) * sk.sqrt(sk.linalg.eigvals(-np.eye(4))).imag,
     ):
-        found = sk.apply_gufunc(function, "(n)->(n)", sk.asarray(data), output_dtypes=float)
-        np.testing.assert_array_equal(found.to_numpy(), np.asarray(function(data.copy())))
+        wanted = np.asarray(function(data.copy()))
+        found = sk.apply_gufunc(function, "(n)->(n)", sk.asarray(data), output_dtypes=wanted.dtype)
+        np.testing.assert_array_equal(found.to_numpy(), wanted)
 
 
 def test_a_function_may_catch_numpys_warnings_and_errors(mesh):

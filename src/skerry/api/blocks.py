@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike
 from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.chunks import Lengths
+from skerry.api.chunks import LargeBlockError, Lengths
 from skerry.api.functions.applying import apply_gufunc, captured_for, trial
 from skerry.api.functions.creation import arange, asarray
 from skerry.api.functions.manipulation import concat, permute_dims, reshape, stack
@@ -32,24 +32,6 @@ from skerry.units import format_bytes
 _LONGEST_INDEX = 2**20  # that is made on the driver
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
 _COPIES_OF_A_BLOCK = 2  # and of its results, that `ops.blockwise` plans for while the function runs
-
-
-class LargeBlockError(PlanError):
-    """One block of a function does not fit a worker. `cuts` are chunks that would."""
-
-    def __init__(self, problem: str, cuts: Mapping[Hashable, int]) -> None:
-        self._problem, self._cuts = problem, cuts
-        self.name(None)
-
-    def name(self, dims: Sequence[Hashable] | None) -> None:
-        """Advise in xarray's terms. Dimensions that are known by their numbers have these names."""
-        cuts = {dims[d] if dims and type(d) is int else d: n for d, n in self._cuts.items()}
-        method = "rechunk" if all(type(d) is int for d in cuts) else "chunk"
-        advice = f"If it treats each place along {list(cuts)} alone, call .{method}({cuts}) first"
-        self.args = (f"{self._problem}. {advice}. Otherwise raise memory_limit",)
-
-    def __reduce__(self) -> Any:
-        return PlanError, self.args
 
 
 @operation
@@ -272,8 +254,7 @@ def _refuse_large_blocks(call: Blocks, arrays: Sequence[Array]) -> None:
         return
     raise LargeBlockError(
         f"{call.__name__} would get blocks that take {format_bytes(size({}))} with their results, "
-        f"as its operands' chunks say, and that is too much for a memory_limit of "
-        f"{format_bytes(limit)}",
+        f"as its operands' chunks say, and memory_limit is {format_bytes(limit)}",
         cuts,
     )
 
@@ -315,23 +296,27 @@ def _over(call: Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -
         output_sizes={f"n{n}": n for shape in padded for n in shape},
         casting=call.casting,
     )
-    is_alone = cut == (_SINGLE,) and max(x.nbytes for x in args) > args[0]._program.policy.floor
-    found = None  # left to the planner, a single block would be copied to every worker
-    with contextlib.suppress(PlanError):
-        found = None if is_alone else run(*args)
-    if found is None:
-        # There are fewer blocks than workers, and it was the user who asked for that imbalance.
-        along = max(range(len(cut)), key=lambda k: len(spans[cut[k]]))
-        spread = [Shard(along)] * len(arrays[0].mesh.shape)
-        count = len(spans[cut[along]])
-        placed = (x.redistribute(spread) if x.shape[along] == count else x for x in args)
-        found = run(*placed)
+    found = _placed_and_run(run, args, spans)
     found = found if len(outputs) > 1 else [found]
     found = [
         _agreed(x, {k: d for k, d in enumerate(cut) if d not in own})
         for x, own in zip(found, outputs, strict=True)
     ]
     return [_rejoined(x, own, cut) for x, own in zip(found, outputs, strict=True)]
+
+
+def _placed_and_run(
+    run: Callable[..., Any], args: Sequence[Array], spans: Mapping[Hashable, range]
+) -> Any:
+    """Left to the planner, a single block would be copied to every worker."""
+    if _SINGLE not in spans or max(x.nbytes for x in args) <= args[0]._program.policy.floor:
+        with contextlib.suppress(PlanError):
+            return run(*args)
+    # There are fewer blocks than workers, and it was the user who asked for that imbalance.
+    counts = list(map(len, spans.values()))
+    along = counts.index(max(counts))
+    spread = [Shard(along)] * len(args[0].mesh.shape)
+    return run(*(x.redistribute(spread) if x.shape[along] == counts[along] else x for x in args))
 
 
 def _agreed(x: Array, along: Mapping[int, Hashable]) -> Array:
@@ -406,4 +391,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["LargeBlockError", "blockwise", "per_block", "shared_chunks", "take_runs"])
+publish(globals(), but=["blockwise", "per_block", "shared_chunks", "take_runs"])

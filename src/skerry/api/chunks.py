@@ -20,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.handle import Handle
+from skerry.errors import PlanError
 from skerry.layout.lengths import Guessed, Unchosen
 from skerry.units import MiB, parse_bytes
 
@@ -34,6 +35,24 @@ in_use = False
 # The operations that are built from others, and cut a dimension as Dask's do though they change it.
 _AS_IN_DASK = """append apply_gufunc array_ufunc column_stack dstack flip fliplr flipud hstack
 isclose map_overlap rechunk rot90 stack vstack where""".split()  # noqa: SIM905
+
+
+class LargeBlockError(PlanError):
+    """One block of a function does not fit a worker. `cuts` are chunks that would."""
+
+    def __init__(self, problem: str, cuts: Mapping[Hashable, int]) -> None:
+        self._problem, self._cuts = problem, cuts
+        self.name(None)
+
+    def name(self, dims: Sequence[Hashable] | None) -> None:
+        """Advise in the caller's terms. Dimensions that are known by number have these names."""
+        cuts = {dims[d] if dims and type(d) is int else d: n for d, n in self._cuts.items()}
+        method = "rechunk" if all(type(d) is int for d in cuts) else "chunk"
+        advice = f"If it treats each place along {list(cuts)} alone, call .{method}({cuts}) first"
+        self.args = (f"{self._problem}. {advice}. Otherwise raise memory_limit",)
+
+    def __reduce__(self) -> Any:
+        return PlanError, self.args
 
 
 def is_chosen(label: Lengths | None) -> bool:

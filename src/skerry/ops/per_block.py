@@ -120,11 +120,15 @@ class Blocks:
 
 def unless_different(values: np.ndarray, are_same: np.ndarray, dims: list[Hashable]) -> np.ndarray:
     if not are_same.all():
-        raise ValueError(
-            f"the function's blocks along {dims} give different values for a variable that lacks "
-            f"those dimensions. Make them whole first, as in .chunk({dict.fromkeys(dims, -1)})"
-        )
+        raise differing_along(dims)
     return values
+
+
+def differing_along(dims: list[Hashable]) -> ValueError:
+    return ValueError(
+        f"the function's blocks along {dims} give different values for a variable that lacks "
+        f"those dimensions. Make them whole first, as in .chunk({dict.fromkeys(dims, -1)})"
+    )
 
 
 def _corner(shape: Sequence[int]) -> Any:

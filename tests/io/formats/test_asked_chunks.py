@@ -163,7 +163,7 @@ def test_only_a_listed_function_along_time_may_cut_the_maps(tmp_path, opened, st
         assert mesh.stats().peak_bytes < x.nbytes / 16
     with sk.Mesh((8, 8), dry_run=True, sandbox=False, memory_limit="30 GiB") as mesh:
         x = opened(tmp_path)
-        with pytest.raises(sk.PlanError, match="too much for a memory_limit") as refusal:
+        with pytest.raises(sk.PlanError, match="chunks say, and memory_limit is") as refusal:
             _summed(x)
         _summed(x.chunk(eval(re.search(r"\.chunk\((\{.*\})\)", str(refusal.value))[1]))).persist()
         assert mesh.stats().peak_bytes < x.nbytes / 16

@@ -1,7 +1,9 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
+import contextlib
 import functools
 import math
+import warnings
 from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -22,7 +24,7 @@ from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
 from skerry.integrations.xarray.layers import closed_again
 from skerry.integrations.xarray.ufuncs import is_installed
 from skerry.ops.arguments import own_copy
-from skerry.ops.per_block import Grid, Result
+from skerry.ops.per_block import Grid, Result, differing_along
 from skerry.shipping.capture import name_of
 
 Operands = Sequence[tuple[Array, Any]]  # each with the names of its dimensions
@@ -62,30 +64,45 @@ def _map_blocks(
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
-    for d in _reduced(model, labelled, grid):
+    lacking = _newly_lacking(model, labelled, grid)
+    for d in _reduced(model, lacking):
         grid, sizes = ({k: (sum(n),) if k == d else n for k, n in x.items()} for x in (grid, sizes))
-    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
-    _fill(model, call, operands, grid, sizes, template is not None and is_installed(func))
+        del lacking[d]
+    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes, lacking)
+    made = {name for names in lacking.values() for name in names}
+    _fill(model, call, operands, grid, sizes, made, template is not None and is_installed(func))
     return model.assembled(model.variables, model.indexes)
 
 
-def _reduced(model: "_Parts", labelled: Sequence[Any], grid: Grid) -> list[Hashable]:
-    """The dimensions that the function takes away from some data. It gets those whole, since no
-    block's answer would be that of all. A variable that never had one is only passed along."""
+def _newly_lacking(
+    model: "_Parts", labelled: Sequence[Any], grid: Grid
+) -> dict[Hashable, list[Hashable]]:
+    """For each dimension that is cut, the result's variables that may be reductions over it. One
+    that came without the dimension is only passed along."""
     given = [
         (name, v.dims)
         for x in labelled
         for name, v in (x.variables if isinstance(x, xr.Dataset) else x.coords).items()
     ]
     arrays = [(x.name, x.dims) for x in labelled if isinstance(x, xr.DataArray)]
-    data = {name: v for name, v in model.variables.items() if name not in model.coords}
-    return [
-        d
+    return {
+        d: [
+            name
+            for name, v in model.variables.items()
+            if d not in v.dims and name not in model.indexes
+            if name not in dict(given) or any(k == name and d in dims for k, dims in given + arrays)
+        ]
         for d, lengths in grid.items()
-        for name, v in data.items()
-        if len(lengths) > 1 and d not in v.dims
-        if name not in dict(given) or any(own == name and d in dims for own, dims in given + arrays)
-    ]
+        if len(lengths) > 1
+    }
+
+
+def _reduced(model: "_Parts", lacking: Mapping[Hashable, Sequence[Hashable]]) -> list[Hashable]:
+    """The dimensions that the function takes away from all its data. It gets those whole, since no
+    block's answer would be that of all."""
+    data = {name: v for name, v in model.variables.items() if name not in model.coords}
+    kept = {d for v in data.values() for d in v.dims}
+    return [d for d, names in lacking.items() if d not in kept and data.keys() & names]
 
 
 def _fill(
@@ -94,9 +111,11 @@ def _fill(
     operands: Operands,
     grid: Grid,
     sizes: Grid,
+    made: Container[Hashable],
     is_packages: bool,
 ) -> None:
     """Replace the model's variables with what the blocks give. `sizes` are the result's chunks.
+    The function may have `made` some by a reduction, so all their blocks are compared.
 
     Users cannot mend the dtypes in a package's template, so those are taken from its first block.
     """
@@ -112,12 +131,13 @@ def _fill(
     if is_packages and computed and not operands[0][0].mesh.dry_run:
         call = one_block(dims, set(model.variables), expected)
         dtypes |= _first_dtypes(call, operands, grid, dtypes)
-    for lacking, names in _passes(computed, model.coords, sizes, grid, [x for x, _ in operands]):
+    sampled, arrays = [x for x in model.coords if x not in made], [x for x, _ in operands]
+    for lacking, names in _passes(computed, model.coords, sampled, sizes, grid, arrays):
         call = one_block({name: dims[name] for name in names}, set(model.variables), expected)
         results = [Result(dims[name], dtypes[name]) for name in names]
         some, cut = _first_blocks(operands, grid, lacking, _COMPARED)
-        made = {d: n[:_COMPARED] if d in lacking else n for d, n in sizes.items()}
-        for name, x in zip(names, per_block(call, some, cut, results, made), strict=True):
+        few = {d: n[:_COMPARED] if d in lacking else n for d, n in sizes.items()}
+        for name, x in zip(names, per_block(call, some, cut, results, few), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
 
@@ -140,6 +160,7 @@ def _first_dtypes(
 def _passes(
     variables: Mapping[Hashable, Any],
     coords: Sequence[Hashable],
+    sampled: Sequence[Hashable],
     sizes: Grid,
     grid: Grid,
     arrays: Sequence[Array],
@@ -155,7 +176,7 @@ def _passes(
     for name, v in variables.items():
         lacking = frozenset(d for d in grid if d not in v.dims and len(grid[d]) > 1)
         is_costly = counts[name] * math.prod(len(grid[d]) for d in lacking) > _MOST_REPEATED
-        once = lacking if name in coords and (is_streamed or is_costly) else frozenset()
+        once = lacking if name in sampled and (is_streamed or is_costly) else frozenset()
         passes.setdefault(name if is_streamed else once, (once, []))[1].append(name)
     return list(passes.values())
 
@@ -293,6 +314,7 @@ class _OneBlock:
     kwargs: dict[str, Any]
     grid: Grid
     result_grid: Grid
+    lacking: Mapping[Hashable, Sequence[Hashable]]  # variables that may be reductions over each
     names: Mapping[Hashable, tuple[Hashable, ...]]  # the variables to return, and their dimensions
     expected: set[Hashable]  # all the result's variables
     indexes: Mapping[Hashable, Any]  # and any other coordinates that stay on the driver
@@ -302,9 +324,13 @@ class _OneBlock:
         return name_of(self.func)
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
-        arrays, box = list(blocks), _box(self.grid, position)
-        args = [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
-        result = _Parts(self.func(*args, **own_copy(self.kwargs)))
+        box = _box(self.grid, position)
+        halves = {
+            d: self._on_half(box, blocks, d)
+            for d, names in self.lacking.items()
+            if not position.get(d) and self.names.keys() & names
+        }
+        result = _Parts(self.func(*self._arguments(box, blocks), **own_copy(self.kwargs)))
         if odd := self.expected ^ set(result.variables):
             raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)
@@ -312,7 +338,29 @@ class _OneBlock:
             given, wanted = result.variables[name], whole.isel(box, missing_dims="ignore")
             if not given.equals(wanted):
                 raise ValueError(f"a block's {name!r} is {given.values}, and not {wanted.values}")
+        for d, half in halves.items():
+            names = (name for name in self.lacking[d] if name in half and name in self.names)
+            if not all(half[name].equals(result.variables[name]) for name in names):
+                raise differing_along([d])
         return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
+
+    def _arguments(self, box: Mapping[Hashable, slice], blocks: Sequence[np.ndarray]) -> list[Any]:
+        arrays = list(blocks)
+        return [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
+
+    def _on_half(
+        self, box: Mapping[Hashable, slice], blocks: Sequence[np.ndarray], d: Hashable
+    ) -> Mapping[Hashable, Any]:
+        """The variables that half of a block gives, unless the function cannot take that. A count
+        is the same in all whole blocks, and only this tells it from a constant."""
+        half = {d: slice((box[d].stop - box[d].start) // 2)}
+        args = [
+            x.isel(half, missing_dims="ignore").copy() if isinstance(x, _LABELLED) else x
+            for x in self._arguments(box, blocks)
+        ]
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            return _Parts(self.func(*args, **own_copy(self.kwargs))).variables
+        return {}
 
 
 @dataclass

@@ -15,9 +15,8 @@ import xarray.core.missing
 
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, known_runner, place_by_place
-from skerry.api.blocks import LargeBlockError
 from skerry.api.calls import running
-from skerry.api.chunks import arrays_among, guessed, labels_of, set_labels
+from skerry.api.chunks import LargeBlockError, arrays_among, guessed, labels_of, set_labels
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.functions.taking import take_rows
@@ -33,6 +32,8 @@ from skerry.units import MiB, format_bytes
 _MOST_READ = 64 * MiB
 _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
+# These treat each line alone, and get windows, which would be copied and moved to form chunks.
+_OF_WINDOWS = [("xclim.core.utils", "calc_perc")]
 # These give each line the same bits in any block, so a stage may call them on its tiles.
 _SEPARABLE = [("xgcm.transform", f"interp_1d_{kind}") for kind in ("linear", "conservative")]
 
@@ -108,15 +109,20 @@ def _applied(func: Function, signature: str, args: Sequence[Any], options: dict[
     if options.get("vectorize"):
         call.dtypes = stated
         return apply()
-    if _is_among(_without_keywords(func), _SEPARABLE):
-        apply = functools.partial(apply, runner=place_by_place)
-    # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
-    elif not (_is_interpolation(func) and isinstance(args[0], Array)):
-        runner = known_runner(func, call.kwargs, whole) or _as_dask_would
-        apply = functools.partial(apply, runner=runner)
-    apply = functools.partial(apply, casting="same kind")
+    runner = _runner(func, args[0], call.kwargs, whole)
+    apply = functools.partial(apply, runner=runner, casting="same kind")
     is_packages = _is_a_packages(func, [*constants.values(), *call.kwargs.values()])
     return _with_true_dtypes(apply, stated, [x.dtype for x in arrays] if is_packages else [])
+
+
+def _runner(func: Function, x: Any, kwargs: Any, signature: str) -> applying.Runner:
+    if _is_among(_without_keywords(func), _SEPARABLE):
+        return place_by_place
+    # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
+    is_interpolation = _is_interpolation(func) and isinstance(x, Array)
+    if is_interpolation or _is_among(_without_keywords(func), _OF_WINDOWS):
+        return applying.batched
+    return known_runner(func, kwargs, signature) or _as_dask_would
 
 
 def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:

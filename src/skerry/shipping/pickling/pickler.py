@@ -431,6 +431,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return np.dtype, (obj.char,)  # NumPy's pickle asks for a copy.
         if kind is weakref.WeakSet:  # What keeps its members alive may not be sent.
             return kind, (members := list(obj),), {"_sent_members": members}
+        return self._instance(obj, kind)
+
+    def _instance(self, obj: Any, kind: type) -> Any:
         if kind in (functools.partial, SimpleNamespace):
             self._note_arrays([vars(obj), getattr(obj, "args", 0), getattr(obj, "keywords", 0)])
         elif is_drawn_from(obj):
