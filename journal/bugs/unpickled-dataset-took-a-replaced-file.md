@@ -16,6 +16,7 @@ A NetCDF file that is unpickled with no note, once a mesh has opened, must agree
 
 A pickle from a script that had no mesh has no note. If it is of Zarr or another engine, or is unpickled before any mesh opens, nothing tells it from a dataset of this process, and its age still passes.
 To trust no age at all would refuse every dataset that was opened before the mesh and had its coordinates changed.
+This stays as a limit because xarray alone does the same. A model tester pickled a NetCDF file, a Zarr store and a GeoTIFF in one script and replaced them in a second. In a third, which never imported Skerry, all three gave the new value 100 under the old coordinate 0, and they did so on Dask too.
 
 To open 20 variables with no chunks took 9.6 and 10.8 ms of a processor, against 9.4 and 9.9 before, in turn on a shared machine. Zarr's cost was within the noise.
 
