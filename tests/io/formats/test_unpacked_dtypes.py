@@ -21,3 +21,15 @@ def test_whatever_marks_their_gaps(mesh, tmp_path, dtype, fill, number, name):
         stored.setncattr(name, number)
     expected = xr.load_dataarray(path).values
     assert_array_equal(sk.open_netcdf(path, "sst").to_numpy(), expected, strict=True)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize("fill", [None, np.nan, -9])
+@pytest.mark.parametrize("name", ["scale_factor", "add_offset"])
+def test_zarrs_numbers_have_no_precision_of_their_own(mesh, tmp_path, version, dtype, fill, name):
+    values = np.r_[np.arange(100) / 3, -9, np.nan].astype(dtype)
+    ds = xr.Dataset({"sst": ("x", values, {name: 273.15}, {"_FillValue": fill})})
+    ds.to_zarr(tmp_path, zarr_format=version, consolidated=False)
+    expected = xr.load_dataarray(tmp_path, engine="zarr", consolidated=False).values
+    assert_array_equal(sk.open_zarr(tmp_path, "sst").to_numpy(), expected, strict=True)

@@ -98,6 +98,11 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     # xarray leaves floats in their own precision if NaN marks their gaps, however they are scaled.
     has_nans = stored.kind == "f" and bool(fills) and all(map(np.isnan, fills))
     dtype = stored if has_nans else _unpacked_dtype(stored, factor, offset)
+    if has_nans:  # A Python float, as Zarr's attributes are, is then rounded to that precision.
+        factor, offset = (
+            dtype.type(x) if type(attributes.get(name)) is float else x
+            for name, x in (("scale_factor", factor), ("add_offset", offset))
+        )
     wide = np.result_type(stored, dtype)  # in `dtype`, a fill may be rounded and so be missed
     decoders += Cast(wide), mask(fills, wide), Cast(dtype), partial(scaled, factor, offset)
     return dtype, decoders
