@@ -1,5 +1,7 @@
 """A pickled archive is held to its opening, and a file that is being written is not read stale."""
 
+import contextlib
+import itertools
 import multiprocessing
 import os
 import pickle
@@ -142,6 +144,42 @@ def a_pickled_dataset_is_held_to_its_opening_and_survives_an_append():
         """
     wanted = ["6.0" if x.startswith(("same", "appended")) else "refused" for x in changes]
     assert (said := words_of(code)) == wanted, said
+
+
+@case("wrong")
+def a_pickled_store_is_held_to_its_attributes_and_to_the_coordinates_that_were_read():
+    """Its replacement has the same index. A coordinate may be read before or after the pickling."""
+
+    def write(path, value, differs, mode="w", **options):
+        own = {"run": 1, "lon": 1, "title": 1} | {differs: value}
+        labels = {"x": [0, 1], "run": own["run"], "lon": ("x", [own["lon"]] * 2)}
+        values = {"sst": ("x", [value] * 2), "unused": ("x", [0, 0])}
+        xr.Dataset(values, labels, {"title": own["title"]}).to_zarr(path, mode=mode, **options)
+
+    def copied(ds):
+        return pickle.loads(pickle.dumps(ds))
+
+    def looked_at(ds):
+        assert ds.run.values == 1 and ds.lon.values[0] == 1
+        return ds
+
+    ways = {
+        "read first": lambda ds: copied(looked_at(ds)),
+        "read later": lambda ds: looked_at(copied(ds)),
+        "read between": lambda ds: copied(looked_at(copied(ds))),
+    }
+    with sk.Mesh(1):
+        for version, differs, way in itertools.product((2, 3), ("run", "lon", "title"), ways):
+            write(path := f"{version} {differs} {way}.zarr", 1, differs, zarr_format=version)
+            ds = ways[way](xr.open_dataset(path)[["sst"]])
+            if TRIGGER:
+                write(path, 2, differs, zarr_format=version)
+            with pytest.raises(sk.StoreError) if TRIGGER else contextlib.nullcontext():
+                assert ds.chunk(**SKERRY).sst.values.tolist() == [1, 1], path
+        write("appended.zarr", 1, "title")
+        ds = ways["read between"](xr.open_dataset("appended.zarr")[["sst"]])
+        write("appended.zarr", 2, "title", "a", append_dim="x")
+        assert ds.chunk(**SKERRY).sst.values.tolist() == [1, 1]
 
 
 @case("wrong")

@@ -1,7 +1,7 @@
 """What a copy of one of xarray's datasets knows of its opening, once it has been pickled.
 
-A note rides on an object that xarray pickles anyway. It is made of the standard library's types, so
-the pickle still loads where Skerry is not installed.
+A note rides on an object that xarray pickles anyway. It holds none of our own types, so the pickle
+still loads where Skerry is not installed.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ _unpickled = set[Any]()  # the identities of xarray's managers of files that oth
 def make(contents: bytes, handle: Any) -> UserString:
     """A manager pickles only a few fields. So its note is a text that equals its identity."""
     note = UserString(handle._manager_id if isinstance(handle, CachingFileManager) else "")
-    vars(note)["contents"] = contents
+    vars(note).update(contents=contents, looks=[])
     return note
 
 
@@ -31,7 +31,7 @@ def leave(note: UserString, handle: Any) -> None:
 
 
 def found_on(handle: Any) -> Any:
-    """Return its note, which has the `contents`, or None."""
+    """Return its note, which has the `contents` and a list of later `looks`, or None."""
     is_manager = isinstance(handle, CachingFileManager)
     note = handle._manager_id if is_manager else getattr(handle, "__dict__", {}).get(_NAME)
     return note if type(note) is UserString else None

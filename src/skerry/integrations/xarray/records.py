@@ -14,7 +14,7 @@ import pickle
 import threading
 import warnings
 import weakref
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
@@ -49,6 +49,10 @@ class _Read(NamedTuple):
     key: Any
     digest: str
 
+    @property
+    def identity(self) -> tuple[Any, str, str]:
+        return self.place, repr(self.key), self.digest
+
 
 class _Outline(NamedTuple):
     """A NetCDF variable or group, with its attributes as text."""
@@ -71,6 +75,7 @@ class Record:
     labels: set[Any] = field(default_factory=set)  # the places of its coordinates and scalars
     looks: dict[Any, _Read] = field(default_factory=dict)  # the script's own reads of those
     folder: str | None = None  # the working one, if another engine was given a relative path
+    others: Collection[str] = ()  # the places of the Zarr arrays that a note's `nodes` leave out
 
 
 class _Use(NamedTuple):
@@ -264,13 +269,19 @@ def leave_notes(backends: Iterable[Any]) -> None:
 
 
 def _contents_of(record: Record, backend: Any) -> bytes:
-    """A Zarr array carries its own metadata, so only that of the arrays which were read is kept."""
+    """A Zarr array carries its own metadata, so only that of groups and labels is kept."""
     if layers.is_zarrs(backend):
-        nodes = {x.place: record.nodes[x.place].metadata for x in record.reads}
+        kept = {*_groups_among(record.nodes), *record.labels, *(x.place for x in record.reads)}
+        nodes = {place: stores.own_metadata(record.nodes[place]) for place in sorted(kept)}
     else:
         nodes = {place: tuple(x) for place, x in record.nodes.items()}
     fields = {x: getattr(record, x) for x in ("unchanging", "path", "version", "labels", "folder")}
+    fields["others"] = [place for place in record.nodes if place not in nodes]
     return pickle.dumps((fields, nodes, list(map(tuple, record.reads))))
+
+
+def _groups_among(nodes: Mapping[str, Any]) -> set[str]:
+    return {place for place, x in nodes.items() if not hasattr(x, "shape")}
 
 
 def _noted_record(backend: Any) -> Record | None:
@@ -281,19 +292,23 @@ def _noted_record(backend: Any) -> Record | None:
         fields, nodes, reads = pickle.loads(note.contents)
         if layers.is_zarrs(backend):
             store = backend.get_array().store
-            nodes = {place: stores.array_with(x, store, place) for place, x in nodes.items()}
+            nodes = {place: stores.node_with(x, store, place) for place, x in nodes.items()}
         else:
             nodes = {place: _Outline(*x) for place, x in nodes.items()}
-        attach(note, Record(_EARLIER, nodes=nodes, reads=[_Read(*x) for x in reads], **fields))
+        record = Record(_EARLIER, nodes=nodes, reads=[_Read(*x) for x in reads], **fields)
+        record.looks = {x.identity: x for x in map(_Read._make, note.looks)}
+        attach(note, record)
     return _records[id(note)]
 
 
 def note_look(backend: Any, key: Any, elements: Any) -> None:
     """The script has read from a dataset. xarray may keep a label, and give it to later values."""
-    record = _records.get(id(layers.handle_of(backend)))
+    record = _records.get(id(handle := layers.handle_of(backend))) or _noted_record(backend)
     if record and (place := layers.place_of(backend)) in record.labels:
         read = _Read(place, _bounded(key, backend.shape), _digest(elements))
-        record.looks[place, repr(key), read.digest] = read
+        is_new = record.looks.setdefault(read.identity, read) is read
+        if is_new and (note := notes.found_on(handle)) is not None:
+            note.looks.append(tuple(read))
 
 
 def checking(unchanging: bool = False, **known: Any) -> contextlib.AbstractContextManager[None]:
@@ -411,7 +426,7 @@ def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
     """An append does no harm. It may bring new attributes, with which an opening starts again."""
     stored = stores.Stored(backend.get_array().store)
     nodes = use.record.nodes | {place: x.get_array() for place, x in use.backends.items()}
-    groups = {place for place, x in nodes.items() if not hasattr(x, "shape")}
+    groups = _groups_among(nodes)
     used = [nodes[x] for x in {*groups, *use.backends, *(read.place for read in use.reads)}]
 
     def is_repeated(read: _Read) -> bool:
@@ -421,7 +436,8 @@ def _check_store(use: _Use, backend: Any, is_opening: bool) -> None:
 
     is_alike = all(stores.ask_together(is_repeated, use.reads))
     if is_alike and not all(stores.ask_together(partial(stored.has, exactly=True), used)):
-        may_differ = not (is_opening and use.record.made_at) and stored.has_grown(nodes)
+        is_later = not (is_opening and use.record.made_at)
+        may_differ = is_later and stored.has_grown(nodes, use.record.others)
         is_alike = may_differ and all(map(stored.has, used))
     if not is_alike:
         raise stored.refusal()

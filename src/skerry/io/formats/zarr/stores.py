@@ -5,6 +5,7 @@ import atexit
 import base64
 import contextlib
 import copy
+import dataclasses
 import itertools
 import json
 import os
@@ -278,12 +279,14 @@ class Stored:
             for now in self._now(node)
         )
 
-    def has_grown(self, nodes: Mapping[str, Any]) -> bool:
-        """Whether any of these arrays, by their paths, is longer, or any group has a new array."""
+    def has_grown(self, nodes: Mapping[str, Any], others: Iterable[str]) -> bool:
+        """Whether any of these arrays, by their paths, is longer, or any group has a new array.
+        `others` are the paths of more arrays that were there."""
+        known = {*nodes, *others}
         return any(
             now.shape != node.shape
             if hasattr(node, "shape")
-            else any(x.path not in nodes for x in now.array_values())
+            else any(x.path not in known for x in now.array_values())
             for node in nodes.values()
             for now in itertools.islice(self._now(node), 1)
         )
@@ -563,11 +566,21 @@ def fsspecs_cache(store: Any) -> Any:
     return fs if type(fs).__name__ in kinds else None
 
 
-def array_with(metadata: Any, store: Any, path: str) -> Any:
-    """An array that has this metadata, whatever the store says. Nothing is written."""
+def own_metadata(node: Any) -> Any:
+    """That of an array, or that of a group without its members'."""
+    if hasattr(node, "shape"):
+        return node.metadata
+    return dataclasses.replace(node.metadata, consolidated_metadata=None)
+
+
+def node_with(metadata: Any, store: Any, path: str) -> Any:
+    """An array or group that has this metadata, whatever the store says. Nothing is written."""
     import zarr
 
-    return zarr.Array(zarr.AsyncArray(metadata, zarr.storage.StorePath(store, path)))
+    place = zarr.storage.StorePath(store, path)
+    if hasattr(metadata, "shape"):
+        return zarr.Array(zarr.AsyncArray(metadata, place))
+    return zarr.Group(zarr.AsyncGroup(metadata, place))
 
 
 def placed_at(array: Any, place: Any) -> Any:
