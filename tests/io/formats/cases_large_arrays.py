@@ -12,7 +12,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
-from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 from tests.support.scenes.sites import need
 
 LARGE = 1100  # chunks
@@ -164,6 +164,27 @@ def an_array_that_is_moved_into_its_folders_replacement_is_held_to_its_links():
             os.rename("other", "run")
             os.rename("replaced/sst", "run/sst")
         check(sst.to_numpy, np.ones((LARGE, 4)))
+
+
+@known_bug
+@case("wrong")
+def an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array():
+    """The bucket keeps versions only from after the array's metadata was written. A chunk is
+    corrected, and that correction is deleted after the opening."""
+    with s3_server(), sk.Mesh(2):
+        import s3fs
+
+        files, rows = s3fs.S3FileSystem(), 150_000
+        if not TRIGGER:
+            files.make_bucket_versioned("ocean")
+        stored = zarr.create_array("s3://ocean/sst", shape=(rows, 4), chunks=(1, 4), dtype="f8")
+        stored[0] = stored[5] = stored[-1] = 1  # so that its sample has no hole
+        files.make_bucket_versioned("ocean")
+        stored[5] = 2
+        sst = sk.open_zarr("s3://ocean/sst")
+        latest = files.info("ocean/sst/c/5/0", refresh=True)["VersionId"]
+        files.call_s3("delete_object", Bucket="ocean", Key="sst/c/5/0", VersionId=latest)
+        check(sst[5].to_numpy, np.full(4, 2.0))
 
 
 if __name__ == "__main__":
