@@ -1275,3 +1275,11 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Eleven ways past the judging of a function's files](bugs/ways-past-the-judging-of-files.md)
 - [With `pure=False`, a worker's folder of the same name may lack a file](bugs/worker-has-another-folder-of-that-name.md). **Open.**
 - [A worker that lacked the script's folder went without a file](bugs/worker-lacked-the-scripts-folder.md)
+- [The refusal of a large block advised cutting the core axis](bugs/advice-named-the-core-axis.md)
+- [An older chunk passes for the opened one if versioning began after the array was made](bugs/bucket-versioned-after-its-array.md). **Open.**
+- [A pickled Zarr dataset forgot its attributes and the coordinates that had been read](bugs/pickled-store-forgot-what-was-read.md)
+- [A large coordinate that `map_blocks` replaces is taken from the first blocks](bugs/replaced-coordinate-is-sampled.md). **Open.**
+- [A resumed job waited for its store as it opened, and its save was then refused](bugs/resumed-job-outwaited-its-store-and-was-refused.md)
+- [Scaled singles from Zarr differed from xarray's in the last bit](bugs/scaled-singles-of-zarr-rounded-otherwise.md)
+- [A static variable in the result of `map_blocks` joined its chunks](bugs/static-variable-joined-the-chunks.md)
+- [A trial overrules the floats that were rightly stated for a package's function](bugs/trial-overrules-stated-floats.md). **Open.**
