@@ -232,6 +232,9 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Records under faults, at 23b8f574](readings/records-under-faults.md)
 - [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
 - [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
+- [A model's test of the blocks that a function gets](readings/testing-shown-blocks.md)
+- [A test of the fixes to reading files](readings/testing-changed-files.md)
+- [A check of the fixes to the order of saves, pins, links and datasets](readings/testing-the-order-of-saves.md)
 - [Tests that had been loosened](loosened-tests.md)
 - [The tests with no pins, on conda-forge's Python, and with the oldest versions](with-no-pins.md)
 - [Where the pages disagreed](disagreements.md)
