@@ -22,13 +22,16 @@ _SERVICES = "nscd", "systemd"  # which tell of accounts and hosts
 _HOMES = {"XDG_CACHE_HOME": ".cache", "XDG_CONFIG_HOME": ".config", "XDG_DATA_HOME": ".local/share"}
 _NAMES = *LISTED.difference(sys.stdlib_module_names), "fontconfig", "ipython", "proj"
 _VARIABLES = """
-    CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH MPLCONFIGDIR
-    NUMBA_CACHE_DIR PROJ_DATA PROJ_LIB PYTHONPYCACHEPREFIX PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
+    CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH PROJ_DATA PROJ_LIB
+    PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
     """.split()  # noqa: SIM905
-# Compiled code, sources such as `<string>`, locks, and the settings that packages look for in the
-# current and home folders.
+# These are often set to /tmp or a scratch folder, so only some entries there are the packages' own.
+_CACHE_VARIABLES = "MPLCONFIGDIR", "NUMBA_CACHE_DIR"
+_IN_A_CACHE = re.compile(r".*_[0-9a-f]{40}|fontlist-v.*|stylelib|tex\.cache")
+# Compiled code, sources such as `<string>`, locks, GDAL's names for arrays in memory, and the
+# settings that packages look for in the current and home folders.
 _BY_NAME = re.compile(
-    r"/__pycache__(/|$)|/<[^/]*>$|^/dev/shm/sem\."
+    r"/__pycache__(/|$)|/<[^/]*>$|^/dev/shm/sem\.|/MEM:::DATAPOINTER=[^/]*$|/<VRTDataset "
     r"|/(\.numba_config\.yaml|\.ncrc|\.daprc|\.dodsrc|matplotlibrc|\.gdal|\.gdal/gdalrc)$"
 )
 
@@ -41,6 +44,7 @@ class Places(NamedTuple):
     # Its own source, which has been sent or imported. That is read to show a line or date a cache.
     sources: tuple[str, ...]
     usual: tuple[str, ...]  # folders that anyone may take to exist
+    caches: tuple[str, ...]  # folders that packages may make, and share with the user
 
     @classmethod
     def here(cls, sources: Iterable[str] = (), declared: Declared = Declared()) -> Self:  # noqa: B008
@@ -49,16 +53,20 @@ class Places(NamedTuple):
         homes = [os.environ.get(k) or os.path.join(home, x) for k, x in _HOMES.items()]
         named = (x for k in _VARIABLES for x in os.environ.get(k, "").split(os.pathsep))
         folders = *_fixed_folders(), *filter(os.path.isabs, named), *_by_package(*homes)
+        if not os.access(home, os.W_OK):  # PROJ then looks for its grids here.
+            folders += ("/tmp/proj",)
         path = tuple(filter(os.path.isabs, sys.path))
         usual = [home, tempfile.gettempdir()]
         with contextlib.suppress(OSError):  # It may have been deleted.
             usual.append(os.getcwd())
             sources = list(map(os.path.abspath, sources))
-        return cls(folders, path, (*sources, *_locations(declared)), tuple(usual))
+        return cls(folders, path, (*sources, *_locations(declared)), tuple(usual), _caches())
 
     def include(self, path: str, is_a_test: bool = False) -> bool:
         """`path` is absolute and normal. A test asks only whether it exists, and what it is."""
         if is_installed(f"{path}/") or _BY_NAME.search(path) or path in self.sources:
+            return True
+        if any(map(_IN_A_CACHE.fullmatch, _entries(path, self.caches))):
             return True
         if NOWHERE in self.usual and _is_within(path, (NOWHERE,)):  # It may be meant as relative.
             return is_a_test if path == NOWHERE else os.path.exists("/".join(path.split("/")[:3]))
@@ -72,6 +80,16 @@ class Places(NamedTuple):
                 return True
         # A traceback looks for the source of compiled code, and NumPy for a library.
         return is_a_test and (path in _with_parents(self) or path.endswith((".pyx", ".so")))
+
+
+def _caches() -> tuple[str, ...]:
+    named = [x for x in map(os.environ.get, _CACHE_VARIABLES) if x and os.path.isabs(x)]
+    return (*map(os.path.normpath, named), *map(os.path.realpath, named))
+
+
+def _entries(path: str, folders: tuple[str, ...]) -> Iterable[str]:
+    """For each of the folders that has the path within it, the name that leads there."""
+    return (path[len(x) + 1 :].partition("/")[0] for x in folders if path.startswith(f"{x}/"))
 
 
 def _is_within(path: str, folders: tuple[str, ...]) -> bool:

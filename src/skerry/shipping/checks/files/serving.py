@@ -98,6 +98,7 @@ class _Server:
                 (use, name)
                 for use, name in file_calls.uses_in(notice)
                 if not (name.startswith("/") and self._places.include(name, use is Use.TEST))
+                and not (use is Use.CHANGE and name in self._places.caches)
             ]
         except PermissionError:
             touches = [(Use.OPEN, "something that the kernel hides")]

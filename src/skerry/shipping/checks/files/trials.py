@@ -67,4 +67,5 @@ def _deed(event: str, arguments: tuple[Any, ...]) -> str | None:
         return f"run {arguments[0]!r}"
     path = audit_events.changed_by(event, arguments)
     is_there = event in ("os.mkdir", "open") and os.path.isdir(path)  # so it gets no new name
-    return None if is_there or Places.here().include(path) else f"change {path}"
+    places = Places.here()
+    return None if is_there or path in places.caches or places.include(path) else f"change {path}"

@@ -1,0 +1,123 @@
+"""The line between a package's own files and a function's inputs."""
+
+import contextlib
+import os
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from tests.support.cases import TRIGGER, case, known_bug, main
+
+
+def assert_each_call_keeps_its_gain(variable):
+    """NumPy gives 1, 2 and 3. A refusal is right too."""
+    if TRIGGER:
+        os.environ[variable] = os.getcwd()
+    table, results = Path("gain.txt"), []
+    with sk.Mesh(1):
+        for gain in 1, 2, 3:
+            table.write_text(str(gain))
+            scaled = sk.map_blocks(lambda a: a * float(table.read_text()), sk.ones(4), dtype=float)
+            results.append(scaled)
+        for gain, result in enumerate(results, 1):
+            with contextlib.suppress(RuntimeError):
+                assert (found := float(result.max())) == gain, f"got {found} for {gain}"
+
+
+@case("wrong")
+def table_in_numbas_cache_folder_is_an_input():
+    assert_each_call_keeps_its_gain("NUMBA_CACHE_DIR")
+
+
+@case("wrong")
+def table_in_matplotlibs_folder_is_an_input():
+    assert_each_call_keeps_its_gain("MPLCONFIGDIR")
+
+
+@case("wrong")
+def table_in_pythons_cache_folder_is_an_input():
+    assert_each_call_keeps_its_gain("PYTHONPYCACHEPREFIX")
+
+
+@case("promise")
+def numba_may_fill_its_cache_folder():
+    os.environ["NUMBA_CACHE_DIR"] = os.path.abspath("compiled")
+    import numba
+
+    doubled = numba.njit(cache=True)(lambda a: 2 * a)
+    with sk.Mesh(1, audit=0):
+        assert sk.map_blocks(doubled, sk.ones(4), dtype=float).sum() == 8
+
+
+def assert_runs(function):
+    data = np.arange(20.0).reshape(4, 5)
+    with sk.Mesh(1, pure=None if TRIGGER else False):
+        found = sk.map_blocks(function, sk.asarray(data), dtype=float).to_numpy()
+    np.testing.assert_array_equal(found, function(data))
+
+
+@case("promise")
+def function_may_reproject_its_block():
+    """GDAL tests for files that have the names of its datasets in memory."""
+    from rasterio.transform import from_origin
+    from rasterio.warp import calculate_default_transform, reproject
+
+    def warped(block):
+        grid, *_ = calculate_default_transform("EPSG:4326", "EPSG:3857", 5, 4, 0, 0, 5, 4)
+        source = {"src_transform": from_origin(0, 4, 1, 1), "src_crs": "EPSG:4326"}
+        target = {"dst_transform": grid, "dst_crs": "EPSG:3857"}
+        return reproject(block, np.zeros_like(block), **source, **target)[0]
+
+    assert_runs(warped)
+
+
+@case("promise")
+def function_may_mask_its_block_with_a_polygon():
+    from rasterio.features import geometry_mask
+    from rasterio.transform import from_origin
+
+    land = {"type": "Polygon", "coordinates": [[(0, 0), (4, 0), (4, 4), (0, 0)]]}
+    assert_runs(lambda block: block * geometry_mask([land], block.shape, from_origin(0, 4, 1, 1)))
+
+
+@case("promise")
+def function_may_change_its_datum_with_no_home_folder():
+    """PROJ then looks for its grids in /tmp."""
+
+    def shifted(block):
+        import pyproj
+
+        return pyproj.Transformer.from_crs(4267, 4326).transform(block + 40, block / 9 - 100)[0]
+
+    os.environ["HOME"] = "/proc/absent"  # Not even root can make it.
+    for name in "XDG_DATA_HOME", "PROJ_USER_WRITABLE_DIRECTORY", "PROJ_NETWORK":
+        os.environ.pop(name, None)
+    assert_runs(shifted)
+
+
+@known_bug
+@case("wrong")
+def module_that_a_function_imports_has_the_table_of_the_call():
+    """NumPy imports it at the call, and gives 1. A refusal is right too."""
+    (table := Path("gain.txt").absolute()).write_text("1")
+    os.mkdir("lab")
+    Path("lab/__init__.py").touch()
+    Path("lab/tables.py").write_text(f"GAIN = float(open({str(table)!r}).read())\n")
+    sys.path.insert(0, os.getcwd())
+
+    def scaled(block):
+        from lab.tables import GAIN
+
+        return block * GAIN
+
+    with sk.Mesh(1, imports=["lab"], pure=None if TRIGGER else False):
+        y = sk.map_blocks(scaled, sk.ones(4), dtype=float)
+        table.write_text("2")
+        with contextlib.suppress(RuntimeError):
+            assert (found := float(y.max())) == 1, f"got {found} for 1"
+
+
+if __name__ == "__main__":
+    main()
