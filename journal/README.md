@@ -232,6 +232,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Records under faults, at 23b8f574](readings/records-under-faults.md)
 - [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
 - [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
+- [A test of the rule that refuses a function's touches](readings/testing-the-rule-for-touches.md)
 - [A model's test of the blocks that a function gets](readings/testing-shown-blocks.md)
 - [A test of the fixes to reading files](readings/testing-changed-files.md)
 - [A check of the fixes to the order of saves, pins, links and datasets](readings/testing-the-order-of-saves.md)
@@ -1286,3 +1287,9 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [Scaled singles from Zarr differed from xarray's in the last bit](bugs/scaled-singles-of-zarr-rounded-otherwise.md)
 - [A static variable in the result of `map_blocks` joined its chunks](bugs/static-variable-joined-the-chunks.md)
 - [A trial overrules the floats that were rightly stated for a package's function](bugs/trial-overrules-stated-floats.md). **Open.**
+- [The audit imports a package in a context that is then dropped](bugs/audit-imports-in-another-context.md). **Open.**
+- [A function's table in a package's cache folder was not watched](bugs/cache-variable-exempted-a-folder.md)
+- [Functions that only computed with GDAL or PROJ were refused](bugs/gdal-and-proj-were-refused.md)
+- [A module that a function imports may read a later table](bugs/late-import-reads-a-later-table.md). **Open.**
+- [A function that writes to a rotating log is refused](bugs/rotating-log-is-refused.md). **Open.**
+- [A table among the packages' own files is not watched](bugs/table-among-packages-files-is-not-watched.md). **Open.**

@@ -1,6 +1,7 @@
 """The line between a package's own files and a function's inputs."""
 
 import contextlib
+import logging.handlers
 import os
 import sys
 from pathlib import Path
@@ -11,11 +12,12 @@ import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
-def assert_each_call_keeps_its_gain(variable):
+def assert_each_call_keeps_its_gain(variable, folder="."):
     """NumPy gives 1, 2 and 3. A refusal is right too."""
     if TRIGGER:
         os.environ[variable] = os.getcwd()
-    table, results = Path("gain.txt"), []
+    table, results = Path(folder, "gain.txt"), []
+    table.parent.mkdir(exist_ok=True)
     with sk.Mesh(1):
         for gain in 1, 2, 3:
             table.write_text(str(gain))
@@ -117,6 +119,46 @@ def module_that_a_function_imports_has_the_table_of_the_call():
         table.write_text("2")
         with contextlib.suppress(RuntimeError):
             assert (found := float(y.max())) == 1, f"got {found} for 1"
+
+
+@known_bug
+@case("wrong")
+def table_in_a_listed_packages_own_cache_is_an_input():
+    assert_each_call_keeps_its_gain("XDG_CACHE_HOME", "fsspec")
+
+
+@known_bug
+@case("promise")
+def function_may_write_to_a_rotating_log():
+    def log_to_a_file():
+        kind = logging.handlers.RotatingFileHandler if TRIGGER else logging.FileHandler
+        logging.getLogger("lab").addHandler(kind("lab.log"))
+
+    def doubled(block):
+        logging.getLogger("lab").warning("another block")
+        return 2 * block
+
+    with sk.Mesh(1, setup=log_to_a_file):
+        assert sk.map_blocks(doubled, sk.ones(4), dtype=float).sum() == 8
+
+
+@known_bug
+@case("crash")
+def script_may_use_a_package_that_its_function_imported_first():
+    import xarray as xr
+
+    def plus_the_mean(values):
+        import xclim
+
+        days = {"time": xr.date_range("2000", periods=366)}
+        x = xr.DataArray(np.resize(values, 366), days, attrs={"units": "K"})
+        return values + xclim.atmos.tg_mean(x).tg_mean.item()
+
+    if not TRIGGER:
+        plus_the_mean(np.ones(4))
+    with sk.Mesh(1):
+        found = sk.map_blocks(plus_the_mean, sk.ones(4), dtype=float).to_numpy()
+        np.testing.assert_array_equal(found, plus_the_mean(np.ones(4)))
 
 
 if __name__ == "__main__":
