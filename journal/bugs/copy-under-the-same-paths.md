@@ -21,7 +21,7 @@ So the folder counts for only one ground, which accuses a disk of not being the 
 
 ## Cost
 
-After the upgrade each voter notes its place once more. A disk that is restored, and is the only one to answer with some save, is refused until another that has that save is back.
+After the upgrade each voter notes its place once more. At first [a restored disk could stop a sound majority](restored-disk-stopped-a-majority.md).
 A script of an earlier release compares whole places, so it may be refused between a restore and the next repair.
 
 ## What is left

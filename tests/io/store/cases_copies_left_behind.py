@@ -350,5 +350,35 @@ def disk_restored_from_before_another_was_replaced_is_no_witness_against_it():
             assert gives("thesis", noise(300, 300))
 
 
+@case("promise", seconds=200)
+def disk_that_was_restored_twice_and_has_caught_up_is_not_taken_for_a_copy():
+    """Disk a comes back old while c is off, and takes a save with b. Then c returns and b is lost.
+    Two of three must give that save. In the control a is restored only once."""
+
+    def restore_and_save(name):
+        servers.stop("a")
+        os.rename("a", f"broken-{name}")
+        shutil.copytree("backup", "a")
+        servers.start("a")
+        with sk.Mesh(1, store=servers.url):
+            assert saves(noise(9), name)
+
+    with Servers("abc", repair_after=600) as servers:
+        servers.begin()
+        with sk.Mesh(1, store=servers.url):
+            assert saves(noise(9), "x")
+        servers.stop("a")
+        shutil.copytree("a", "backup")
+        servers.start("a")
+        if TRIGGER:
+            restore_and_save("y")
+        servers.stop("c")
+        restore_and_save("z")
+        servers.stop("b")
+        servers.start("c")
+        with sk.Mesh(1, store=servers.url):
+            assert (sk.load("z").to_numpy() == noise(9)).all()
+
+
 if __name__ == "__main__":
     main()

@@ -776,6 +776,22 @@ def restored_in_place(names: str) -> int:
     return count
 
 
+def restored_unseen(names: str) -> int:
+    """A disk is restored for the second time, and a majority saves while the rest are off. Any
+    majority must then give that save, though it may have only the restored disk's word for it."""
+    first = {x: _first_contents(Scenario(names, names, ()), x) for x in names}
+    first, count = _saved(_at(first, names, "home 0"), names)[0], 0
+    for restored, users in itertools.product(names, _quorums(names)):
+        once = _at(first, restored, "home 1")
+        disks = _saved(_after_running(once, names), names)[0]
+        disks, version = _saved(_at(disks | {restored: first[restored]}, restored, "home 2"), users)
+        count += 1
+        for up in _quorums(names):
+            if _answers(names, {x: disks[x] for x in up}) != {version}:
+                raise Violation(f"{up} are refused, after {users} saved with {restored} restored")
+    return count
+
+
 def replaced_and_restored(names: str) -> int:
     """A disk is replaced by an empty one at another place, and any majority then saves. Another
     disk is restored from before all that, and any majority starts first. The store must give the

@@ -262,6 +262,11 @@ def test_a_copy_under_the_same_paths_is_told_from_the_store_and_a_restored_disk_
     assert model.copied_in_place(disks) and model.restored_in_place(disks)
 
 
+@pytest.mark.parametrize("disks", ["ABC", "ABCD"])
+def test_a_disk_that_was_restored_while_another_was_off_is_not_taken_for_a_copy(disks):
+    assert model.restored_unseen(disks)
+
+
 def test_it_catches_disks_that_note_no_company(monkeypatch):
     monkeypatch.setattr(copy_detection, "_unaware", lambda *_: [])
     with pytest.raises(Violation, match="pass for the store's"):

@@ -86,6 +86,9 @@ def _knew_a_double(disk: str, witness: str, voter_states: VoterStates) -> bool:
     own, other = voter_states[disk], voter_states[witness]
     if witness not in own.get("company", {}):
         return False
+    if own.get("met_from", {}).get(witness) not in own.get("places", [])[-1:]:
+        # It may have been restored since they met, and so have forgotten the folder that it was.
+        own, other = _by_paths(own), _by_paths(other)
     knows_of_refill = other.get("met_in", {}).get(disk, 0) >= own.get("places_since", 0)
     if knows_of_refill and other.get("company", {}).get(disk) not in (None, *own.get("places", ())):
         return True
