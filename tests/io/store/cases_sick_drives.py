@@ -210,6 +210,14 @@ def drive_that_recovers_counts_again():
 
 
 @case("promise", seconds=300)
+def ls_warns_of_a_further_drive_that_takes_no_writes():
+    with store_to_sicken("ab") as (servers, _):
+        sick_drives.sicken("further", "write", errno.EROFS)
+        assert comes(lambda: "drive that is failing" in store("ls", servers.url)[1], 60, pause=1)
+        assert servers.all_ok()
+
+
+@case("promise", seconds=300)
 def full_drive_is_not_sick():
     with store_to_sicken("abc") as (servers, _):
         checked = Path("first/.skerry-checked")

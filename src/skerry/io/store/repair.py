@@ -383,7 +383,8 @@ def advice(view: View) -> str:
 
 def advice_on_drives(view: View) -> str:
     """What to do about the drives that their servers have found wanting."""
-    if not (disks := sorted({*view.ailing, *view.unfit})):
+    unwritable = (x for x, state in view.voter_states.items() if "has_unwritable_drive" in state)
+    if not (disks := sorted({*view.ailing, *view.unfit, *unwritable})):
         return ""
     return (
         f"these disks have a drive that is failing or not mounted: {', '.join(disks)}. Mount or "

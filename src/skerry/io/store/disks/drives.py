@@ -194,6 +194,7 @@ class Folders(Spread):
         found = {
             "lacks_a_drive": bool(away) or any(x.is_sick for x in conditions),
             "faults": away + sum(x.faults for x in conditions),
+            "has_unwritable_drive": not all(x.can_write for x in conditions[1:]),
             "unfit": not self._of(self).can_vote,
         }
         return {name: value for name, value in found.items() if value}
