@@ -232,6 +232,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Records under faults, at 23b8f574](readings/records-under-faults.md)
 - [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
 - [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
+- [Checking the fixes for sick drives and copies](readings/testing-sick-drives.md)
 - [A test of the rule that refuses a function's touches](readings/testing-the-rule-for-touches.md)
 - [A model's test of the blocks that a function gets](readings/testing-shown-blocks.md)
 - [A test of the fixes to reading files](readings/testing-changed-files.md)
@@ -1293,3 +1294,5 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A module that a function imports may read a later table](bugs/late-import-reads-a-later-table.md). **Open.**
 - [A function that writes to a rotating log is refused](bugs/rotating-log-is-refused.md). **Open.**
 - [A table among the packages' own files is not watched](bugs/table-among-packages-files-is-not-watched.md). **Open.**
+- [`ls` did not warn of a further drive that took no writes](bugs/no-warning-of-an-unwritable-drive.md)
+- [A restored disk that had caught up was taken for a copy's](bugs/restored-disk-stopped-a-majority.md)
