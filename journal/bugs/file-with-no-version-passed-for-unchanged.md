@@ -16,6 +16,8 @@ The driver asked whether the file had changed. For a file that xarray's own laye
 
 A file with no version never passes for unchanged. So its array is checkpointed before a release, and nothing that was computed from it is evicted on the strength of it.
 
+At first a Zarr array that had no chunk files also counted as having no version, so more room could make a program fail. The full CI showed that, in `more_room_stores_an_array_that_crowds_out_the_next`. A chunk's absence is a version too.
+
 ## Cost
 
 That checkpoint. A mesh that holds a large array from such a file, and has no store, keeps its workers.

@@ -59,6 +59,7 @@ class File(ABC):
     is_relative = False  # it may name a file by a path that depends on the working folder
     is_local = False  # Its version costs no request, so it is checked even if it is `unchanging`.
     is_checked = True  # If not, a read need not ask for the version of what it has fetched.
+    may_lack_parts = False  # If so, a version of 0 is that of an absent part, and is compared too.
     is_inspected = False  # If so, `check` and `survey` ask nothing more of the storage.
     can_be_sent = True  # If not, a copy of it would not read the same, so it is read at once.
     stays_on_driver = False  # so it is no matter if it cannot be pickled

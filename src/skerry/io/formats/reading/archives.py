@@ -90,6 +90,7 @@ class Watched(Archive):
         self.more_copies = file.more_copies
         self._paths = [str(absolute(x)) for x in file.paths]
         self._is_checked = file.is_checked = file.is_local or not unchanging
+        self._tells_absence = self._is_checked and file.may_lack_parts
         self._listing = (
             file.late_listing(unchanging) if self._is_checked and may_list_late else None
         )
@@ -157,7 +158,7 @@ class Watched(Archive):
 
     @property
     def is_taken_on_trust(self) -> bool:
-        return not self._file_versions.any()
+        return not (self._tells_absence or self._file_versions.any())
 
     def verify(self, window: Window) -> None:
         if not self._is_checked:

@@ -18,6 +18,7 @@ class ZarrFile(File):
     """It keeps the metadata that it was opened with, so only the chunks can change under it."""
 
     more_copies = 3
+    may_lack_parts = True
     _is_in_sight = False
 
     def __init__(self, array: Any) -> None:
