@@ -53,6 +53,7 @@ class Node:
     is_truncated = False  # its lineage has been forgotten
     came_from_files = False  # that lineage read files, and no copy has taken its place
     lacks_source = False  # a recovery has left it out, since a file has changed or gone
+    remade_at = -1  # the serial at which it was made again on the way to another, once undone
     is_undone = False  # a cancellation has taken it from the workers, and it is not yet back
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `program.lineage`

@@ -258,7 +258,7 @@ def _evict_unasked(graph: Graph, inside: set[Node], needed: int, lacking: int, p
     in vain: all that could go must make up what is `lacking`, unless it is `inside` the batch.
     """
     unasked = (x for x in graph.stored if _is_unasked(graph, x))
-    unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
+    unwanted = (x for x in unasked if x.nbytes > needed * _was_waited_for(graph, x))
     large = (x for x in unwanted if x.nbytes * NEGLIGIBLE > needed)
     able = {x: own for x in large if (own := [] if x.rereadable else _files_behind(x)) is not None}
     if sum(x.nbytes for x in able) < lacking:
@@ -298,13 +298,17 @@ def _is_pinned(load: Node) -> bool:
     return not load.pin or bool(load.pin.is_held)
 
 
+def _was_waited_for(graph: Graph, node: Node) -> bool:
+    return max(node.serial, node.remade_at) < graph.waited_at
+
+
 def _is_unasked(graph: Graph, node: Node) -> bool:
     return bool(node.nbytes) and not (node.is_asked or node.on_disk or node in graph.pinned)
 
 
 def may_give_way(graph: Graph, node: Node) -> bool:
     """Whether a stored node would be made pending again before any batch was refused."""
-    is_unwanted = _is_unasked(graph, node) and node.serial >= graph.waited_at
+    is_unwanted = _is_unasked(graph, node) and not _was_waited_for(graph, node)
     return is_unwanted and (node.rereadable or _files_behind(node) is not None)
 
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from skerry.driver.program import sites
-from skerry.driver.program.graph import Node, Value, ancestors, by_batch
+from skerry.driver.program.graph import Node, Value, ancestors, by_batch, next_serial
 from skerry.driver.program.program import Program
 from skerry.driver.program.residency import note_gaps
 from skerry.driver.recovery.replay import SourceGone, fetched
@@ -70,8 +70,11 @@ class Gaps:
         try:
             self._is_redoing = True
             for batch in batches:
+                pending = [x for x in batch if x.name is None]
+                for node in pending:  # An earlier wait is no reason to keep it in another's way.
+                    node.remade_at = next_serial()
                 try:
-                    self._program.store_on_the_way([x for x in batch if x.name is None])
+                    self._program.store_on_the_way(pending)
                     refusals = 0
                 except PlanError:
                     if (refusals := refusals + 1) == most_refusals:
