@@ -1285,4 +1285,5 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A resumed job waited for its store as it opened, and its save was then refused](bugs/resumed-job-outwaited-its-store-and-was-refused.md)
 - [Scaled singles from Zarr differed from xarray's in the last bit](bugs/scaled-singles-of-zarr-rounded-otherwise.md)
 - [A static variable in the result of `map_blocks` joined its chunks](bugs/static-variable-joined-the-chunks.md)
+- [A function that worked in place was applied twice to half of a block](bugs/half-block-shared-its-memory.md)
 - [A trial overrules the floats that were rightly stated for a package's function](bugs/trial-overrules-stated-floats.md). **Open.**

@@ -225,3 +225,13 @@ def test_a_large_new_coordinate_is_compared_in_all_blocks(mesh):
     found = x.chunk(time=10, **OURS).map_blocks(lambda b: b.assign_coords(hot=b.any("time")))
     with pytest.raises(ValueError, match="different values"):
         found.hot.compute()
+
+
+def test_a_function_that_works_in_place_is_applied_once(mesh):
+    def less_one(block):
+        block["t"] -= 1
+        return block.assign(crs=0)
+
+    ds = MAPS.to_dataset()
+    found = ds.chunk(time=10, **OURS).map_blocks(less_one).compute()
+    xr.testing.assert_identical(found, less_one(ds.copy(deep=True)))

@@ -355,7 +355,7 @@ class _OneBlock:
         is the same in all whole blocks, and only this tells it from a constant."""
         half = {d: slice((box[d].stop - box[d].start) // 2)}
         args = [
-            x.isel(half, missing_dims="ignore").copy() if isinstance(x, _LABELLED) else x
+            x.isel(half, missing_dims="ignore").copy(deep=True) if isinstance(x, _LABELLED) else x
             for x in self._arguments(box, blocks)
         ]
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
