@@ -36,7 +36,7 @@ SAMPLE = """
     tests/api/functions/test_against_numpy.py
     tests/release/cases_numpy_and_scipy.py tests/release/cases_pythons.py
     tests/io/formats/cases_other_writers.py tests/io/formats/test_wrapper.py
-    tests/io/formats/test_hdf5_layouts.py
+    tests/io/formats/test_hdf5_layouts.py tests/io/formats/cases_pickled_and_open_files.py
     tests/io/formats/test_stale.py::test_a_replaced_netcdf_file_is_noticed_as_it_is_chunked
     tests/chaos/test_ctrl_c.py::test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held
     tests/chaos/test_ctrl_c.py::test_a_second_ctrl_c_within_the_firsts_handler_leaves_no_lock_held

@@ -32,7 +32,7 @@ def slowly(block):
         time.sleep(0.02)
     return block
 
-with sk.Mesh(1):
+with sk.Mesh(1, pure=True):  # so that it waits within the write
     sst = sk.map_blocks(slowly, sk.full((10, 2000), 2.0, "f4"), dtype="f4")
     part = xr.Dataset({"sst": (("time", "cell"), sst)})
     part.to_zarr("sst.zarr", mode="a", region={"time": slice(10, 20)})
