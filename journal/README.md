@@ -232,6 +232,8 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Records under faults, at 23b8f574](readings/records-under-faults.md)
 - [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
 - [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
+- [A model's test of the last fixes to blocks, resumed jobs, pickled stores and cache folders](readings/testing-the-last-fixes-to-blocks.md)
+- [A check of the ways back, and of scaling](readings/testing-the-ways-back.md)
 - [Checking the fixes for sick drives and copies](readings/testing-sick-drives.md)
 - [A test of the rule that refuses a function's touches](readings/testing-the-rule-for-touches.md)
 - [A model's test of the blocks that a function gets](readings/testing-shown-blocks.md)
@@ -1297,3 +1299,5 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A table among the packages' own files is not watched](bugs/table-among-packages-files-is-not-watched.md). **Open.**
 - [`ls` did not warn of a further drive that took no writes](bugs/no-warning-of-an-unwritable-drive.md)
 - [A restored disk that had caught up was taken for a copy's](bugs/restored-disk-stopped-a-majority.md)
+- [After Ctrl-C, reading one array first left no room to make another again](bugs/remade-array-kept-in-the-way.md)
+- [A write over a source lost the arrays that were undone or evicted](bugs/write-lost-undone-arrays.md)

@@ -34,8 +34,11 @@ Comparing all the blocks' results is not enough: `count("time")` is 10 in every 
 
 At first it was enough that one new variable lacked it. A model tester showed that `.assign(crs=0)` then joined the user's chunks in silence, which changed 180 of 240 values, and made an archive one block.
 So where some data keep the dimension, the blocks stay as they were asked for, and the variables that lack it are compared across them.
-The first block along it is also run on its first half, for a new variable, since only that tells a count from a constant. A function that raises on the half is not held to it, for it may need whole years.
-Two blocks joined would have served too, but take twice the memory and another pass.
+For a new variable, the function is also run on the first two blocks joined, since only that tells a count from a constant. One that raises there is not held to it, for it may need whole years.
+With `pure=False` that call is not made, since the function may write a file for each block. A count that all blocks agree on then stands, as it does with Dask.
+
+My first try ran half of the first block, within the same call, to save a pass and its memory. A second model tester found that it [shared the block's memory](bugs/half-block-shared-its-memory.md),
+that half of one day is empty, so that a range came out as 0 and a land mask was refused, and that it made the other variables raise too.
 
 A coordinate that the input had, and that would be too large to keep for every block, is compared between the first two. [That leaves a hole](bugs/replaced-coordinate-is-sampled.md).
 

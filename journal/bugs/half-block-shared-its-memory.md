@@ -11,7 +11,7 @@ Its trial on half of the first block got a view of that block, since a Dataset's
 
 ## The fix
 
-The copy is deep. That costs half a block of memory during the trial, and was not timed.
+The copy is deep. The trial has since given way to one on [two blocks joined](../shown-blocks.md), whose copies are deep too. It was not timed.
 
 ## Test
 

@@ -7,6 +7,7 @@ Found by a model tester of the rule that refuses a function's touches.
 ## How it shows, and why
 
 A function reads a table in the environment's `share` folder, or in a listed package's cache, such as `~/.cache/fsspec`, and the script changes it between calls. The results are 3, 3 and 3 for 1, 2 and 3. Those folders count as the packages' own, so their use is not refused.
+So does a folder in `NUMBA_CACHE_DIR` whose name ends in 40 hexadecimal digits, as Numba's own do.
 
 ## What has been weighed
 

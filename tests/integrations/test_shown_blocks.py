@@ -235,3 +235,30 @@ def test_a_function_that_works_in_place_is_applied_once(mesh):
     ds = MAPS.to_dataset()
     found = ds.chunk(time=10, **OURS).map_blocks(less_one).compute()
     xr.testing.assert_identical(found, less_one(ds.copy(deep=True)))
+
+
+def test_blocks_of_one_day_tell_a_range_from_a_land_mask(mesh):
+    def with_maps(block):
+        span = block.t.max("time") - block.t.min("time")
+        return block.assign(span=span), block.assign(sea=block.t.notnull().any("time"))
+
+    ds = MAPS.where(MAPS.lon > 0).to_dataset()
+    x, (with_span, with_mask) = ds.chunk(time=1, lat=2, **OURS), with_maps(ds)
+    found = x.map_blocks(lambda b: with_maps(b)[1], template=with_mask)
+    xr.testing.assert_identical(found.compute(), with_mask)
+    found = x.map_blocks(lambda b: with_maps(b)[0], template=with_span)
+    with pytest.raises(ValueError, match="different values"):
+        found.span.compute()
+    xr.testing.assert_identical(found.t.compute(), ds.t)
+
+
+def test_a_function_that_may_write_gets_only_the_blocks_that_were_asked_for(tmp_path):
+    def logged(block):
+        with open(tmp_path / "lengths", "a") as log:
+            print(block.sizes["time"], file=log)
+        return block.assign(crs=0)
+
+    ds = MAPS.to_dataset()
+    with sk.Mesh(2, pure=False, audit=0):
+        ds.chunk(time=10, **OURS).map_blocks(logged, template=ds.assign(crs=0)).compute()
+    assert set((tmp_path / "lengths").read_text().split()) == {"10"}

@@ -325,8 +325,13 @@ def _agreed(x: Array, along: Mapping[int, Hashable]) -> Array:
         return x
     first = x[tuple(slice(1 if k in along else None) for k in range(x.ndim))]
     are_same = ((x == first) | ((x != x) & (first != first))).all(tuple(along), keepdims=True)
-    check = functools.partial(unless_different, dims=list(along.values()))
-    return apply_gufunc(check, "(),()->()", first, are_same, output_dtypes=x.dtype, is_ours=True)
+    return unless_they_differ(first, are_same, list(along.values()))
+
+
+def unless_they_differ(x: Array, are_same: Array, dims: list[Hashable]) -> Array:
+    """`x`, which raises when it is read unless its blocks along `dims` were found the same."""
+    check = functools.partial(unless_different, dims=dims)
+    return apply_gufunc(check, "(),()->()", x, are_same, output_dtypes=x.dtype, is_ours=True)
 
 
 def _in_halves(
@@ -391,4 +396,6 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["blockwise", "per_block", "shared_chunks", "take_runs"])
+publish(
+    globals(), but=["blockwise", "per_block", "shared_chunks", "take_runs", "unless_they_differ"]
+)

@@ -1,12 +1,10 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
-import contextlib
 import functools
 import math
-import warnings
 from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -14,7 +12,7 @@ import xarray as xr
 
 from skerry.api import line_functions
 from skerry.api.array import Array
-from skerry.api.blocks import per_block, shared_chunks
+from skerry.api.blocks import per_block, rechunk, shared_chunks, unless_they_differ
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of, refuse_guesses
 from skerry.api.files import is_unread
 from skerry.api.functions.applying import captured_for
@@ -68,9 +66,12 @@ def _map_blocks(
     for d in _reduced(model, lacking):
         grid, sizes = ({k: (sum(n),) if k == d else n for k, n in x.items()} for x in (grid, sizes))
         del lacking[d]
-    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes, lacking)
+    call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
     made = {name for names in lacking.values() for name in names}
     _fill(model, call, operands, grid, sizes, made, template is not None and is_installed(func))
+    if mesh_of(obj)._declared.is_pure is not False:  # or it may write a file for each call
+        for d, names in lacking.items():
+            _check_on_joined_blocks(model, call({}, set(), {}), operands, d, names)
     return model.assembled(model.variables, model.indexes)
 
 
@@ -140,6 +141,23 @@ def _fill(
         for name, x in zip(names, per_block(call, some, cut, results, few), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+
+
+def _check_on_joined_blocks(
+    model: "_Parts", call: "_OneBlock", operands: Operands, d: Hashable, names: Sequence[Hashable]
+) -> None:
+    """Have these variables raise when they are read, if they are reductions over `d`."""
+    own = {name: v for name in names if isinstance((v := model.variables[name])._data, Array)}
+    if not own:
+        return
+    some, cut = _first_blocks(operands, call.grid, [d], 2)
+    joined = {**cut, d: (sum(cut[d]),)}
+    call = replace(call, grid=joined, names={name: v.dims for name, v in own.items()})
+    result = Result((), np.dtype(bool))
+    (verdict,) = per_block(_Joined(call, d, cut[d][0]), some, joined, [result], {})
+    for name, v in own.items():
+        checked = rechunk(unless_they_differ(v.data, verdict, [d]), v.data.chunks)
+        model.variables[name] = xr.Variable(v.dims, checked, v.attrs, v.encoding)
 
 
 def _first_dtypes(
@@ -314,7 +332,6 @@ class _OneBlock:
     kwargs: dict[str, Any]
     grid: Grid
     result_grid: Grid
-    lacking: Mapping[Hashable, Sequence[Hashable]]  # variables that may be reductions over each
     names: Mapping[Hashable, tuple[Hashable, ...]]  # the variables to return, and their dimensions
     expected: set[Hashable]  # all the result's variables
     indexes: Mapping[Hashable, Any]  # and any other coordinates that stay on the driver
@@ -324,13 +341,7 @@ class _OneBlock:
         return name_of(self.func)
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
-        box = _box(self.grid, position)
-        halves = {
-            d: self._on_half(box, blocks, d)
-            for d, names in self.lacking.items()
-            if not position.get(d) and self.names.keys() & names
-        }
-        result = _Parts(self.func(*self._arguments(box, blocks), **own_copy(self.kwargs)))
+        result = self.applied(self.arguments(position, blocks))
         if odd := self.expected ^ set(result.variables):
             raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)
@@ -338,29 +349,47 @@ class _OneBlock:
             given, wanted = result.variables[name], whole.isel(box, missing_dims="ignore")
             if not given.equals(wanted):
                 raise ValueError(f"a block's {name!r} is {given.values}, and not {wanted.values}")
-        for d, half in halves.items():
-            names = (name for name in self.lacking[d] if name in half and name in self.names)
-            if not all(half[name].equals(result.variables[name]) for name in names):
-                raise differing_along([d])
         return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
 
-    def _arguments(self, box: Mapping[Hashable, slice], blocks: Sequence[np.ndarray]) -> list[Any]:
-        arrays = list(blocks)
+    def arguments(self, position: Mapping[Hashable, int], blocks: Sequence[Any]) -> list[Any]:
+        arrays, box = list(blocks), _box(self.grid, position)
         return [x.block(box, arrays) if isinstance(x, _Parts) else own_copy(x) for x in self.given]
 
-    def _on_half(
-        self, box: Mapping[Hashable, slice], blocks: Sequence[np.ndarray], d: Hashable
-    ) -> Mapping[Hashable, Any]:
-        """The variables that half of a block gives, unless the function cannot take that. A count
-        is the same in all whole blocks, and only this tells it from a constant."""
-        half = {d: slice((box[d].stop - box[d].start) // 2)}
-        args = [
-            x.isel(half, missing_dims="ignore").copy(deep=True) if isinstance(x, _LABELLED) else x
-            for x in self._arguments(box, blocks)
-        ]
-        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            return _Parts(self.func(*args, **own_copy(self.kwargs))).variables
-        return {}
+    def applied(self, args: Sequence[Any]) -> _Parts:
+        return _Parts(self.func(*args, **own_copy(self.kwargs)))
+
+
+@dataclass
+class _Joined:
+    """Gets two blocks as one, and raises if some variables then differ from the first block's. A
+    count or a range may be the same in every block, and only this tells it from a constant."""
+
+    one_block: _OneBlock
+    dim: Hashable
+    first: int  # the length of the first block
+
+    @property
+    def __name__(self) -> str:
+        return self.one_block.__name__
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.bool_]:
+        def variables(part: slice) -> Mapping[Hashable, Any]:
+            args = [
+                x.isel({self.dim: part}, missing_dims="ignore").copy(deep=True)
+                if isinstance(x, _LABELLED)
+                else x
+                for x in self.one_block.arguments(position, blocks)
+            ]
+            found = self.one_block.applied(args).variables
+            return {name: found[name] for name in self.one_block.names}
+
+        try:
+            first, both = variables(slice(self.first)), variables(slice(None))
+        except Exception:  # It may take only blocks of the length that was asked for.
+            return [np.True_]
+        if not all(first[name].equals(both[name]) for name in first):
+            raise differing_along([self.dim])
+        return [np.True_]
 
 
 @dataclass
