@@ -32,7 +32,7 @@ from skerry.units import MiB, format_bytes
 _MOST_READ = 64 * MiB
 _POINTS = 8  # enough for any of SciPy's usual splines
 _POINTS_IN_A_LINE = 64  # where a polynomial may have any order
-# These treat each line alone, and get windows, which would be copied and moved to form chunks.
+# Of `line_functions`, these get windows, which would be copied and moved to form chunks.
 _OF_WINDOWS = [("xclim.core.utils", "calc_perc")]
 # These give each line the same bits in any block, so a stage may call them on its tiles.
 _SEPARABLE = [("xgcm.transform", f"interp_1d_{kind}") for kind in ("linear", "conservative")]
@@ -119,10 +119,11 @@ def _runner(func: Function, x: Any, kwargs: Any, signature: str) -> applying.Run
     if _is_among(_without_keywords(func), _SEPARABLE):
         return place_by_place
     # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
-    is_interpolation = _is_interpolation(func) and isinstance(x, Array)
-    if is_interpolation or _is_among(_without_keywords(func), _OF_WINDOWS):
+    if _is_interpolation(func) and isinstance(x, Array):
         return applying.batched
-    return known_runner(func, kwargs, signature) or _as_dask_would
+    if not (runner := known_runner(func, kwargs, signature)):
+        return _as_dask_would
+    return applying.batched if _is_among(_without_keywords(func), _OF_WINDOWS) else runner
 
 
 def _is_a_packages(func: Any, arguments: Sequence[Any]) -> bool:
