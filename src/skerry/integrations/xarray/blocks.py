@@ -62,10 +62,9 @@ def _map_blocks(
         model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
+    whole = _reduced(model, _newly_lacking(model, labelled, grid))
+    grid, sizes = _with_whole(grid, whole), _with_whole(sizes, whole)
     lacking = _newly_lacking(model, labelled, grid)
-    for d in _reduced(model, lacking):
-        grid, sizes = ({k: (sum(n),) if k == d else n for k, n in x.items()} for x in (grid, sizes))
-        del lacking[d]
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
     made = {name for names in lacking.values() for name in names}
     _fill(model, call, operands, grid, sizes, made, template is not None and is_installed(func))
@@ -104,6 +103,10 @@ def _reduced(model: "_Parts", lacking: Mapping[Hashable, Sequence[Hashable]]) ->
     data = {name: v for name, v in model.variables.items() if name not in model.coords}
     kept = {d for v in data.values() for d in v.dims}
     return [d for d, names in lacking.items() if d not in kept and data.keys() & names]
+
+
+def _with_whole(grid: Grid, dims: Container[Hashable]) -> Grid:
+    return {d: (sum(lengths),) if d in dims else lengths for d, lengths in grid.items()}
 
 
 def _fill(
@@ -151,7 +154,7 @@ def _check_on_joined_blocks(
     if not own:
         return
     some, cut = _first_blocks(operands, call.grid, [d], 2)
-    joined = {**cut, d: (sum(cut[d]),)}
+    joined = _with_whole(cut, [d])
     call = replace(call, grid=joined, names={name: v.dims for name, v in own.items()})
     result = Result((), np.dtype(bool))
     (verdict,) = per_block(_Joined(call, d, cut[d][0]), some, joined, [result], {})
