@@ -138,6 +138,8 @@ A model's review found these.
 | `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory. The stencil's is weaker in one point: it streams only after `rechunk`, where it once needed no argument |
 | `test_map_blocks_reduces_over_all_of_a_dimension` | A reduction beside data that keep the dimension is now refused, where NumPy's answer was demanded. That answer took other blocks than were asked for |
 | `two_programs_that_fill_one_shard_both_keep_their_values` | Its slow function waits for a file within the write, so its mesh has `pure=True`. It is as strict |
+| `folders_of_unusual_rights_take_saves_as_they_did` | Ann could not write in the store's folder, so her link was left leading to a removed version, in silence. Such a save now raises, and every old version stays until the link is mended. She now owns that folder, and the assertions are unchanged |
+| `test_temporary_files_go_where_the_script_has_chosen_if_a_worker_has_that` | Its function makes a file, so its mesh has `pure=False`. It is as strict |
 | `test_our_functions_give_on_a_worker_what_they_give_in_the_script` | It stated floats for `argsort`, which is now refused. It states each function's true dtype, and is as strict |
 | `tests/io/formats/test_other_engines.py` | Looser in one point: a change to an engine's other files before `.chunk()` no longer raises |
 | Three tests in `tests/io/formats/test_other_engines.py`, and one in `test_stale.py` | They asserted lazy reads through other engines, and a refusal after a change. They now demand the opening's values. A change to an engine's further files between an unchunked opening and `.chunk()` no longer raises, and gives what xarray alone gives |

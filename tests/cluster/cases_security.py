@@ -442,6 +442,7 @@ def folders_of_unusual_rights_take_saves_as_they_did():
 
         save(ANN, "left", 0o022)
         subprocess.run(["chgrp", "-R", str(LAB + 1), "left"], check=True)
+        os.chown("left", ANN, -1)  # or she could not move her link, and the save would say so
         for user in ANN, BOB:
             save(ANN, "left", 0o022)
             save(user, "common", 0)

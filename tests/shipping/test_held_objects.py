@@ -8,6 +8,9 @@ import zlib
 import numpy as np
 import pytest
 
+import skerry as sk
+from tests.shipping.applying import answer_of
+
 
 class Heights(np.ma.MaskedArray):
     pass
@@ -68,16 +71,15 @@ def test_a_weak_set_keeps_its_members_and_weak_dicts_are_refused(answer):
             answer(lambda table=table: len(table))
 
 
-def test_temporary_files_go_where_the_script_has_chosen_if_a_worker_has_that(
-    answer, tmp_path, monkeypatch
-):
+def test_temporary_files_go_where_the_script_has_chosen_if_a_worker_has_that(tmp_path, monkeypatch):
     def is_chosen(folder=str(tmp_path)):
         with tempfile.NamedTemporaryFile() as file:
             return file.name.startswith(folder)
 
-    with monkeypatch.context() as patch:
-        patch.setattr(tempfile, "tempdir", str(tmp_path))
-        assert answer(is_chosen) == 1
-        patch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
-        assert answer(is_chosen) == 0
-    assert answer(is_chosen) == 0
+    with sk.Mesh(1, pure=False):
+        with monkeypatch.context() as patch:
+            patch.setattr(tempfile, "tempdir", str(tmp_path))
+            assert answer_of(is_chosen) == 1
+            patch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
+            assert answer_of(is_chosen) == 0
+        assert answer_of(is_chosen) == 0
