@@ -380,5 +380,29 @@ def disk_that_was_restored_twice_and_has_caught_up_is_not_taken_for_a_copy():
             assert (sk.load("z").to_numpy() == noise(9)).all()
 
 
+@case("lost", seconds=200)
+def disk_of_a_copy_is_refused_by_a_store_that_was_copied_back_without_it():
+    """A backup is tried out in the store's own place, and a name is removed in it. The store is
+    copied back, and takes a save without disk a. The backup's a then stands in for that one.
+    In the control, a is up for the save."""
+    with Servers("abc", repair_after=600) as servers:
+        with serving(servers, "store"):
+            assert not store("init", servers.url)[0]
+            save_to(servers, "thesis")
+        os.rename("store", "aside")
+        copy("aside", "store")
+        with serving(servers, "store"):
+            assert not store("rm", servers.url, "thesis")[0]
+        os.rename("store", "backup")
+        copy("aside", "store")
+        with serving(servers, "store", "bc" if TRIGGER else "abc"):
+            save_to(servers, "later")
+        shutil.rmtree("store/a")
+        copy("backup/a", "store/a")
+        before = chunk_files("store/b") | chunk_files("store/c")
+        with serving(servers, "store"):
+            check_that_the_thesis_stays(servers, before, "store")
+
+
 if __name__ == "__main__":
     main()

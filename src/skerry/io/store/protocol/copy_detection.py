@@ -86,8 +86,12 @@ def _knew_a_double(disk: str, witness: str, voter_states: VoterStates) -> bool:
     own, other = voter_states[disk], voter_states[witness]
     if witness not in own.get("company", {}):
         return False
-    if own.get("met_from", {}).get(witness) not in own.get("places", [])[-1:]:
+    has_changed_folder = own.get("met_from", {}).get(witness) not in own.get("places", [])[-1:]
+    if has_changed_folder and _is_same(
+        own["company"][witness], other.get("met_from", {}).get(disk)
+    ):
         # It may have been restored since they met, and so have forgotten the folder that it was.
+        # But if the witness too was another folder then, the two that met were a copy's.
         own, other = _by_paths(own), _by_paths(other)
     knows_of_refill = other.get("met_in", {}).get(disk, 0) >= own.get("places_since", 0)
     if knows_of_refill and other.get("company", {}).get(disk) not in (None, *own.get("places", ())):
@@ -101,6 +105,11 @@ def _knew_a_double(disk: str, witness: str, voter_states: VoterStates) -> bool:
         return "company" not in other or not (known is None or known == last == met_from)
     # The witness has moved on since they met, and beside another of this one's name.
     return met in places[:-1] and known not in (None, met_from)
+
+
+def _is_same(earlier: str, later: str | None) -> bool:
+    """An earlier release noted only the path, or nothing."""
+    return later is None or earlier in (later, later.partition(" ")[0])
 
 
 def _by_paths(voter_state: Document) -> Document:
