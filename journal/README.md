@@ -1302,3 +1302,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [After Ctrl-C, reading one array first left no room to make another again](bugs/remade-array-kept-in-the-way.md)
 - [A write over a source lost the arrays that were undone or evicted](bugs/write-lost-undone-arrays.md)
 - [A copy's disk passed for the store's once the store had been copied back](bugs/copy-passed-once-the-store-was-copied-back.md)
+- [A write runs a stopped function again for an array that only a traceback holds](bugs/write-runs-what-only-a-traceback-holds.md). **Open.**

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import threading
 
 import numpy as np
@@ -10,7 +11,7 @@ import xarray as xr
 
 import skerry as sk
 from skerry.system.watchdog import comes_true
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.stores import begun
 
 
@@ -59,6 +60,31 @@ def array_that_gave_way_outlasts_a_write_over_its_source():
             sk.random.default_rng(0).random((7168, 2048)).persist()
         xr.Dataset({"v": (("t", "x"), sk.zeros(shape))}).to_zarr("a.zarr", mode="r+")
         assert float(total.mean()) == 10
+
+
+def never_converges(block):
+    while block.size > 4:
+        pass
+    return block
+
+
+@known_bug
+@case("hang", seconds=25)
+def write_does_not_run_a_stopped_function_that_only_the_traceback_holds():
+    """P15. A notebook keeps its last error, whose frames hold an array that never got a name."""
+    xr.Dataset({"v": (("t", "x"), np.ones((1024, 1024)))}).to_zarr("a.zarr")
+    with sk.Mesh(2) as mesh:
+        state = xr.open_zarr("a.zarr", chunks={}, chunked_array_type="skerry")
+        later = (state + 1).persist()
+        press_ctrl_c_once_busy(mesh)
+        try:
+            sk.apply_gufunc(
+                never_converges, "(i)->(i)", state.v.data, output_dtypes=float
+            ).persist().to_numpy()
+        except KeyboardInterrupt as error:
+            sys.last_value = error if TRIGGER else None
+        assert float(later.v.mean()) == 2
+        later.to_zarr("a.zarr", mode="r+")
 
 
 if __name__ == "__main__":
