@@ -1303,3 +1303,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write over a source lost the arrays that were undone or evicted](bugs/write-lost-undone-arrays.md)
 - [A copy's disk passed for the store's once the store had been copied back](bugs/copy-passed-once-the-store-was-copied-back.md)
 - [A write runs a stopped function again for an array that only a traceback holds](bugs/write-runs-what-only-a-traceback-holds.md). **Open.**
+- [The fetch of a saved view began itself again, until the stack was full](bugs/fetch-of-a-view-fetched-itself.md)

@@ -5,11 +5,13 @@ import os
 import shutil
 import signal
 import time
+from unittest import mock
 
 import numpy as np
 import zarr
 
 import skerry as sk
+from skerry.driver.recovery import gaps
 from tests.support.cases import TRIGGER, case, main
 from tests.support.stores import begun
 
@@ -137,7 +139,9 @@ def recovers_from_its_save(formula):
         assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
         os.kill(mesh.workers[1].pid, signal.SIGKILL)
         mesh.recover()
-        assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
+        with mock.patch.object(gaps, "fetched", wraps=gaps.fetched) as fetched:
+            assert np.array_equal(y.to_numpy(), formula(DATA[:500]))
+        assert fetched.call_count <= 1, f"it was fetched {fetched.call_count} times"
 
 
 @case("promise")

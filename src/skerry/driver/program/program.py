@@ -659,7 +659,8 @@ class Program:
         later = fresh = self.graph.fresh
         if optional is None or everything:
             later = [node for node in fresh if node.serial > began]
-            optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
+            unread = () if self._aside else self._unread  # One may need what is being fetched.
+            optional = [*(optional or ()), *unread, *fresh[: len(fresh) - len(later)]]
         if self.may_have_gaps and self.supervisor:
             optional = self.supervisor.gaps.fill(required, [x for x in optional if x.holds])
             self.graph.collect()
