@@ -229,6 +229,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [Verdicts on what was known at 444eece](verdicts.md)
 - [Leads on files](leads/files.md)
 - [Leads from trying the fixes](leads/from-the-fixes.md)
+- [Checks after the fixes of the outside cases](checks-after-the-outside-cases.md)
 - [Records under faults, at 23b8f574](readings/records-under-faults.md)
 - [A test of what 23b8f574 changed in the core and its clients](readings/testing-the-elastic-mesh.md)
 - [A test of the operator's tools, at 23b8f574](readings/testing-the-operators-tools.md)
@@ -1304,3 +1305,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A copy's disk passed for the store's once the store had been copied back](bugs/copy-passed-once-the-store-was-copied-back.md)
 - [A write runs a stopped function again for an array that only a traceback holds](bugs/write-runs-what-only-a-traceback-holds.md). **Open.**
 - [The fetch of a saved view began itself again, until the stack was full](bugs/fetch-of-a-view-fetched-itself.md)
+- [A drive that could read none of its few files took new copies](bugs/unreadable-drive-took-new-copies.md)

@@ -16,7 +16,8 @@ To refuse the write would have stopped a job for an array that it may never read
 
 ## Cost
 
-Such a write runs again the work that the user had stopped, unless the array has been dropped. Each write also looks through the pending values once. Neither was timed. No other model has tested this fix.
+Such a write runs again the work that the user had stopped, unless the array has been dropped. Each write also looks through the pending values once. Neither was timed.
+A second model tester found that [a kept traceback can hold such work](write-runs-what-only-a-traceback-holds.md). A restart loop under 64 MiB, a function that raised and a killed worker did no harm.
 
 ## Tests
 

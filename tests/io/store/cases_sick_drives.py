@@ -153,6 +153,24 @@ def first_drive_whose_chunks_cannot_be_read_is_outlived():
 
 
 @case("lost", seconds=400)
+def drive_whose_few_chunks_cannot_be_read_is_given_no_copy_that_counts():
+    """It has too few files to be judged sick as a whole, and its machine's partner goes at once."""
+    with store_to_sicken("abc", arrays=4) as (servers, arrays):
+        held = chunk_files("first")
+        sick_drives.sicken("first/versions", "read", errno.EIO)
+        assert comes(lambda: have_two_copies(held, ["further", *"bc"]), 120)
+        with sk.Mesh(2, store=servers.url):
+            for k in range(4):
+                arrays[f"later{k}"] = noise(300, 300, seed=100 + k)
+                assert saves(arrays[f"later{k}"], f"later{k}")
+            sk.save({f"small{k}": sk.full(100, k) for k in range(40)}, "many")
+            new = chunk_files("first") - held
+            assert have_two_copies(new, ["further", *"bc"]), "an unreadable copy has counted"
+            servers.stop("b")
+            assert all(gives(name, x) for name, x in arrays.items())
+
+
+@case("lost", seconds=400)
 def further_drive_whose_chunks_may_not_be_listed_is_outlived():
     outlive("further/versions", "list", errno.EACCES)
 

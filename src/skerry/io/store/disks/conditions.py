@@ -129,8 +129,8 @@ class Condition:
         raise _hangs()
 
     @contextlib.contextmanager
-    def writing(self, key: str = "") -> Iterator[None]:
-        """A file that could not be read must show that it can be, once it is written again."""
+    def writing(self, drive: Folder, key: str = "") -> Iterator[None]:
+        """While any file cannot be read, each one that is written must show that it can be."""
         if self._hung:
             raise _hangs()
         try:
@@ -138,6 +138,9 @@ class Condition:
                 yield
                 if key in self._bad and not self._has_healed(key):
                     raise OSError(errno.EIO, "its drive cannot read what it has written")
+                if self._bad and key.startswith("versions/"):
+                    with contextlib.suppress(FileNotFoundError):
+                        self.read(_read_a_page, drive, key, 0.0, None)
         except OSError as error:
             self._is_suspect |= error.errno in FAULTS
             raise

@@ -66,7 +66,7 @@ class Spread(Folder, abc.ABC):
             token = Folder.append(own, key, where, data)
             for part in parts if where.is_last else ():
                 if part is not own and os.path.exists(part._root / key):
-                    with _despite_faults(), self._of(part).writing():
+                    with _despite_faults(), self._of(part).writing(part):
                         Folder.remove(part, key)
             return token
 
@@ -75,7 +75,8 @@ class Spread(Folder, abc.ABC):
         if where.start:
             staged_write = staged_write_of(key, where.nonce)
             parts_with_it = (x for x in parts[1:] if os.path.exists(x._root / staged_write))
-            with self._of(own := next(parts_with_it, parts[0])).writing(key * where.is_last):
+            own = next(parts_with_it, parts[0])
+            with self._of(own).writing(own, key * where.is_last):
                 return write(own)
         return self._on_one(parts, write, key, len(data), has_more=not where.is_last)
 
@@ -93,13 +94,15 @@ class Spread(Folder, abc.ABC):
 
     def create_all(self, blobs: Mapping[str, Bytes]) -> None:
         try:
-            super().create_all(blobs)
+            if not any(self._of(part).faults for part in self._all):
+                return super().create_all(blobs)
         except OSError as error:
             if error.errno not in FAULTS or len(self._all) == 1:
                 raise
-            for key, data in blobs.items():  # Singly, each can go round the drive that failed.
-                self.make_folder(key.rpartition("/")[0], syncs=False)
-                self.create(key, data)
+        for key, data in blobs.items():  # Singly, each is checked, and can go round a bad drive.
+            self.make_folder(key.rpartition("/")[0], syncs=False)
+            self.create(key, data)
+        return None
 
     def replace(self, key: str, data: Bytes) -> None:
         parts = self._fit(self._parts(key), key)
@@ -114,7 +117,7 @@ class Spread(Folder, abc.ABC):
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
-        with self._of(self).writing(), super().locked():
+        with self._of(self).writing(self), super().locked():
             yield
 
     def _part_for(self, key: str, size: int) -> Folder:
@@ -132,7 +135,7 @@ class Spread(Folder, abc.ABC):
             for part in [x for x in fit if os.path.exists(x._root / key)] or fit[:1]:
                 held[part].append(key)
         for part, own in held.items():
-            with self._of(part).writing():
+            with self._of(part).writing(part):
                 Folder.sync_folder(part, *own)
 
     def synced_names(self, key: str) -> list[str]:
@@ -232,7 +235,7 @@ class Spread(Folder, abc.ABC):
         while True:
             part = self._choose(parts, size, has_more)
             try:
-                with self._of(part).writing(key * (not has_more)):
+                with self._of(part).writing(part, key * (not has_more)):
                     return write(part)
             except OSError as error:
                 if not (parts := [x for x in parts if x is not part]) or error.errno not in FAULTS:
@@ -245,7 +248,7 @@ class Spread(Folder, abc.ABC):
         errors = []
         for part in parts:
             try:
-                with self._of(part).writing(file):
+                with self._of(part).writing(part, file):
                     action(part, key)
             except OSError as error:
                 errors.append(error)
