@@ -9,13 +9,12 @@ Eight passed at 23b8f574: five of changed sources (a second file of another engi
 
 ## The original cases, run unchanged after the fixes
 
-Of the 50 losses and wrong answers, 46 passed. They ran beside a full CI.
+Of the 50 losses and wrong answers, 47 pass. They ran beside a full CI, but for that of the bad sector, whose drive other mount namespaces kept busy until it ran alone.
 
 | Case | Outcome |
 |---|---|
 | A table that a declared module keeps mapped, and a second function that asks a server | Each is refused, with the advice to pass `pure=False`, which the case does not expect |
 | Rows of a database that a function reads | The job ends before it commits, as its function may not use the database by default. The copy in `tests/shipping/cases_outside.py` passes |
-| A bad sector in a folder | BADSECTOR |
 
 ## The first full CI
 
