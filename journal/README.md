@@ -1306,3 +1306,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A write runs a stopped function again for an array that only a traceback holds](bugs/write-runs-what-only-a-traceback-holds.md). **Open.**
 - [The fetch of a saved view began itself again, until the stack was full](bugs/fetch-of-a-view-fetched-itself.md)
 - [A drive that could read none of its few files took new copies](bugs/unreadable-drive-took-new-copies.md)
+- [A test's function read half of the file that its twin was writing](bugs/cache-test-read-half-a-file.md)

@@ -155,7 +155,8 @@ def cached(line):
         return line + np.load("made.npy")
     except FileNotFoundError:
         if line[0] == 1500:
-            np.save("made.npy", 1)
+            np.save(draft := f"{os.getpid()}.npy", 1)
+            os.replace(draft, "made.npy")  # The other worker must never open half a file.
         return line + 1
 
 
