@@ -1,0 +1,6 @@
+# The long tail of the main job
+
+## The first question
+
+On 486 machines a fifth of `run` passes between the two stages of a cycle, when no machine computes. How much of that is the rounds of small collectives, how much their bytes,
+and how much the driver? Loopback has no latency and no tunnels, so one computer cannot say. Sixty-four machines are the fewest whose trees have two levels, as the full size's have.
