@@ -13,7 +13,14 @@ from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
 from skerry.system import traffic, watchdog
-from skerry.system.linux import ProcessTree, Semaphore, is_dumping_core, stat_of, waits_to_print
+from skerry.system.linux import (
+    ProcessTree,
+    Semaphore,
+    is_dumping_core,
+    private_bytes,
+    stat_of,
+    waits_to_print,
+)
 from skerry.system.watchdog import TICK, Watchdog
 from skerry.units import GiB, KiB, MiB, format_bytes
 from skerry.worker.context import Slot, State
@@ -126,7 +133,7 @@ class MemoryMonitor:
     def __init__(self, share: int, workers: Collection[WorkerMonitor]) -> None:
         self._share, self._workers = share, workers
         self._most = _SLACK * share + _EACH * len(workers)
-        self._inherited = _private_bytes(os.getpid())  # shared with the agent since the fork
+        self._inherited = private_bytes(os.getpid())  # shared with the agent since the fork
         self._rate = _FASTEST * min(len(workers), os.cpu_count() or 1)
         self._due = 0.0
 
@@ -136,7 +143,7 @@ class MemoryMonitor:
     def poll(self) -> Failed | None:
         if self.remaining():
             return None
-        used = {w: max(0, _private_bytes(w.pid) - self._inherited) for w in self._workers}
+        used = {w: max(0, private_bytes(w.pid) - self._inherited) for w in self._workers}
         used = {w: own + w.board[Slot.SHARED] for w, own in used.items()}
         left = self._most - sum(used.values())
         self._due = watchdog.now() + max(_SOONEST, left / self._rate)
@@ -170,12 +177,3 @@ def _from_kernel(pid: int) -> tuple[str, int, int]:
         with contextlib.suppress(OSError):
             work += sum(map(int, Path(f"/proc/{pid}/io").read_text().split()[1::2]))
     return fields[0], work, int(fields[21]) * mmap.PAGESIZE
-
-
-def _private_bytes(pid: int) -> int:
-    """Resident, without the pages of files, which the kernel can take back."""
-    try:
-        resident, of_files = Path(f"/proc/{pid}/statm").read_text().split()[1:3]
-    except OSError:
-        return 0
-    return (int(resident) - int(of_files)) * mmap.PAGESIZE

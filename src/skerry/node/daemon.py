@@ -12,18 +12,19 @@ import time
 
 from skerry.booting import python_command
 from skerry.cluster import numerics
-from skerry.cluster.remote import secret
+from skerry.cluster.remote import ballast, secret
 from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head, other_release
 from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place, StartPilot
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
 from skerry.node import processes
 from skerry.node.config import Config, Port, claim_address
+from skerry.node.kept_memory import KeptMemory
 from skerry.node.membership import Membership
 from skerry.node.pilots import Pilots
 from skerry.system import watchdog
 from skerry.system.linux import adopt_orphans, allow_many_files, is_readable
-from skerry.system.threads import in_parallel
+from skerry.system.threads import in_background, in_parallel
 
 _log = logging.getLogger(__name__)
 
@@ -107,6 +108,8 @@ class Node:
         self._claim = claim_address(config)
         connections.serve_each(listener, tls.issue(self._key, NODE), self._answer)
         adopt_orphans()
+        if ballast.is_worth_having():
+            in_background(KeptMemory(config.memory).follow, self._pilots.pids)
         ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
             while self._stays():

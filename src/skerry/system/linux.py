@@ -279,6 +279,15 @@ def is_dumping_core(pid: int) -> bool:
     return False
 
 
+def private_bytes(pid: int) -> int:
+    """A process's resident memory, without the pages of files, which the kernel can take back."""
+    try:
+        resident, of_files = Path(f"/proc/{pid}/statm").read_text().split()[1:3]
+    except OSError:
+        return 0
+    return (int(resident) - int(of_files)) * mmap.PAGESIZE
+
+
 class ProcessTree:
     """The machine's processes at one moment. They are listed only if somebody asks."""
 

@@ -21,9 +21,11 @@ from skerry.units import MiB
 
 BLOCK = 64 * MiB
 _AHEAD = 4  # blocks that are freed before they are needed
-_GLANCE, _GROWING, _LONGEST = 0.02, 12.0, 120.0  # seconds
+HEADROOM = _AHEAD * BLOCK
+GLANCE, _GROWING, _LONGEST = 0.02, 12.0, 120.0  # seconds
 _THREADS = 2  # More touch it no faster.
 _BALLOONS = Path("/sys/bus/virtio/drivers/virtio_balloon")  # by which a host takes pages back
+_OVERCOMMIT = Path("/proc/sys/vm/overcommit_memory")
 SLOW_START = 8  # machines, from which a mesh's workers wait long enough for each other
 
 
@@ -39,6 +41,7 @@ class Ballast:
         with contextlib.suppress(OSError):
             if self._may_grow and len(self.blocks) < nbytes // BLOCK:
                 block = mmap.mmap(-1, BLOCK, mmap.MAP_PRIVATE)
+                block.madvise(mmap.MADV_DONTFORK)
                 block.madvise(mmap.MADV_HUGEPAGE)
                 np.frombuffer(block, np.uint8)[:: mmap.PAGESIZE] = 1  # without Python's lock
                 block.madvise(mmap.MADV_FREE)
@@ -59,15 +62,15 @@ class Ballast:
                 while self.grow(nbytes):
                     pass
 
-        nbytes = min(nbytes, os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE) - _AHEAD * BLOCK
-        if nbytes < BLOCK or not any(_BALLOONS.glob("virtio*")):
+        nbytes = min(nbytes - HEADROOM, free_bytes())
+        if nbytes < BLOCK or not is_worth_having():
             return
         with contextlib.suppress(OSError):
             most, give_up = _used(pids) + 2 * BLOCK, time.monotonic() + _GROWING
             for _ in range(_THREADS):
                 in_background(grow)
             while _used(pids) < most and time.monotonic() < give_up:
-                time.sleep(_GLANCE)
+                time.sleep(GLANCE)
         self.give_way(pids)
 
     def give_way(self, pids: Sequence[int]) -> None:
@@ -76,7 +79,7 @@ class Ballast:
         with contextlib.suppress(OSError):
             while self.blocks and time.monotonic() < give_up:
                 self.shrink(max(0, count - _AHEAD - _used(pids) // BLOCK))
-                time.sleep(_GLANCE)
+                time.sleep(GLANCE)
         self.shrink(0)
 
     def shrink(self, count: int) -> None:
@@ -84,6 +87,19 @@ class Ballast:
         with self._lock:
             self._may_grow = False
             del self.blocks[count:]
+
+
+def is_worth_having() -> bool:
+    """Whether the host takes pages back. A kernel that never overcommits would refuse the workers
+    their arrays because of it."""
+    with contextlib.suppress(OSError):
+        return any(_BALLOONS.glob("virtio*")) and _OVERCOMMIT.read_text().strip() != "2"
+    return False
+
+
+def free_bytes() -> int:
+    """How much ballast could be had without pushing anything out."""
+    return os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE - HEADROOM
 
 
 def _used(pids: Sequence[int]) -> int:
