@@ -152,6 +152,7 @@ recovery: setup
 failover: setup
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=-2000 --seeds 12000
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=1000000 --seeds 2000
+	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --first=2000000 --seeds 2000
 	$(BIN)/python -m tests.cluster.simulator --jobs $(JOBS) --seeds 24 --machines 1000
 
 # The rule checker's long form.

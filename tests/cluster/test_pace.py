@@ -6,10 +6,10 @@ import subprocess
 
 import pytest
 
-from skerry.cluster.failover.stragglers import Stragglers
+from skerry.cluster.failover.stragglers import Starvation, Stragglers
 from skerry.cluster.messages import AgentInfo, Reading
 from skerry.cluster.monitor import WorkerMonitor
-from skerry.system.linux import ProcessTree, stat_of
+from skerry.system.linux import ProcessTree, StolenTime, stat_of
 from skerry.system.watchdog import comes_true
 
 
@@ -49,3 +49,31 @@ def test_a_worker_that_runs_between_short_stops_does_not_count_as_stopped():
             assert not seems_stopped() and comes_true(seems_stopped, within=120)
         finally:
             worker.kill()
+
+
+def starved_machines(shares, seconds=60):
+    """Those that are found, each with its second, if busy machines lose these shares."""
+    starvation, found = Starvation(), {}
+    agents = [AgentInfo(k, 0, "", {k: None}, "", {}) for k in range(len(shares))]
+    blank = Reading(*[0] * 16)._replace(busy_now=1.0)
+    readings = [blank._replace(rank=k, stolen=x) for k, x in enumerate(shares)]
+    for second in range(seconds):
+        starvation.note(second, agents, readings)
+        if key := starvation.find(second, found):
+            found[key] = second
+    return {machine: second for (machine, _), second in found.items()}
+
+
+def test_machines_that_their_hosts_starve_are_found_early_and_together():
+    assert starved_machines([0.6, 0.05, 0.5, 0.3, *[0.05] * 5]) == {0: 7, 2: 11}
+
+
+def test_none_is_found_if_all_are_starved_alike():
+    assert not starved_machines([0.5, 0.6, 0.4, 0.5, 0.55])
+
+
+def test_stolen_time_is_a_share_of_what_the_machine_wanted_since_the_last_look(tmp_path):
+    (statistics := tmp_path / "stat").write_text("cpu  100 0 50 9000 10 0 0 700 0 0\n")
+    stolen = StolenTime(str(statistics))
+    statistics.write_text("cpu  130 0 65 9500 90 0 5 750 0 0\n")
+    assert (stolen.share(), stolen.share()) == (0.5, 0.0)

@@ -16,19 +16,23 @@ from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.partitions import Partitions
 from skerry.cluster.failover.replacements import Replacements
 from skerry.cluster.failover.state_machine import Failover
+from skerry.cluster.failover.stragglers import LongSave, Starvation
 from skerry.cluster.hosts import Hosts
 from skerry.cluster.relay import Relay
 from skerry.cluster.remote.spares import Spares
 from tests.cluster.simulator import paths
 from tests.cluster.simulator.running import run_seed
-from tests.cluster.simulator.scenarios import ELASTIC
+from tests.cluster.simulator.scenarios import ELASTIC, STARVED
 
 SEEDS = [*range(-100, 500), *range(ELASTIC, ELASTIC + 48)]
+STARVED_SEEDS = range(STARVED, STARVED + 30)
 
 
 def test_every_seed_keeps_the_rules_and_every_path_is_reached():
-    results = [run_seed(seed) for seed in SEEDS]
-    assert not {seed: x.violation for seed, x in zip(SEEDS, results) if x.violation}
+    results = [run_seed(seed) for seed in [*SEEDS, *STARVED_SEEDS]]
+    assert not {
+        seed: x.violation for seed, x in zip([*SEEDS, *STARVED_SEEDS], results) if x.violation
+    }
     assert not paths.ALL.difference(*(result.paths for result in results))
 
 
@@ -181,11 +185,26 @@ ELASTIC_BUGS = {
         "'a slow machine sheds ranks' was broken",
     ),
 }
+STARVED_BUGS = {
+    "stolen time is ignored": (
+        *(Starvation.find, "if x >= cost", "if 0 >= cost"),
+        "'every starved machine is replaced' was broken",
+    ),
+    "a trial goes on in a long save": (
+        *(LongSave.is_running, "> _WORTH_A_TRIAL", "> math.inf"),
+        "begins a save again",
+    ),
+    "a starved machine cannot stand in for a lost one": (
+        *(Spares._share_out, "raise MeshError(_NO_ROOM)", "raise MeshError('it has none')"),
+        "'every starved machine is replaced' was broken by",
+    ),
+}
 
 
-@pytest.mark.parametrize("bug", BUGS | ELASTIC_BUGS)
+@pytest.mark.parametrize("bug", BUGS | ELASTIC_BUGS | STARVED_BUGS)
 def test_a_planted_bug_is_caught(monkeypatch, bug):
-    *change, complaint = (BUGS | ELASTIC_BUGS)[bug]
+    *change, complaint = (BUGS | ELASTIC_BUGS | STARVED_BUGS)[bug]
     plant(monkeypatch, *change)
     seeds = SEEDS[::-1] if bug in ELASTIC_BUGS else SEEDS  # which finds each of them sooner
+    seeds = STARVED_SEEDS if bug in STARVED_BUGS else seeds
     assert any(complaint in (run_seed(seed).violation or "") for seed in seeds)

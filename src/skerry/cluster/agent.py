@@ -57,6 +57,7 @@ from skerry.shipping.environment.surroundings import use_path
 from skerry.system import watchdog
 from skerry.system.linux import (
     ProcessTree,
+    StolenTime,
     adopt_orphans,
     allow_many_files,
     can_read_memory,
@@ -104,6 +105,7 @@ class Agent:
         self._asides: dict[int, Channel] = {}
         self._grace: Watchdog | None = None  # runs from the first failure
         self._leaves_at: float | None = None  # once it has had a notice
+        self._stolen = StolenTime()
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         self.info = self._open()
         on_tick = partial(self._beat, Heartbeat(True))
@@ -370,7 +372,8 @@ class Agent:
 
     def _look_at_workers(self) -> list[Heartbeat | Failed]:
         processes = ProcessTree()
-        reports = [x.poll(processes) for x in self._monitors.values()]
+        stolen = self._stolen.share()
+        reports = [x.poll(processes, stolen) for x in self._monitors.values()]
         self._reap_orphans()
         return reports
 

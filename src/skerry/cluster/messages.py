@@ -183,6 +183,7 @@ class Reading(NamedTuple):
     wrote: float = 0.0  # and on saving
     cut: int = -1  # a rank that it has failed to reach for the whole deadline
     doubted: int = -1  # and one that it has failed to reach for a moment
+    stolen: float = 0.0  # the share of its machine's processor time that the host took, last tick
 
 
 class Heartbeat(NamedTuple):

@@ -49,7 +49,7 @@ class WorkerMonitor:
         self._watchdog = Watchdog(deadline, slack=TICK)
         self._before, self._lately = (time.monotonic(), 0.0, 0.0, 0), 0.0
 
-    def poll(self, processes: ProcessTree) -> Heartbeat | Failed:
+    def poll(self, processes: ProcessTree, stolen: float = 0.0) -> Heartbeat | Failed:
         board = self.board
         run_state, work, memory = _from_kernel(self.pid)
         seen = board[Slot.BEATS], board[Slot.PROGRESS], work
@@ -69,7 +69,7 @@ class WorkerMonitor:
             how = _silence(stopped, has_crashed)
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
-        return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))
+        return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory, stolen),))
 
     def _stays_stopped(self, run_state: str) -> bool:
         """One that is throttled by short stops may be stopped at every look, and run in between."""
@@ -99,7 +99,7 @@ class WorkerMonitor:
             self._traffic = now
         return has_moved
 
-    def _reading(self, stopped: bool, memory: int) -> Reading:
+    def _reading(self, stopped: bool, memory: int, stolen: float) -> Reading:
         board, now = self.board.tolist(), time.monotonic()
         state = min(board[Slot.STATE], int(State.WAITING))
         batch, received = board[Slot.BATCH], board[Slot.RECEIVED]
@@ -119,6 +119,7 @@ class WorkerMonitor:
             *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
             *(read, wrote),
             *(board[Slot.CUT] - 1, board[Slot.DOUBTED] - 1),
+            stolen,
         )
 
 

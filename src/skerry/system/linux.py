@@ -246,6 +246,28 @@ def stat_of(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")[2].split()
 
 
+class StolenTime:
+    """What a virtual machine's host has taken of the processor time that the machine wanted."""
+
+    def __init__(self, statistics: str = "/proc/stat") -> None:
+        self._statistics, self._stolen, self._wanted = statistics, 0, 0
+        self.share()
+
+    def share(self) -> float:
+        """Return the share since the last call."""
+        try:
+            with open(self._statistics, "rb") as file:
+                user, nice, system, _, _, hard, soft, stolen = map(
+                    int, file.readline().split()[1:9]
+                )
+        except (OSError, ValueError):
+            return 0.0
+        wanted = user + nice + system + hard + soft + stolen
+        share = (stolen - self._stolen) / max(1, wanted - self._wanted)
+        self._stolen, self._wanted = stolen, wanted
+        return min(1.0, max(0.0, share))
+
+
 def is_stopped(pid: int) -> bool:
     """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
     with contextlib.suppress(OSError):

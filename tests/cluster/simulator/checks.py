@@ -11,6 +11,7 @@ from tests.cluster.simulator.machines import LIMIT
 
 PROMISE = 30.0  # seconds from a fault until everyone has raised
 # The longest waits are for a cut link, which gets four deadlines, and for several dead spares.
+_WELL_INTO = 12.0  # seconds
 _STALL = 100.0
 _CLEARING_UP = 120.0  # seconds for which a machine that is cut off may outlive a recovering mesh
 
@@ -65,6 +66,16 @@ class Checks:
         receivers = {receiver for sender, receiver, _ in handover.tallies if sender == worker.rank}
         for rank in {(worker.rank + step) % self._world.ranks for step in (-1, 1)} - receivers:
             self._require(self.owners[rank], f"{worker.name} has no tally from rank {rank}")
+
+    def save_again(self, worker):
+        """A machine that is only slow is not replaced once it is well into a save."""
+        epoch, now = self._world.session.failover.epoch, self._scheduler.now
+        is_slow = any("keeping the others waiting" in line for line in self._world.trace.log)
+        if is_slow and epoch and self._world.scenario.promise:
+            is_late = epoch.seconds_after(now, epoch.finished) > _WELL_INTO
+            self._require(
+                not is_late, f"{worker.name} begins a save again that was well on its way"
+            )
 
     def loan(self, worker, work):
         """Only a replacement borrows cores, and its agent no more than its machine has."""

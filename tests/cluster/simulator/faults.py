@@ -84,6 +84,17 @@ def slow_down(world, agent, _):
     agent.process.host.slowness = world.random.uniform(2, 6)
 
 
+def starve(world, agent, seconds):
+    """Its host takes most of its processor time, and the kernel says so."""
+
+    def leave(share):
+        host.stolen, host.slowness = 1 - share, 1 / share
+
+    host = agent.process.host
+    leave(world.random.uniform(0.2, 0.4))
+    world.scheduler.after(seconds, None, leave, 1.0)
+
+
 def lose_log(world, agent, _):
     world.random.choice(agent.process.children).has_log = False
     world.wake_workers()

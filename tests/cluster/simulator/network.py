@@ -19,6 +19,7 @@ class Host:
 
     def __init__(self, name):
         self.name, self.is_down, self.slowness, self.fails_to_launch = name, False, 1.0, False
+        self.stolen = 0.0  # the share of its processor time that its own host takes
         self.processes, self.is_sick = [], False
 
 

@@ -19,6 +19,7 @@ _SEEN = (
     "a false start",
     "a notice brings a checkpoint",
     "fault: add_machine",
+    "fault: starve",
     "the limit is lowered",
 )
 # These are keys of `Mesh.recovery_counts`.
@@ -47,6 +48,7 @@ _SAID = (
     "below a lost one, could not be reached",
     "no machine has idle cores for its ranks",
     "the workers restart, so that ranks can move",
+    "is starved by its host",
     "has been silent for",
     "has been stopped for",
     "was lost",

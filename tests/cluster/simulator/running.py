@@ -4,13 +4,14 @@ import contextlib
 import logging
 from typing import NamedTuple
 
-from tests.cluster.simulator import paths
+from tests.cluster.simulator import faults, paths
 from tests.cluster.simulator.scenarios import (
     ABOVE,
     ANY,
     BELOW,
     IN_TIME,
     NEWEST,
+    RELIEVED,
     SHED,
     SPREAD,
     UNTOUCHED,
@@ -21,6 +22,7 @@ from tests.cluster.simulator.scheduler import Thread
 from tests.cluster.simulator.script import FINISHED, Script
 from tests.cluster.simulator.world import World
 
+_RELIEF = 45.0  # seconds, by which starved machines must have been replaced
 _LONGEST = 2000.0  # simulated seconds
 
 
@@ -113,6 +115,10 @@ def _judge(world, outcome):
     is_crowded = promise == SPREAD and world.checks.most_ranks > world.scenario.ranks_each
     require(not is_crowded, f"'{promise}' was broken")
     require(promise != UNTOUCHED or not world.checks.promoted_at, f"'{promise}' was broken")
+    if promise == RELIEVED:
+        starved = sum(x.harm is faults.starve for x in world.scenario.faults)
+        in_time = [x for x in world.checks.promoted_at if x < _RELIEF]
+        require(len(in_time) >= starved, f"'{promise}' was broken")
     is_late = any("has been silent for" in line for line in world.trace.log)
     require(promise != IN_TIME or not is_late, f"'{promise}' was broken")
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from tests.cluster.simulator import faults
 from tests.cluster.simulator.faults import DEATHS, FOR_EVER, OTHERS, SILENCES
-from tests.cluster.simulator.workers import AUDIT, EXCHANGE, FUNCTION, LOCAL
+from tests.cluster.simulator.workers import AUDIT, EXCHANGE, FUNCTION, LOCAL, SAVE
 
 DEADLINE = 15.0
 # What a script may do, beside sending a batch.
@@ -18,6 +18,7 @@ UNTOUCHED, NO_RESTART = "no worker is replaced", "no restart"
 IN_TIME = "ranks move before their machine goes"
 SPREAD = "no machine stays crowded"
 SHED = "a slow machine sheds ranks"
+RELIEVED = "every starved machine is replaced"
 # Races are found by striking just as the driver does one of these.
 CUES = "launch", "dial", "Promote", "Handover", "Cancel", "Work", "Start"
 
@@ -154,6 +155,41 @@ def slowness(rng, shape):
     return shape._replace(faults=tuple(struck), job=job, spares=rng.randint(1, 3))
 
 
+def starvation(rng, shape):
+    """Several machines are starved at once. Then one more may be lost, with no spare left."""
+    machines = max(8, shape.machines)
+    victims, shape = rng.sample(range(machines), 4), shape._replace(machines=machines, ranks_each=1)
+    struck = [Fault(faults.starve, k, rng.uniform(0, 3)) for k in victims[: rng.randint(2, 3)]]
+    spares = len(struck)
+    struck += [Fault(faults.destroy, victims[3], 70)] * (rng.random() < 0.5)
+    job = (EXCHANGE, EXCHANGE, WAIT) * 30
+    return shape._replace(faults=tuple(struck), job=job, spares=spares, promise=RELIEVED)
+
+
+def late_starvation(rng, shape):
+    """A machine is starved just before a long save, or only for a while."""
+    turns, shape = rng.randint(45, 60), shape._replace(machines=max(3, shape.machines))
+    seconds = rng.choice([rng.uniform(5, 10), *[FOR_EVER] * 4])
+    struck = (Fault(faults.starve, ANY, 1.3 * turns - rng.uniform(6, 14), seconds),)
+    job = (*(EXCHANGE, WAIT) * turns, SAVE, WAIT, EXCHANGE, WAIT)
+    return shape._replace(faults=struck, job=job, spares=2, promise=NO_RESTART)
+
+
+def starvation_among_faults(rng, shape):
+    """Anything may happen while several machines are on trial."""
+    struck = [Fault(faults.starve, ANY, rng.uniform(0, 3), _seconds(rng)) for _ in range(3)]
+    for _ in range(rng.randint(1, 2)):
+        harm = rng.choice([*DEATHS, *SILENCES, *OTHERS, faults.give_notice])
+        fault = _on_cue(rng, harm, ("launch", "Start", "Promote", "Handover"))
+        is_notice = harm is faults.give_notice
+        struck.append(fault._replace(seconds=rng.uniform(1, 40)) if is_notice else fault)
+    job, machines = _job(rng, [FUNCTION, EPOCH, SAVE]) * 2, max(8, shape.machines)
+    job = (EXCHANGE, WAIT) * 6 + job
+    return shape._replace(
+        machines=machines, faults=tuple(struck), job=job, spares=rng.randint(1, 8)
+    )
+
+
 def mixed(rng, shape):
     """Anything at all. A restart is allowed."""
     struck = []
@@ -217,9 +253,11 @@ FAMILIES = (harmless, raising, slowness, *[losses] * 3, answered, functions, *[m
 # Negative seeds have these, so that the others stand for what they always did.
 LATER_FAMILIES = relapses, notices
 ELASTIC_FAMILIES, ELASTIC = (*[comings] * 7, shedding), 10**6  # Seeds from that one up have these.
+STARVED_FAMILIES, STARVED = (starvation, late_starvation, starvation_among_faults), 2 * ELASTIC
 
 
 def scenario_of(seed, machines=None):
     rng, families = random.Random(seed), LATER_FAMILIES if seed < 0 else FAMILIES
     families = ELASTIC_FAMILIES if seed >= ELASTIC else families
+    families = STARVED_FAMILIES if seed >= STARVED else families
     return families[seed % len(families)](rng, _shape(rng, machines))

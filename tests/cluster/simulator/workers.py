@@ -32,7 +32,8 @@ EXCHANGE, LOCAL, FUNCTION, AUDIT, PROLOGUE = (
     b"audit",
     b"prologue",
 )
-_SECONDS = {EXCHANGE: 1.0, LOCAL: 0.3, FUNCTION: 0.5, AUDIT: 0.5, PROLOGUE: 0.5}
+SAVE = b"save"
+_SECONDS = {EXCHANGE: 1.0, LOCAL: 0.3, FUNCTION: 0.5, AUDIT: 0.5, PROLOGUE: 0.5, SAVE: 15.0}
 
 
 class Board(list):
@@ -61,6 +62,7 @@ class Worker(Process):
         self._link.poller = self._aside.poller = self
         self._start, self._endpoints, self._todo = None, {}, deque()
         self._work, self._computing_since, self._busy, self._epoch = None, None, 0.0, 0
+        self._wrote = 0.0
         self._awaited, self._silent_since, self._told_broken = None, None, set()
         self.begun = self.finished = -1
         self.was_shot = False  # If not, its death is only the effect of something else.
@@ -91,7 +93,15 @@ class Worker(Process):
         doubts["doubted"] = peer if silence > 2 * TICK else -1
         own = self.rank, int(state), bool(self.pauses), 0, peer, float(self.finished), self.begun
         reading = Reading(*own, 0, 0, round(busy, 2), 0.0, 0, 0.0, 0.0, 0.0, 0.0, **doubts)
+        wrote = self._wrote + (busy - self._busy if is_computing and self._is_saving else 0.0)
+        reading = reading._replace(
+            busy_now=float(is_computing), wrote=round(wrote, 2), stolen=self.host.stolen
+        )
         return Heartbeat(progress, (reading,))
+
+    @property
+    def _is_saving(self):
+        return self._work.batch == SAVE
 
     def _silence(self):
         return 0.0 if self._silent_since is None else self._scheduler.now - self._silent_since
@@ -151,6 +161,8 @@ class Worker(Process):
             is_promoted = self._endpoints[self.rank].repeats != UNPROMOTED
             require(work.notes is not None or self._has_handover, f"{who} has had no handover")
             require(work.batch != FUNCTION or is_promoted, f"{who} runs a function too soon")
+            if work.batch == SAVE and is_promoted:
+                self._world.checks.save_again(self)
         if work.cores:
             self._world.checks.loan(self, work)
         if work.epoch != self._epoch:
@@ -211,7 +223,8 @@ class Worker(Process):
             self.was_shot = True
             return self._world.kill(self)
         if self._computing_since is not None:
-            self._busy += self._scheduler.now - self._computing_since
+            self._busy += (seconds := self._scheduler.now - self._computing_since)
+            self._wrote += seconds * self._is_saving
         self._work = self._computing_since = self._awaited = self._silent_since = None
         self.finished, self._has_advanced, self.board[Slot.STATE] = work.number, True, State.IDLE
         self._world.checks.note_progress()

@@ -1,15 +1,22 @@
-"""Finding a machine that keeps the others waiting, and whether its replacement would be faster."""
+"""Finding the machines that keep the others waiting, and whether a replacement would be faster."""
 
-from collections.abc import Sequence
+import math
+from collections import Counter
+from collections.abc import Container, Sequence
 from statistics import median_low
 
 from skerry.cluster.failover.epoch import Epoch
 from skerry.cluster.messages import AgentInfo, AgentKey, Reading
+from skerry.cluster.tree import BEAT
 
 _WORTH_A_TRIAL = 5.0  # seconds that a machine has cost the others, at least
 _FASTER = 1.3  # times, by which a machine must lag, and its replacement beat it
 _FETCHING = 4  # A load takes so many times longer from other machines' disks.
 _WARIER = 3  # times, after each trial, since a large shard looks just like a slow machine
+_STARVED = 0.25  # the share of its processor time that a machine may lose to its host
+_RECENT = 20.0  # seconds, over which that is weighed
+_HEAD_START = 0.4  # of the usual cost, at which a machine that is known to be starved is tried
+_TO_REPEAT = 0.04  # or this share of the seconds that its replacement would have to make up
 
 
 def computed(reading: Reading) -> float:
@@ -47,10 +54,68 @@ class Stragglers:
         return slowest
 
 
+class Starvation:
+    """Finds the virtual machines from which their hosts have lately taken far more than is usual.
+
+    No large shard looks like that, so they can be tried early, and several at once.
+    """
+
+    def __init__(self) -> None:
+        self._busy: dict[AgentKey, float] = {}  # recent seconds
+        self._stolen: dict[AgentKey, float] = {}  # and those of them that the host took
+        self._excess: dict[AgentKey, float] = {}
+        self._trials, self._noted = Counter[AgentKey](), math.inf
+
+    def note(self, now: float, agents: Sequence[AgentInfo], readings: Sequence[Reading]) -> None:
+        """Call this every tick."""
+        elapsed, self._noted = min(max(0.0, now - self._noted), 2 * BEAT), now
+        by_rank, kept = {x.rank: x for x in readings}, math.exp(-elapsed / _RECENT)
+        busy, stolen = dict[AgentKey, float](), dict[AgentKey, float]()
+        for agent in agents:
+            own = [by_rank[x] for x in agent.workers if x in by_rank]
+            seconds = elapsed * max((x.busy_now for x in own), default=0.0)
+            taken = seconds * max((x.stolen for x in own), default=0.0)
+            busy[agent.key] = kept * self._busy.get(agent.key, 0.0) + seconds
+            stolen[agent.key] = kept * self._stolen.get(agent.key, 0.0) + taken
+        usual = median_low([stolen[k] / x for k, x in busy.items() if x] or [0.0])
+        allowed = max(_STARVED, 1 - (1 - usual) / _FASTER)
+        self._excess = {k: stolen[k] - allowed * x for k, x in busy.items()}
+        self._busy, self._stolen = busy, stolen
+
+    def find(self, seconds_to_repeat: float, on_trial: Container[AgentKey]) -> AgentKey | None:
+        """Return the worst machine that is worth a trial, if any is."""
+        cost = max(_HEAD_START * _WORTH_A_TRIAL, _TO_REPEAT * seconds_to_repeat)
+        due = (k for k, x in self._excess.items() if x >= cost * _WARIER ** self._trials[k])
+        worst = max(
+            (k for k in due if k not in on_trial), key=self._excess.__getitem__, default=None
+        )
+        self._trials.update([worst] if worst else ())
+        return worst
+
+    def has_passed(self, key: AgentKey) -> bool:
+        return self._excess.get(key, 0.0) <= 0
+
+
+class LongSave:
+    """Whether the running batch is one. A replacement would have to begin it again, and so would
+    finish after the machine that it replaced. Meanwhile it would take its peers' links."""
+
+    def __init__(self) -> None:
+        self._batch, self._before = -1, 0.0
+
+    def is_running(self, epoch: Epoch, readings: Sequence[Reading]) -> bool:
+        """Call this every tick."""
+        wrote = median_low([x.wrote for x in readings] or [self._before])
+        if self._batch != epoch.finished:
+            self._batch, self._before = epoch.finished, wrote
+        return wrote - self._before > _WORTH_A_TRIAL
+
+
 class Trial:
     """Whether a straggler's replacement is quicker than the mesh, at the batches after `first`."""
 
-    def __init__(self, now: float, epoch: Epoch) -> None:
+    def __init__(self, now: float, epoch: Epoch, is_for_starvation: bool = False) -> None:
+        self.is_for_starvation = is_for_starvation
         self.first, self._epoch = epoch.finished, epoch
         self._finished, self._is_busy, self._seconds, self._noted = -1, False, 0.0, now
         self._give_up = now + 30 + _FETCHING * epoch.seconds_after(now, 0)

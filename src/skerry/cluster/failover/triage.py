@@ -10,13 +10,14 @@ from skerry.cluster.failover.epoch import Epoch
 from skerry.cluster.failover.notices import Notices
 from skerry.cluster.failover.replacements import Replacements
 from skerry.cluster.failover.states import GivenUp, Leaving, OnTrial, Replacement, Suspect
-from skerry.cluster.failover.stragglers import Stragglers, Trial
+from skerry.cluster.failover.stragglers import LongSave, Starvation, Stragglers, Trial
 from skerry.cluster.helpers import MAYBE_FOR_MEMORY
 from skerry.cluster.messages import AgentInfo, AgentKey, Failed, Heartbeat, Reading, Start
 from skerry.cluster.tree import BEAT, QUIET, describe, ranks_from
 
 RESTART = 10.0  # seconds that a restart is taken to cost, beside the work that it repeats
 _STOPPED_TICKS = 3  # after which a stopped worker is suspected
+_MOST_TRIALS = 4  # at once
 _STALE = 4 * BEAT  # seconds for which readings may still tell of a link to a replaced worker
 
 
@@ -34,6 +35,7 @@ class Triage:
         self._refused: set[AgentKey] = set()  # lost ones, of which the log has said so
         self._stopped = Counter[int]()  # for how many ticks each rank has been
         self._stragglers, self._deaths = Stragglers(), deaths
+        self._starvation, self._long_save = Starvation(), LongSave()
         self.notices = Notices()
 
     def unexplained(
@@ -71,11 +73,12 @@ class Triage:
         replacements.spurned &= doubts.keys()
         # A machine that is silent or leaving has more need of a spare than a slow one.
         is_needed = not doubts.keys() <= replacements.by_old.keys()
+        is_saving = bool(epoch and self._long_save.is_running(epoch, news.readings))
+        self._starvation.note(now, replacements.agents, news.readings)
         for own in (x for x in replacements if not x.cause):
-            verdict = own.verdict
             if doubt := doubts.get(own.old.key):
                 replacements.reconsider(now, own, doubt)
-            elif not isinstance(verdict, OnTrial) or is_needed or verdict.trial.has_failed(now):
+            elif is_needed or is_saving or not self._is_still_on_trial(now, own):
                 replacements.call_off(own)
                 replacements.spurned.clear()
         untried = doubts.keys() - replacements.spurned - replacements.by_old.keys()
@@ -93,7 +96,14 @@ class Triage:
                 replacements.begin(now, agent, doubt)
         if not replacements.by_old:
             self._emit(do.StandBy(max((x.memory for x in news.readings), default=0)))
-        self._seek_straggler(now, news, epoch, obstacle)
+        self._seek_straggler(now, news, None if is_saving else epoch, obstacle)
+
+    def _is_still_on_trial(self, now: float, own: Replacement) -> bool:
+        if not isinstance(own.verdict, OnTrial):
+            return False
+        trial = own.verdict.trial
+        has_mended = trial.is_for_starvation and self._starvation.has_passed(own.old.key)
+        return not (has_mended or trial.has_failed(now))
 
     def _seek_straggler(
         self, now: float, news: Heartbeat, epoch: Epoch | None, obstacle: str | None
@@ -101,11 +111,22 @@ class Triage:
         replacements = self._replacements
         # A machine that has taken another's ranks is crowded, and would pass for a slow one.
         is_crowded = len({x.name or x.key for x in replacements.agents}) < len(replacements.agents)
-        if replacements.by_old or news.leaving or is_crowded or not epoch or epoch.users_batches:
+        if news.leaving or is_crowded or not epoch or epoch.users_batches:
+            return self._stragglers.forget()
+        trials = [x.old.key for x in replacements if isinstance(x.verdict, OnTrial)]
+        may_add = len(trials) == len(replacements.by_old) < _MOST_TRIALS and not obstacle
+        if may_add and (key := self._starvation.find(epoch.seconds_after(now, 0), trials)):
+            (starved,) = (x for x in replacements.agents if x.key == key)
+            self._try(now, starved, "starved by its host", Trial(now, epoch, True))
+        if replacements.by_old:  # Its peers are busy with its replacement, and would seem slow.
             self._stragglers.forget()
         elif (old := self._stragglers.find(replacements.agents, news.readings)) and not obstacle:
-            self._emit(do.Log(f"{describe(old)} is slow, so a replacement is trying its work"))
-            replacements.begin(now, old, OnTrial(Trial(now, epoch)))
+            self._try(now, old, "slow", Trial(now, epoch))
+        return None
+
+    def _try(self, now: float, old: AgentInfo, how: str, trial: Trial) -> None:
+        self._emit(do.Log(f"{describe(old)} is {how}, so a replacement is trying its work"))
+        self._replacements.begin(now, old, OnTrial(trial))
 
     def without_explained_partitions(
         self, now: float, readings: Sequence[Reading]

@@ -135,14 +135,18 @@ class Spares(Hosts):
         doubted: Sequence[AgentKey] = (),
         may_crowd: bool = True,
     ) -> list[AgentInfo]:
-        """A machine that fails to start them is blamed, so the next attempt does without it."""
+        """A machine that fails to start them is blamed, so the next attempt does without it.
+        One that has been retired, as for being slow, is better than none."""
         while True:
             blamed = len(self._blamed)
             try:
                 return super().start(old, generation, in_place, doubted, may_crowd)
-            except MeshError:
-                if len(self._blamed) == blamed:
-                    raise
+            except MeshError as error:
+                with self._lock:
+                    if may_crowd and error.args == (_NO_ROOM,) and self._retired - self._blamed:
+                        self._retired.clear()
+                    elif len(self._blamed) == blamed:
+                        raise
 
     def promote(self, old: AgentKey, new: Sequence[AgentKey], is_suspect: bool) -> None:
         with self._lock:
