@@ -22,6 +22,7 @@ from typing import Any
 from skerry.driver.data import transfers
 from skerry.driver.program import sites
 from skerry.driver.program.program import running
+from skerry.worker.shards import EARLY_CHECK
 
 Names = tuple[str, ...]
 
@@ -35,7 +36,7 @@ def raise_now(result: Any) -> None:
     """Wait for any error in an array that nobody else holds. It is streamed, and not stored."""
     verdict = result.any()._get()
     del result
-    transfers.raise_errors_of([verdict])
+    transfers.raise_errors_of([verdict], EARLY_CHECK)
 
 
 def checked(error: type[Exception], make: Callable[[], Any]) -> Any:

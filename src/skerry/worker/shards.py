@@ -57,3 +57,5 @@ FIRST_COPIES = Task(_first_copies, replies=True, alone=True)
 DIGESTS = Task(_digests, replies=True, alone=True)
 # Like any step that replies, this reports an error that its operands carry.
 CHECK = Task(_nothing, replies=True, alone=True)
+# The same, where the script has not asked to wait. See `passes.outputs`.
+EARLY_CHECK = Task(_nothing, replies=True, alone=True)

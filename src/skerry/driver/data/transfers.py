@@ -37,7 +37,7 @@ from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.movement import room_for
 from skerry.plan.operation import Rule
-from skerry.plan.steps import Download, Upload
+from skerry.plan.steps import Download, Step, Upload
 from skerry.system.linux import ProcessTree
 from skerry.units import KiB, MiB, format_bytes
 from skerry.worker.shards import CHECK
@@ -213,13 +213,13 @@ def _few_runs(
     return tuple(range(run[0], run[-1] + 1) for run in np.split(index, starts))
 
 
-def raise_errors_of(values: Sequence[Value]) -> None:
+def raise_errors_of(values: Sequence[Value], check: Step = CHECK) -> None:
     """Wait for some values, and raise now any error that reading them would."""
     program = operations.program_of(values)
     if program.job:
         program.job.raise_errors_of(values)
     else:
-        (program.ask if program.session else program.tell)(CHECK, values)
+        (program.ask if program.session else program.tell)(check, values)
 
 
 def read_size(value: Value, bound: Any, beside: Value | None = None) -> Any:

@@ -3,6 +3,9 @@
 Each is put off, along with the small steps that follow from it, until a large step needs one of
 them. All that are ready by then leave as one bundle. Large steps keep their order, so no large
 value lives any longer than it did.
+
+Between machines, one that needs nothing but what the workers hold leaves with the first bundle. It
+would otherwise bring a later one forward, at which ranks with work left would have to wait.
 """
 
 from collections.abc import Sequence
@@ -16,6 +19,8 @@ from skerry.plan.steps import Task
 
 _MOST_WAITING = 64  # units
 _MOST_BYTES = 4  # that all of those may take, in the smallest buffers
+_MOST_EARLY = 2  # of those, by the collectives that leave early
+_LONGEST_EARLY = 8  # units that may be brought forward with one
 
 _bundle = lru_cache(maxsize=1024)(Bundle)  # Workers know a step again by its identity.
 
@@ -42,7 +47,7 @@ def rerouted(units: Sequence[Unit], batch: Batch) -> list[Unit]:
 
 def bundled(units: Sequence[Unit], batch: Batch) -> list[Unit]:
     queue, floor = _Queue(), batch.policy.floor
-    for unit in units:
+    for unit in units if batch.is_one_machine else _ready_first(units, batch):
         part = _part(unit, batch)
         if (part or queue.holds_up(unit)) and _may_wait(unit, part, batch):
             queue.add(unit, part)
@@ -55,6 +60,24 @@ def bundled(units: Sequence[Unit], batch: Batch) -> list[Unit]:
     while queue.waiting:
         queue.advance()
     return queue.done
+
+
+def _ready_first(units: Sequence[Unit], batch: Batch) -> list[Unit]:
+    """Put first the small collectives that no other precedes, with the small steps before them."""
+    recipes: dict[Term, dict[Unit, None]] = {}  # of small values that are made from held ones
+    first, room = dict[Unit, None](), _MOST_EARLY * batch.policy.floor
+    for unit in units:
+        if _has_effects(unit):
+            break
+        made, part = [x for x in unit.inputs if x.kind is not Kind.HELD], _part(unit, batch)
+        if not (all(x in recipes for x in made) and _may_wait(unit, part, batch)):
+            continue
+        recipe = {x: None for term in made for x in recipes[term]} | {unit: None}
+        if not (part or any(x.step.moved or x.step.is_file for x in unit.members)):
+            recipes |= dict.fromkeys(unit.results, recipe) if len(recipe) < _LONGEST_EARLY else {}
+        elif part and (nbytes := sum(_nbytes(x, None) for x in recipe) + part.scratch) <= room:
+            first, room = first | recipe, room - nbytes
+    return sorted(units, key=lambda unit: unit not in first)
 
 
 class _Queue:

@@ -208,10 +208,17 @@ def _fastest_first(batch: Batch, room: int, rereadable: Collection[int]) -> Iter
     loaded = {x.call: x.nbytes for x in planned.ranges if x.call in optional}
     # The small ones seldom need go too, and each turn of a loop would read its slice of them again.
     largest = max(loaded.values(), default=0)
-    for going in ({k for k in loaded if NARROW * loaded[k] > largest}, set(loaded)):
-        if not going <= batch.unkept:
-            batch = batch._replace(unkept=batch.unkept | going)
-            yield batch, (planned := schedule(batch))
+    small = {k for k in loaded if NARROW * loaded[k] <= largest}
+    if large := loaded.keys() - small:
+        batch = batch._replace(unkept=batch.unkept | large)
+        if not batch.is_one_machine:  # The usual order bundles its collectives.
+            yield (usual := batch._replace(reordered=False)), schedule(usual)
+        yield batch, (planned := schedule(batch))
+    if small:
+        if planned.peak - sum(loaded[k] for k in small) > room:  # More must go in any case.
+            yield from _reliefs(batch, planned, room)
+        batch = batch._replace(unkept=batch.unkept | small)
+        yield batch, (planned := schedule(batch))
     yield from _reliefs(batch, planned, room)
     if not batch.may_spill:
         batch = only_required(batch)._replace(lean=True)

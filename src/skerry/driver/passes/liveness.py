@@ -72,7 +72,7 @@ class Schedule(NamedTuple):
     passed: list[int]  # live calls that are computed, and not kept
     foreign: list[tuple[int, int]]  # calls that only their digests can tell were made as before
     checksummed: list[int]  # calls of users' functions that are computed, and not stored
-    deferred: list[int]  # live calls that are left until their files are read
+    deferred: list[int]  # live calls that are left for a later batch to compute unasked
     leftovers: tuple[int, ...]  # slots that nothing reads
     heights: list[int]  # the level of each unit
     ranges: list[LiveRange]

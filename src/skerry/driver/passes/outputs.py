@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.driver.passes.batch import Batch
-from skerry.driver.passes.terms import Kind, Term, shares_needed
+from skerry.driver.passes.terms import NARROW, Kind, Term, shares_needed
+from skerry.worker.shards import EARLY_CHECK
 
 _PARTLY = 0.5  # a file of which less is needed is not being read through
 # Work on unread files waits to share a pass over them, and is planned again with every batch.
@@ -34,8 +35,11 @@ def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
     read = _read_through(terms, outputs)
     being_read = sum(files[x].bits for x in read if files[x].depth == 1)
     covered: set[Term] = set()  # elementwise steps on the way to an output of their own size
+    temporaries = _temporaries(terms, outputs, batch)
     for term in reversed(terms):
-        if term.live and not (term.transient or term.required or term.kind is Kind.HELD):
+        if term in temporaries and not files[term].bits:
+            term.is_deferred = True
+        elif term.live and not (term.transient or term.required or term.kind is Kind.HELD):
             is_free = term in covered and not term.seen and len(pinned[term]) <= 1
             is_wanted = _is_wanted(term, batch, files[term], being_read, is_free)
             if is_wanted and (stored := _what_to_store(term)) and not stored.rematerialised:
@@ -64,6 +68,26 @@ def _is_wanted(term: Term, batch: Batch, files: _Unread, being_read: int, is_fre
     if _is_file(term):
         return batch.everything and not files.bits
     return batch.everything or not batch.fuse or not (is_free or term.step.uniform)
+
+
+def _temporaries(terms: Sequence[Term], required: list[Term], batch: Batch) -> set[Term]:
+    """The live values that wait for the next batch, because this one only checks a call for errors.
+
+    Such a check ends a batch halfway through the caller's function, whose variables would each take
+    a pass. One waits if the check needs little of it, and each worker can make it from live arrays.
+    """
+    if not (batch.fuse and any(x.step is EARLY_CHECK for x in required)):
+        return set()
+    shares = shares_needed(terms, required, lambda term: term.is_staged, at_most=False)
+    at_hand = set[Term]()
+    for term in terms:
+        step, large = term.step, (x for x in term.operands if not term.dwarfs(x))
+        is_plain = term.is_staged and not (step.moved or step.foreign or step.may_raise)
+        if is_plain and all(x.live or x in at_hand for x in large):
+            at_hand.add(term)
+    waiting = (x for x in at_hand if x.live and not (x.seen or x.transient))
+    large = (x for x in waiting if NARROW * x.nbytes > batch.policy.large)
+    return {x for x in large if NARROW * shares.get(x, 0) <= 1}
 
 
 def _read_through(terms: Sequence[Term], outputs: list[Term]) -> set[Term]:

@@ -35,7 +35,7 @@ class Term:
     rematerialised = False  # it had better not be
     is_next_state = False  # of a loop, and it takes the last one's place on the disk
     ends_block = False  # a chain of halos, or a panel, starts here, so it is stored if it can be
-    is_deferred = False  # it is to be computed when its files are next read through
+    is_deferred = False  # it waits for the next batch, or until its files are next read through
     panel = 0  # if it is a copy for one of several panels, which take turns in memory: which one
 
     patches = 1  # at most how many strided boxes a worker needs to address it
@@ -220,10 +220,14 @@ def last_collectives(terms: Sequence[Term]) -> dict[Term, int]:
 
 
 def shares_needed(
-    terms: Sequence[Term], roots: Iterable[Term], is_partial: Callable[[Term], bool]
+    terms: Sequence[Term],
+    roots: Iterable[Term],
+    is_partial: Callable[[Term], bool],
+    at_most: bool = True,
 ) -> dict[Term, float]:
     """About what fraction of each term the roots need, if those that `is_partial` accepts are
-    computed only in part. It is less than 1 beneath a selection."""
+    computed only in part. It is less than 1 beneath a selection. For the most that could be needed,
+    a part of a result is taken to need all of a broadcast operand."""
     shares = dict.fromkeys(roots, 1.0)
     for term in reversed(terms):
         if term not in shares:
@@ -233,6 +237,6 @@ def shares_needed(
             continue
         share = min(shares[term], 1)
         for operand, part in dict(zip(term.operands, term.map.shares)).items():
-            part *= 1 if share < 1 and term.broadcasts(operand) else share
+            part *= 1 if at_most and share < 1 and term.broadcasts(operand) else share
             shares[operand] = shares.get(operand, 0) + part
     return shares
