@@ -44,7 +44,8 @@ class Run:
         ranks = spans[:, RANK].astype(int)
         order, loaded = np.argsort(ranks, kind="stable"), self.phases["load"][1]
         by_rank = np.split(spans[order], np.cumsum(np.bincount(ranks))[:-1])
-        stayed = [k for k, x in enumerate(by_rank) if len(x) and x[0, START] < loaded]
+        loads = (x[self.named(x, "load")] for x in by_rank)
+        stayed = [k for k, x in enumerate(loads) if len(x) and x[0, END] < loaded]
         self.spans, self.ranks = [by_rank[k] for k in stayed], stayed
         self.samples, self.processors = recorded["samples"][stayed], self.processors[stayed]
 

@@ -15,7 +15,6 @@ from skerry.units import MiB
 @pytest.fixture(autouse=True)
 def small_blocks(monkeypatch):
     monkeypatch.setattr(ballast, "BLOCK", MiB)
-    monkeypatch.setattr(ballast, "HEADROOM", 4 * MiB)
     monkeypatch.setattr(ballast, "free_bytes", lambda: 1024 * MiB)
     monkeypatch.setattr(kept_memory, "LEAST", 16 * MiB)
 

@@ -46,7 +46,7 @@ class KeptMemory:
             self._most, self._since = min(used, self._offered), now
         elif used + LEAST > self._most:
             self._since = now
-        wanted = max(0, self._most - used - ballast.HEADROOM)
+        wanted = max(0, self._most - used - ballast.AHEAD * ballast.BLOCK)
         del self._ballast.blocks[wanted // ballast.BLOCK :]
         is_due = self._is_growing or wanted - self.nbytes >= LEAST
         self._is_growing = is_due and ballast.free_bytes() > 0 and self._ballast.grow(wanted)

@@ -20,8 +20,7 @@ from skerry.system.threads import in_background
 from skerry.units import MiB
 
 BLOCK = 64 * MiB
-_AHEAD = 4  # blocks that are freed before they are needed
-HEADROOM = _AHEAD * BLOCK
+AHEAD = 4  # blocks that are freed before they are needed
 GLANCE, _GROWING, _LONGEST = 0.02, 12.0, 120.0  # seconds
 _THREADS = 2  # More touch it no faster.
 _BALLOONS = Path("/sys/bus/virtio/drivers/virtio_balloon")  # by which a host takes pages back
@@ -62,7 +61,7 @@ class Ballast:
                 while self.grow(nbytes):
                     pass
 
-        nbytes = min(nbytes - HEADROOM, free_bytes())
+        nbytes = min(nbytes - AHEAD * BLOCK, free_bytes())
         if nbytes < BLOCK or not is_worth_having():
             return
         with contextlib.suppress(OSError):
@@ -78,7 +77,7 @@ class Ballast:
         count, give_up = len(self.blocks), time.monotonic() + _LONGEST
         with contextlib.suppress(OSError):
             while self.blocks and time.monotonic() < give_up:
-                self.shrink(max(0, count - _AHEAD - _used(pids) // BLOCK))
+                self.shrink(max(0, count - AHEAD - _used(pids) // BLOCK))
                 time.sleep(GLANCE)
         self.shrink(0)
 
@@ -99,7 +98,7 @@ def is_worth_having() -> bool:
 
 def free_bytes() -> int:
     """How much ballast could be had without pushing anything out."""
-    return os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE - HEADROOM
+    return os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE - AHEAD * BLOCK
 
 
 def _used(pids: Sequence[int]) -> int:
