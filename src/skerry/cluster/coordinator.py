@@ -126,10 +126,11 @@ class Coordinator:
                 self._hang_up(key)
             case do.AdoptOrphan(agent, ranks, finished):
                 self._adopt(agent, ranks, finished, is_shadow=False).repeats = finished
-            case do.AdoptShadow(agent, start):
+            case do.AdoptShadow(agent, start, lost):
                 child = self._adopt(agent, frozenset(agent.workers), start.number - 1, True)
-                disk = self._launcher.disk_of(agent.name or agent.machine) or ""
-                relay.send(child.channel, frame(start._replace(disk=disk)))
+                disk, *gone = (self._launcher.disk_of(x.name or x.machine) for x in (agent, *lost))
+                start = start._replace(disk=disk or "", lost_disks=tuple(filter(None, gone)))
+                relay.send(child.channel, frame(start))
             case do.Replay():
                 return self._replay(command)
             case do.Switch(order, keys, blames_host):

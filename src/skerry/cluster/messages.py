@@ -90,6 +90,7 @@ class Start(NamedTuple):
     keeps_logs: bool = False  # see `failover.replacements`
     # These are for a replacement.
     disk: str | None = None  # see `Worker.disk`
+    lost_disks: tuple[str, ...] = ()
     number: int = 0  # the batch that its start-up counts as, so that the next is its first
 
 

@@ -154,6 +154,7 @@ def _serve(
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor, worker.disk = Executor(worker), message.disk
+                worker.lost_disks = message.lost_disks
                 if aside and isinstance(worker.transport, LoggedTransport):
                     report = partial(_report, monitor)
                     standby = Standby(worker, worker.transport, settings.generation, aside, report)

@@ -19,6 +19,7 @@ from typing import Generic, TypeVar
 from skerry.net import seal, tls
 from skerry.net.channel import Channel
 from skerry.net.records import Records
+from skerry.net.tethers import waiting_on
 from skerry.net.tls import Credentials
 from skerry.net.wire import Garbled
 from skerry.system import watchdog
@@ -278,10 +279,11 @@ def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:
     while True:
         connector, has_spoken = Connector(address, handshake), False
         try:
-            while (link := connector.advance()) is None:
-                if deadline.expired(alive=not in_all.expired() and has_spoken):
-                    raise deadline.error()
-                has_spoken = is_readable(connector.sock, deadline.remaining())
+            with waiting_on(connector.sock):
+                while (link := connector.advance()) is None:
+                    if deadline.expired(alive=not in_all.expired() and has_spoken):
+                        raise deadline.error()
+                    has_spoken = is_readable(connector.sock, deadline.remaining())
             return link
         except BaseException as error:
             connector.sock.close()

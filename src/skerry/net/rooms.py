@@ -9,12 +9,16 @@ import contextlib
 import mmap
 import weakref
 from collections import deque
+from collections.abc import Callable
 
 import numpy as np
 
 from skerry.units import KiB, MiB
 
 _SMALLEST, _HUGE_PAGE, _LARGEST_KEPT = 64 * KiB, 2 * MiB, 16 * MiB
+
+# For an answer. A function is called only once there is one, so that waiting takes no memory.
+Room = memoryview | Callable[[], memoryview] | None
 
 
 class _Room(np.ndarray):
@@ -44,6 +48,10 @@ def take(nbytes: int) -> memoryview:
     if len(pages) <= _LARGEST_KEPT:
         room.lease = _Lease(pages)
     return room.data
+
+
+def of(room: Room) -> memoryview | None:
+    return room() if callable(room) else room
 
 
 def release() -> None:

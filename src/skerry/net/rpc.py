@@ -23,6 +23,7 @@ from skerry.net import rooms
 from skerry.net.channel import Channel
 from skerry.net.connections import DROPPED, Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
+from skerry.net.tethers import waiting_on
 from skerry.net.tls import Credentials
 from skerry.net.wire import Bytes, Garbled, frame, parse
 from skerry.system.linux import is_readable
@@ -90,7 +91,7 @@ class Client:
         self._address, self._credentials, self._name = address, credentials, name
         self._idle: deque[Channel] = deque()
 
-    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+    def call(self, method: str, *arguments: Any, into: rooms.Room = None) -> Any:
         """Raises the `OSError` that the server's handler did. `into` is room for a buffer."""
         request, attached = Request(method, list(arguments)), list[memoryview]()
         if arguments and isinstance(arguments[-1], Bytes | Pieces):
@@ -98,13 +99,14 @@ class Client:
             request = request._replace(attached=sum(map(len, attached)))
         channel, reply = self._send(frame(request), attached)
         try:
-            while isinstance(reply, Working):
-                reply = channel.take(_FROM_A_SERVER, self._silence)
-            if isinstance(reply, Answer) and reply.attached is not None:
-                size = _checked(reply.attached, Limits().attachment)
-                room = into[:size] if into and len(into) >= size else bytearray(size)
-                channel.take_attachment(room, self._silence)
-                reply = Answer(room)
+            with waiting_on(channel.sock):
+                while isinstance(reply, Working):
+                    reply = channel.take(_FROM_A_SERVER, self._silence)
+                if isinstance(reply, Answer) and reply.attached is not None:
+                    size, into = _checked(reply.attached, Limits().attachment), rooms.of(into)
+                    room = into[:size] if into and len(into) >= size else bytearray(size)
+                    channel.take_attachment(room, self._silence)
+                    reply = Answer(room)
         except BaseException:
             channel.close()
             raise
@@ -127,8 +129,9 @@ class Client:
         while True:
             channel = self._borrow()
             try:
-                channel.put_frame(framed, self._silence, attached, listening=True)
-                return channel, channel.take(_FROM_A_SERVER, self._silence)
+                with waiting_on(channel.sock):
+                    channel.put_frame(framed, self._silence, attached, listening=True)
+                    return channel, channel.take(_FROM_A_SERVER, self._silence)
             except BaseException as error:
                 channel.close()
                 if not isinstance(error, DROPPED):

@@ -95,6 +95,7 @@ class Worker:
         self.repeater: Repeater | None = None  # while a replacement could take this one's place
         # Only in a replacement: its machine's disk, or "". Its instructions may name another's.
         self.disk: str | None = None
+        self.lost_disks: tuple[str, ...] = ()  # of the machines that were silent when it started
 
     def is_cancelled(self) -> bool:
         return 0 < self.board[_BATCH] <= self.board[_CANCELLED]

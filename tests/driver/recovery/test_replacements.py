@@ -13,7 +13,7 @@ import pytest
 import reanalysis
 
 import skerry as sk
-from skerry.cluster import history, local, session
+from skerry.cluster import coordinator, history, local, session
 from skerry.cluster.failover import epoch, state_machine, states, stragglers
 from skerry.driver.recovery import baselines, checkpoints
 from skerry.io.store import saving
@@ -116,6 +116,20 @@ def test_most_machines_are_lost_together():
         signal_all([x for k in range(3) for x in machine_of(mesh, k)], signal.SIGKILL)
         assert bits(stir(x)) == calm(3)
         assert restarted(before, mesh) == [0, 1, 2] and paths(mesh) == (3, 0)
+
+
+def test_a_successor_is_told_of_the_disks_that_were_lost_with_its_own(tmp_path, monkeypatch):
+    def frame(message, real=coordinator.frame):
+        told.append(set(getattr(message, "lost_disks", ())))
+        return real(message)
+
+    told = []
+    monkeypatch.setattr(coordinator, "frame", frame)
+    with recovering(store=begun(tmp_path), deadline=25) as mesh:
+        x = stir(start(), 2)
+        with paused(machine_of(mesh, 1) + machine_of(mesh, 2)):
+            until(lambda: any(disks >= {"machine-1", "machine-2"} for disks in told))
+        assert bits(stir(x)) == calm(3)
 
 
 @pytest.mark.parametrize(("fan_out", "machines"), [(2, (3, 0, 2)), (1, (1, 3, 0))])

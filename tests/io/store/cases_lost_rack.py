@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 import skerry as sk
-from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.cases import TRIGGER, case, main
 
 SKERRY = [sys.executable, "-m", "skerry"]
 
@@ -46,8 +46,7 @@ def store_of(racks, each):
             server.wait()
 
 
-@known_bug
-@case("hang", seconds=400)
+@case("hang", seconds=400, measured=True)
 def a_read_waits_for_the_disks_of_a_lost_rack_one_after_another():
     """An ordinary fault: a rack falls silent after `sk.load` has returned, and before the workers
     read. That is what every successor meets when a rack is lost. Every chunk has a sound copy

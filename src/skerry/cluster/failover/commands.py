@@ -47,6 +47,7 @@ class AdoptShadow:
 
     agent: AgentInfo
     start: Start
+    lost: tuple[AgentInfo, ...] = ()  # whose machines' disks it should ask last
 
 
 @dataclass(frozen=True)

@@ -259,10 +259,14 @@ class Replacements:
 
     def _launch(self, own: Replacement, in_place: bool = False) -> None:
         own.generation, own.progress = next(self._generations), Launching()
-        lost = (x.old.key for x in self if x.cause and x.cause.suspect is not None)
-        doubted = tuple(sorted({*self.doubted, *lost}))
+        doubted = tuple(sorted(self._unreliable()))
         may_crowd = not isinstance(own.verdict, OnTrial)
         self._emit(do.Launch(own.old.key, own.generation, in_place, doubted, may_crowd))
+
+    def _unreliable(self) -> set[AgentKey]:
+        """The agents whose machines are silent, leaving or lost."""
+        lost = (x.old.key for x in self if x.cause and x.cause.suspect is not None)
+        return {*self.doubted, *lost}
 
     def _note_failed_launch(self, own: Replacement, failure: LaunchFailed) -> None:
         verdict = own.verdict
@@ -296,8 +300,10 @@ class Replacements:
         fed, agents = max(0, epoch.before - 1), _repeating(agents, UNPROMOTED)
         own.progress = Shadowing(Team(agents, now, fed, {x.key: fed - 1 for x in agents}))
         start = self._start._replace(agents=self._agents_with(own), fan_out=0, number=fed)
+        keys = self._unreliable()
+        lost = tuple(x for x in (*self.agents, *(y.old for y in self)) if x.key in keys)
         for agent in agents:
-            self._emit(do.AdoptShadow(agent, start))
+            self._emit(do.AdoptShadow(agent, start, lost))
 
     def _promote(
         self, now: float, own: Replacement, team: Team, verdict: GivenUp, epoch: Epoch

@@ -103,7 +103,10 @@ def write(
             written.moved[folder][index] = file.holders
 
     def sizes(folder: str, disk: str) -> Any:
-        return hedged_client.links[disk].call("sizes", folder)
+        if disk in placed.absent:
+            raise TimeoutError("it does not answer")
+        group = next((x for x in disks.groups if disk in x), hedged_client.links)
+        return hedged_client.ask(disk, group, "sizes", folder)
 
     def read(number: int, box: Box, place: Box) -> np.ndarray:
         with computing:  # a lazy shard is not made for two threads
@@ -141,7 +144,7 @@ def write(
     if worker.repeater and worker.repeater.may_clash:  # The save then takes a fresh staged write.
         worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
         return
-    own = _as_placed(disks, worker).own.get(worker.rank)
+    own = (placed := _as_placed(disks, worker)).own.get(worker.rank)
     pace = max(pace_for(x.layout.largest * x.saved.itemsize) for x in targets)
     purpose = "long put" if pace.streams > PEERS else "put"
     hedged_client = hedged_client_for(disks.addresses, own, purpose, disks.crowd, disks.patience)
@@ -157,13 +160,14 @@ def write(
             most = piece if target.appends else Encoder.least_room(saved) * saved.chunks_in_file
             is_cached = is_worth_caching(target.layout.largest * saved.itemsize, worker.cores)
             how = hedged_client, disks.operation, Pace(streams, most), is_cached, cores, poll
-            job = Job(saved, partial(read, number, box), partial(prepare, target), *how)
+            listing = partial(sizes, saved.folder)
+            job = Job(saved, partial(read, number, box), partial(prepare, target), listing, *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
-            job = job._replace(groups=disks.groups)
+            job = job._replace(groups=disks.groups, absent=placed.absent)
             is_small = len(targets) > 1 and saved.file_bytes <= _SMALL_FILE
             files = list(saved.indices(box))
-            balancer = Balancer(saved, files, partial(sizes, saved.folder), job.kept is not None)
+            balancer = Balancer(saved, files, listing, job.kept is not None)
             (small if is_small else tasks).extend([(job, balancer)] * len(files))
     # A small file is mostly a wait for its sync, so those have streams of their own.
     more = memory.spare_for(4 * _SMALL_FILE, min(len(small), _SMALL_STREAMS))
@@ -298,11 +302,14 @@ def carried(source: Source, check: Callable[[], object]) -> Source:
 
 
 def _as_placed(disks: Disks, worker: Worker) -> Disks:
-    """A successor may be on another machine than the driver thought, whose disk may be lost."""
+    """A successor may be on another machine than the driver thought, whose disk may be lost, with
+    others."""
     if worker.disk in (None, former := disks.own.get(worker.rank, "")):
         return disks
     own = {worker.rank: worker.disk} if worker.disk else {}
-    return disks._replace(own=own, absent=disks.absent | {former})
+    return disks._replace(
+        own=own, absent=disks.absent | {former, *worker.lost_disks} - {worker.disk}
+    )
 
 
 def _reader(worker: Worker, source: Source, layout: Layout) -> Reader:

@@ -5,6 +5,7 @@ import itertools
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from skerry.errors import DiskAwayError, StoreError
@@ -163,17 +164,16 @@ class Reader:
             return data, checked(data, known.entries, 0)
 
         def get_whole(link: Any) -> tuple[Bytes, list[Bytes]]:
-            return in_whole(
-                link.call("get", key, ticket, into=rooms.take(_largest_file(saved) + 1))
-            )
+            room = partial(rooms.take, _largest_file(saved) + 1)
+            return in_whole(link.call("get", key, ticket, into=room))
 
         def get_run(link: Any) -> tuple[Bytes, list[Bytes]]:
             first, last = (_entry(known.entries, k) for k in (min(places), max(places)))
             size = shards.paged(last.stop) - first.start
-            room = rooms.take(max(size, self.pace.piece))[:size]  # One size is easier to reuse.
-            where = first.start, len(room), not self._is_shared
-            data = memoryview(link.call("get", key, ticket, *where, into=room))
-            return data, checked(data, known.entries, first.start)
+            where, length = (first.start, size, not self._is_shared), max(size, self.pace.piece)
+            # Rooms of one length are easier to reuse.
+            data = link.call("get", key, ticket, *where, into=lambda: rooms.take(length)[:size])
+            return memoryview(data), checked(memoryview(data), known.entries, first.start)
 
         if self._source.chunks:
             return in_whole(self._source.chunks[index])

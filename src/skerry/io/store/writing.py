@@ -30,6 +30,7 @@ class Job(NamedTuple):
     saved: Saved
     read: Callable[[Box], np.ndarray]  # a box of the array
     prepare: Callable[[str], None]  # sees that a disk has the array's folder
+    sizes: Callable[[str], Mapping[str, int]]  # lists that folder on a disk
     hedged_client: HedgedClient
     operation: str
     pace: Pace
@@ -40,6 +41,7 @@ class Job(NamedTuple):
     former: str | None = None  # the disk that the driver took for this worker's own
     kept: list[str] | None = None  # see `Repeater.kept_copies`
     groups: tuple[tuple[str, ...], ...] = ()  # A copy that goes round a disk stays within its own.
+    absent: frozenset[str] = frozenset()  # disks that are thought to be lost
 
 
 class FileWriter:
@@ -84,8 +86,7 @@ class FileWriter:
         job, found = self._job, []
         for disk in self.homes if job.kept is not None and job.former in self.homes else ():
             with contextlib.suppress(OSError):
-                call = job.hedged_client.links[disk].call
-                if disk != job.former and self._name in call("sizes", job.saved.folder):
+                if disk != job.former and self._name in job.sizes(disk):
                     found.append(disk)
         return found
 
@@ -132,7 +133,7 @@ class FileWriter:
             )
             limit = None if not number else grace if may_drop and spare > 0 else math.inf
             done, errors, overdue = job.hedged_client.race(
-                *(disks, request, needed, job.operation),
+                *(disks, request, needed, job.operation, job.absent),
                 check=job.check,
                 hedges=job.pace.streams,
                 grace=limit,

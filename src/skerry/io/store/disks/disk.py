@@ -47,6 +47,7 @@ from skerry.io.store.format.keys import (
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document, Membership
 from skerry.io.store.protocol.voter import VOTER_STATE, Refused, Voter
+from skerry.net import rooms
 from skerry.system.linux import birth_of, has_lasting_inodes
 from skerry.system.threads import in_parallel
 from skerry.units import MiB
@@ -90,7 +91,7 @@ class Disk:
         if isinstance(self._volume, Folders):
             self._volume.watch(self._need_mount, grace)
 
-    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+    def call(self, method: str, *arguments: Any, into: rooms.Room = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
         if self._timeouts:
             with contextlib.suppress(IndexError):
@@ -106,9 +107,9 @@ class Disk:
 
         return unless_hung(work, is_one_of_many=method in ("get", "put", "append"))
 
-    def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
+    def _call(self, method: str, arguments: tuple[Any, ...], into: rooms.Room) -> Any:
         if method == "get":
-            return self._get(into, *arguments)
+            return self._get(rooms.of(into), *arguments)
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
         if method == "contents":

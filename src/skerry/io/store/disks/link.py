@@ -8,7 +8,7 @@ import weakref
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.disk import Disk
-from skerry.net import rpc, tls
+from skerry.net import rooms, rpc, tls
 from skerry.net.quotas import Limits
 from skerry.system.watchdog import attempts
 from skerry.units import MiB
@@ -27,7 +27,7 @@ EACH_PERSON = Limits(
 class _Link(rpc.Client):
     patience = 0.0
 
-    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+    def call(self, method: str, *arguments: Any, into: rooms.Room = None) -> Any:
         try:
             return self._call_if_reachable(numbered(method), arguments, into)
         except OSError as error:
@@ -38,7 +38,7 @@ class _Link(rpc.Client):
                 raise _mismatch(server=1, caller=PROTOCOL) from None
             raise
 
-    def _call_if_reachable(self, request: str, arguments: Any, into: memoryview | None) -> Any:
+    def _call_if_reachable(self, request: str, arguments: Any, into: rooms.Room) -> Any:
         """A machine that is switched off is silent, though the network may say so on its behalf."""
         for _ in attempts(self.patience, pause=0.2):
             try:
