@@ -11,6 +11,7 @@ from skerry.cluster.failover import events as on
 from skerry.cluster.failover import triage
 from skerry.cluster.failover.deaths import Deaths
 from skerry.cluster.failover.epoch import Epoch
+from skerry.cluster.failover.holdups import Holdups
 from skerry.cluster.failover.partitions import Partitions
 from skerry.cluster.failover.replacements import Replacements
 from skerry.cluster.failover.states import (
@@ -101,6 +102,7 @@ class Failover:
         self._climb = 2 * BEAT * depth_of(len(start.agents) - 1, start.fan_out)
         # A little longer than the deadline, so that a more exact cause gets there first.
         self._patience = deadline + 6 * BEAT
+        self._holdups = Holdups(deadline)
         self._stall, self._slack = _Silence(now), 0.0
         self._deadlocks = Deadlocks(self._patience) if start.transport == "mpi" else None
 
@@ -324,6 +326,8 @@ class Failover:
             unexplained = self._triage.without_explained_partitions(now, readings)
         if partition := self.partitions.watch(unexplained, tick.elapsed):
             self.reports.append(partition)
+        if text := self._holdups.warning(readings):
+            self._emit(do.Log(text, is_warning=True))
         if self._has_stalled(now, news):
             waiting = [x for x in readings if x.state == State.WAITING][:4]
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
