@@ -295,3 +295,37 @@ def test_a_listener_of_another_release_is_named_as_that():
         with listener.accept()[0] as sock:
             sock.send(b"skerry/2")
             assert "Upgrade Skerry to one release" in str(outcome.exception())
+
+
+@pytest.mark.parametrize("is_taken_in", [True, False])
+def test_a_peer_is_not_silent_while_it_takes_in_what_the_kernel_still_holds(
+    monkeypatch, is_taken_in
+):
+    def a_second_later():
+        looks.append(len(looks))
+        if is_taken_in:
+            peer.recv(2**16)
+        if len(looks) == 16:
+            peer.sendall(wire.frame(rpc.Working()))
+        return looks[-1]
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sock:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**11)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**18)
+        sock.connect(listener.getsockname())
+        sock.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while sock.send(bytes(2**12)):
+                pass
+        looks, test = [], threading.current_thread()
+        with listener.accept()[0] as peer, monkeypatch.context() as patch:
+            patch.setattr(watchdog, "TICK", 0.05)
+            patch.setattr(
+                watchdog,
+                "now",
+                lambda: (
+                    a_second_later if threading.current_thread() is test else time.monotonic
+                )(),
+            )
+            with contextlib.nullcontext() if is_taken_in else pytest.raises(TimeoutError):
+                Channel(sock).take(rpc.Working, silence=8)

@@ -6,11 +6,14 @@ process was itself running, so that a driver that was suspended blames nobody wh
 
 import contextlib
 import errno
+import fcntl
 import functools
 import math
 import select
 import socket
 import struct
+import sys
+import termios
 import threading
 import time
 import weakref
@@ -92,16 +95,29 @@ class Watchdog:
         return max(0.0, min(TICK, self.limit + self.slack - self.silence))
 
     def wait(self, file: socket.socket | int, events: int = select.POLLIN) -> None:
-        """Block until the file is ready, which is a sign of life, or raise `TimeoutError`."""
-        poller = select.poll()
+        """Block until the file is ready, which is a sign of life, or raise `TimeoutError`.
+
+        So is it when a peer takes in more of what was sent. On a full link the kernel's buffer can
+        take far longer to drain than the limit is, and the peer cannot answer before then.
+        """
+        poller, unsent = select.poll(), 0
         poller.register(file, events)
         while not poller.poll(1000 * self.remaining()):
-            if self.expired():
+            before, unsent = unsent, _unacknowledged(file)
+            if self.expired(alive=unsent < before):
                 raise self.error()
         self.feed()
 
     def error(self) -> TimeoutError:
         return TimeoutError(f"no answer for {self.limit:g} s")
+
+
+def _unacknowledged(file: socket.socket | int) -> int:
+    """The bytes that a TCP socket has been given, and that its peer does not have yet."""
+    with contextlib.suppress(OSError, ValueError):  # It has been closed.
+        if isinstance(file, socket.socket) and file.family != socket.AF_UNIX:
+            return int.from_bytes(fcntl.ioctl(file, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return 0
 
 
 def attempts(limit: float, pause: float) -> Iterator[None]:
