@@ -5,19 +5,24 @@
 A machine's rate, in MB/s, holds while it sends and receives at once. The two share one budget, as
 they do where the processor carries the traffic; with --duplex each has its own. Files and pieces
 are as many as a real shard's, and smaller. So the seconds are real if the rates are scaled too.
+With --running, the last machine's processes are also stopped for the rest of every --period.
 """
 
 import argparse
 import collections
 import contextlib
+import logging
 import os
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import skerry as sk
 
@@ -27,17 +32,37 @@ from tests.support import network
 _REAL_SHARD = 50 * 50 * 540 * 540 * 8
 
 
-def limit(machine: int, rate: float, is_duplex: bool) -> None:
+def limit(machine: int, rate: float, is_duplex: bool, queue: str) -> None:
     for way, parent in enumerate(("ingress", "egress")):
         device = f"limit{machine}-{way * is_duplex}"
         lines = [] if way else [f"qdisc add dev m{machine} clsact"]
         if is_duplex or not way:
             network.ip(f"link add {device} up type ifb")
             bits = int(8e6 * rate * (2 - is_duplex))
-            lines.append(f"qdisc add dev {device} root tbf rate {bits} burst 256k limit 8m")
+            lines.append(f"qdisc add dev {device} root tbf rate {bits} burst 256k limit {queue}")
         action = f"action mirred egress redirect dev {device}"
         lines.append(f"filter add dev m{machine} {parent} u32 match u32 0 0 {action}")
         subprocess.run(["tc", "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+@contextlib.contextmanager
+def starved(pid: int, share: float, period: float):
+    def cycle() -> None:
+        while share < 1 and not ended.wait(share * period):
+            for sent, seconds in (signal.SIGSTOP, (1 - share) * period), (signal.SIGCONT, 0):
+                for process in processes:
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        process.send_signal(sent)
+                time.sleep(seconds)
+
+    node, ended = psutil.Process(pid), threading.Event()
+    processes = [node, *node.children(recursive=True)]
+    (thread := threading.Thread(target=cycle)).start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
 
 
 def shrink(nbytes: int) -> None:
@@ -52,6 +77,8 @@ def shrink(nbytes: int) -> None:
 def main(options: argparse.Namespace, root: str, stack: contextlib.ExitStack) -> None:
     count, head = len(options.rates), "10.9.0.1"
     os.environ["SKERRY_SECRET_FILE"] = f"{root}/secret"
+    logging.basicConfig()
+    logging.getLogger("skerry").setLevel(logging.DEBUG)  # for the seconds of a save's steps
     network.ip("link set lo up")
     skerry = sys.executable, "-m", "skerry"
     for k, (address, inside) in enumerate(stack.enter_context(network.machines(count))):
@@ -69,19 +96,21 @@ def main(options: argparse.Namespace, root: str, stack: contextlib.ExitStack) ->
         x = (17 + sk.random.default_rng(0).random(shape)).redistribute([sk.Shard(0)]).persist()
         mesh.wait()
         for k, rate in enumerate(options.rates):
-            limit(k, rate, options.duplex)
+            limit(k, rate, options.duplex, options.queue)
         for _ in range(options.repeats):
             subprocess.run([*skerry, "store", "rm", "--cluster", head, "x"], capture_output=True)
             began = time.perf_counter()
-            sk.save(x, "x")
-            seconds = time.perf_counter() - began
-            paths = list(Path(root).glob("*/versions/*/*/c.*"))
+            with starved(node.pid, options.running, options.period):
+                sk.save(x, "x")
+                seconds = time.perf_counter() - began
+            paths = [x for x in Path(root).glob("*/versions/*/*/c.*") if x.suffix != ".draft"]
             disks = collections.Counter(path.parts[-5] for path in paths)
             sent = sum(path.stat().st_size for path in paths) / 2e6 / count
             print(f"{seconds:.1f} s; files {[disks[str(k)] for k in range(count)]}", end="; ")
-            print(f"links' floor {sent / np.mean(options.rates):.1f} s if shared out", flush=True)
-            if set(collections.Counter(path.name for path in paths).values()) != {2}:
-                raise SystemExit("WRONG: some file has not two copies")
+            alone = sent / min(options.rates) / (2 - options.duplex)  # if it received nothing
+            print(f"links' floor {max(alone, sent / np.mean(options.rates)):.1f} s", flush=True)
+            if min(collections.Counter(path.name for path in paths).values()) < 2:
+                raise SystemExit("WRONG: some file lacks two copies")
             if not sk.all(sk.load("x") == x):
                 raise SystemExit("WRONG: the load differs from what was saved")
 
@@ -91,6 +120,9 @@ if __name__ == "__main__":
     parser.add_argument("--rates", type=float, nargs="+", required=True)
     parser.add_argument("--rows", type=int, default=128, help="MiB of each shard")
     parser.add_argument("--duplex", action="store_true")
+    parser.add_argument("--queue", default="8m", help="bytes that a link holds, as tc takes them")
+    parser.add_argument("--running", type=float, default=1.0, help="a share of the time")
+    parser.add_argument("--period", type=float, default=1.0, help="seconds")
     parser.add_argument("--repeats", type=int, default=3)
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as exits:
         main(parser.parse_args(), folder, exits)

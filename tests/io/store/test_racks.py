@@ -176,6 +176,35 @@ def test_a_file_that_goes_round_a_full_disk_stays_in_its_group(tmp_path, monkeyp
             assert sorted(len(pair & group.keys()) for group in groups) == [0, 0, 2]
 
 
+@pytest.mark.parametrize("names", ["AB", "ABC"])
+def test_a_file_that_goes_round_a_disk_goes_to_a_second_rack_at_once(
+    tmp_path, monkeypatch, racks, names
+):
+    """Or the driver has it copied once more, after all the workers have finished."""
+
+    def put(disk, key, *arguments, real=Disk.put):
+        if disk._where.endswith(refusing[key]):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real(disk, key, *arguments)
+
+    def begin(staged_write, *arguments, real=StagedWrite.begin):
+        real(staged_write, *arguments)
+        for saved in staged_write.version.arrays.values():
+            refusing[saved.key((0,))] = saved.homes[0][1]
+
+    racks |= {f"n{k:02}": names[k % len(names)] for k in range(12)}
+    store, refusing = store_at(tmp_path, list(racks)), {}
+    monkeypatch.setattr(Disk, "put", put)
+    monkeypatch.setattr(StagedWrite, "begin", begin)
+    monkeypatch.setattr("skerry.io.store.disks.hedged_client._LEAST_PATIENCE", 30.0)
+    monkeypatch.setattr("skerry.io.store.disks.hedged_client._AFTER_ERROR", 0.0)
+    for number in range(10):
+        save(store, number)
+        assert load(store) == number
+        for pair in holders(tmp_path):
+            assert len(pair) == len(set(map(racks.get, pair))) == 2
+
+
 def test_a_disk_that_first_answers_as_a_save_begins_is_given_its_share(tmp_path, monkeypatch):
     def room(disk, real=Disk.room):
         if disk._where.endswith("C") and not refusals:

@@ -164,7 +164,7 @@ def write(
             job = Job(saved, partial(read, number, box), partial(prepare, target), listing, *how)
             job = job._replace(is_atomic=bool(worker.repeater), former=disks.own.get(worker.rank))
             job = job._replace(kept=worker.repeater.kept_copies if worker.repeater else None)
-            job = job._replace(groups=disks.groups, absent=placed.absent)
+            job = job._replace(groups=disks.groups, racks=disks.racks, absent=placed.absent)
             is_small = len(targets) > 1 and saved.file_bytes <= _SMALL_FILE
             files = list(saved.indices(box))
             balancer = Balancer(saved, files, listing, job.kept is not None)

@@ -35,6 +35,7 @@ class Disks(NamedTuple):
     patience: float = 0.0  # seconds for which a save waits for a disk, if it has none to spare
     identity: str = ""  # the store's, if every worker is to find it in the folder or bucket first
     groups: tuple[tuple[str, ...], ...] = ()  # within which a file's copies are kept
+    racks: Mapping[str, int] = {}  # see `Site.lost_together`
 
     def hedged_client(self, rank: int | None) -> HedgedClient:
         """The one that reads."""

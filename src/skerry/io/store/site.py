@@ -48,6 +48,12 @@ class Site:
     def group_of(self, disk: str) -> list[str]:
         return self._group_of.get(disk, [])
 
+    def lost_together(self) -> dict[str, int]:
+        """Number the racks, and give each disk's. It is empty if no two disks share one."""
+        numbers: dict[object, int] = {}
+        racks = {x: numbers.setdefault(self._rack_of(x), len(numbers)) for x in self._group_of}
+        return racks if len(numbers) < len(racks) else {}
+
     def count_machines(self, disks: Iterable[str]) -> int:
         return len(set(map(self._machine_of, disks)))
 

@@ -5,7 +5,7 @@ import itertools
 import math
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -41,6 +41,7 @@ class Job(NamedTuple):
     former: str | None = None  # the disk that the driver took for this worker's own
     kept: list[str] | None = None  # see `Repeater.kept_copies`
     groups: tuple[tuple[str, ...], ...] = ()  # A copy that goes round a disk stays within its own.
+    racks: Mapping[str, int] = {}  # and out of the rack of the file's other copy
     absent: frozenset[str] = frozenset()  # disks that are thought to be lost
 
 
@@ -101,18 +102,48 @@ class FileWriter:
             )
         return False
 
-    def _candidates(self) -> Iterator[str]:
+    def _candidates(self, uploads: Mapping[str, Upload]) -> Iterator[str]:
         """Those that were only slow come last, since they may be all that is left."""
-        hedged_client, former = self._job.hedged_client, self._job.former
-        disks: Iterable[str] = self._job.saved.preference(
-            self._index, hedged_client.links, self._job.groups, self.homes
-        )
-        if former != hedged_client.own:  # A successor's disk takes the place of its lost machine's.
-            disks = sorted(disks, key=lambda disk: (disk == former) - (disk == hedged_client.own))
-        for disk in disks:
+        job, own = self._job, self._job.hedged_client.own
+        disks = job.saved.preference(self._index, job.hedged_client.links, job.groups, self.homes)
+        homes, last = list(itertools.islice(disks, len(self.homes))), []
+        if job.former != own:  # A successor's disk takes the place of its lost machine's.
+            others = [*homes, *disks]
+            homes = [x for x in self.homes if x in others and not self._shares_rack(x, own)]
+            homes = [x for x in dict.fromkeys([own, *homes]) if x in others and x != job.former]
+            disks = (x for x in others if x not in homes and x != job.former)
+            last = [x for x in others if x == job.former]
+        for disk in itertools.chain(homes, self._apart(disks, homes, uploads), last):
             if not (disk in self.holders or disk in self.errors or disk in self._stragglers):
                 yield disk
         yield from sorted(self._stragglers.difference(self.holders, self.errors))
+
+    def _shares_rack(self, disk: str, other: str | None) -> bool:
+        racks = self._job.racks
+        return disk == other or (other in racks and racks.get(disk) == racks[other])
+
+    def _apart(
+        self, disks: Iterable[str], homes: list[str], uploads: Mapping[str, Upload]
+    ) -> Iterator[str]:
+        """The disks for a copy that goes round a home. The driver would have to make another copy
+        of a file that was left in one rack, after all the workers had finished.
+
+        A second rack comes first, then the group, and then a rack that has not been tried.
+        """
+        if not (racks := self._job.racks):
+            yield from disks
+            return
+        left, tried = list(disks), Counter(map(racks.get, homes))
+        group = next((x for x in self._job.groups if self.homes[0] in x), ())
+        while left:
+            takers = [*self.holders, *(x for x, upload in dict(uploads).items() if upload.size)]
+            held = set(map(racks.get, takers or homes[:1]))
+            disk = min(
+                left, key=lambda x: ({racks.get(x)} == held, x not in group, tried[racks.get(x)])
+            )
+            left.remove(disk)
+            tried[racks.get(disk)] += 1
+            yield disk
 
     def _pass(self, may_drop: bool) -> bool:
         """Send the file to as many disks as still need it. False if too few would take it."""
@@ -122,7 +153,7 @@ class FileWriter:
             len(self.homes) - len(self.holders),
         )
         uploads: dict[str, Upload] = {}
-        began, grace, disks = time.monotonic(), 0.0, self._candidates()
+        began, grace, disks = time.monotonic(), 0.0, self._candidates(uploads)
         for number, piece in enumerate(self._pieces(encoder)):
             sent = time.monotonic()
             request = self._request(uploads, piece, encoder.checksum, bool(encoder.mark))

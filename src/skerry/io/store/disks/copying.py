@@ -21,19 +21,19 @@ class Upload:
     def __init__(self, call: Call, key: str, is_read: bool = False, is_direct: bool = True) -> None:
         """`is_read` says that others may be reading its version."""
         self._call, self._key, self._is_read, self._is_direct = call, key, is_read, is_direct
-        self.nonce, self._token, self._size = secrets.token_hex(4), "", 0
+        self.nonce, self._token, self.size = secrets.token_hex(4), "", 0
 
     def send(self, piece: Bytes, checksum: int, is_last: bool) -> None:
-        if is_last and not self._size:
+        if is_last and not self.size:
             self._call("repair" if self._is_read else "put", self._key, checksum, piece)
         else:
-            where = Append(self.nonce, self._token, self._size, is_last, self._is_direct)
+            where = Append(self.nonce, self._token, self.size, is_last, self._is_direct)
             self._token = self._call("append", self._key, where, checksum, piece)
-        self._size += len(piece)
+        self.size += len(piece)
 
     def abandon(self) -> None:
         with contextlib.suppress(OSError):
-            if self._size:
+            if self.size:
                 self._call("abandon", self._key, self.nonce)
 
 
