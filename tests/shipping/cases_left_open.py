@@ -230,13 +230,21 @@ def change_to_a_declared_module_reaches_a_line_that_the_audit_leaves_out():
         assert y.persist()[1235, 0] == 1234
 
 
-@known_bug
 @case("wrong")
 def overflow_stops_a_script_that_turns_warnings_into_errors():
     with sk.Mesh(1), warnings.catch_warnings(action="error", category=RuntimeWarning):
         x = sk.full(4, 1e200)
         with pytest.raises((RuntimeWarning, sk.PlanError)):
             (x * x).to_numpy()
+
+
+@known_bug
+@case("wrong")
+def overflow_within_a_longer_function_stops_such_a_script_too():
+    with sk.Mesh(1), warnings.catch_warnings(action="error", category=RuntimeWarning):
+        x = sk.full(4, 1e200)
+        with pytest.raises((RuntimeWarning, sk.PlanError)):
+            np.polyval([1.0, 0.0, 0.0], x).to_numpy()
 
 
 if __name__ == "__main__":

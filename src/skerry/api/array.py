@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import catching, copies, forms, tracebacks
+from skerry.api import catching, copies, float_warnings, forms, tracebacks
 from skerry.api import chunks as labels
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
@@ -349,13 +349,13 @@ def by_element(function: Any, *operands: Any) -> Array:
     """An elementwise function of arrays and scalars. Only inside an @operation."""
     values = operands_of(operands)
     if function is np.power and powers.is_product(*values):
-        return Array(powers.product(*values))
+        return float_warnings.checked(Array(powers.product(*values)), function, values)
     result = Array(operations.elementwise(function, values))
     is_power_of_integers = function is np.power and result.dtype.kind == "i"
     may_be_negative = is_power_of_integers and (isinstance(values[1], Value) or values[1] < 0)
     if may_be_negative and catching.is_caught(ValueError):
         catching.raise_now(Array(operations.elementwise(function, values)))
-    return result
+    return float_warnings.checked(result, function, values)
 
 
 def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any) -> Array:

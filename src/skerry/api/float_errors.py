@@ -34,7 +34,7 @@ _QUIET = {
     *(np.isnan, np.isinf, np.isfinite, np.signbit, np.real, np.imag, np.positive),
     *(np.maximum, np.minimum, np.fmax, np.fmin),
 }
-_DIVISIONS = np.floor_divide, np.remainder, np.fmod, np.divmod, np.reciprocal
+DIVISIONS = np.floor_divide, np.remainder, np.fmod, np.divmod, np.reciprocal
 
 # `np.geterr` takes 750 ns. The object that NumPy keeps its settings in is replaced at each change,
 # so it serves as a key. If NumPy moves it, every key is a new one.
@@ -113,7 +113,7 @@ def _elementwise_may_signal(function: Function, plan: Plan, has_floats: bool) ->
         return has_floats and not is_safe
     if function in _QUIET or all(x.dtype == bool for x in plan.specs):
         return False
-    is_plain = isinstance(function, np.ufunc) and function not in _DIVISIONS
+    is_plain = isinstance(function, np.ufunc) and function not in DIVISIONS
     return has_floats or not is_plain or not plan.specs[plan.results[0]].shape
 
 

@@ -7,9 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import catching, chunks
+from skerry.api import catching, chunks, float_warnings
 from skerry.api.array import Array, as_array, by_element, read_number
-from skerry.api.calls import is_weak, operands_of, operation_with
+from skerry.api.calls import is_weak, operands_of, operation_with, value_of
 from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
@@ -59,6 +59,8 @@ def array_ufunc(
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
     targets = options.pop("out", (None,) * ufunc.nout)
     mask = True if method == "reduce" else options.pop("where", True)
+    if mask is not True:
+        float_warnings.only_where(functools.partial(value_of, mask))
     if method in ("reduce", "accumulate", "reduceat") and options.get("dtype") is None:
         options["dtype"] = dtype_for(targets[0], inputs[:1])
         if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
@@ -125,10 +127,18 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
     if options:
         kind: Any = getattr(function, "kind", "ours")
         function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__, kind)
-    if ufunc.nout == 1:
+    if ufunc.nout == 1 and not options:
         return by_element(function, *inputs)
-    values = [x if np.isscalar(x) else operations.resolve(x) for x in operands_of(inputs)]
-    return [Array(operations.elementwise(Output(function, k), values)) for k in range(ufunc.nout)]
+    values = operands_of(inputs)
+    if ufunc.nout == 1:
+        results = [Array(operations.elementwise(function, values))]
+    else:
+        values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+        parts = (Output(function, k) for k in range(ufunc.nout))
+        results = [Array(operations.elementwise(part, values)) for part in parts]
+    if getattr(np, ufunc.__name__, None) is ufunc:
+        results = [float_warnings.checked(x, ufunc, values, **options) for x in results]
+    return results[0] if ufunc.nout == 1 else results
 
 
 def _product(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Array:

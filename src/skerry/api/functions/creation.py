@@ -8,7 +8,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import chunks, dtype_metadata, files, float_errors, foreign_arrays, memory_order
+from skerry.api import (
+    chunks,
+    dtype_metadata,
+    files,
+    float_errors,
+    float_warnings,
+    foreign_arrays,
+    memory_order,
+)
 from skerry.api.arguments import DType, integers
 from skerry.api.array import Array, by_rule, caller, is_called_by, read_number, refuse_overflow
 from skerry.api.calls import named, operation, operation_with, publish, running, value_of
@@ -143,6 +151,8 @@ def astype(
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     cast = _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
+    if not np.can_cast(value.dtype, dtype) and dtype.kind != "b":
+        cast = float_warnings.checked(cast, Cast(dtype), [value])
     return dtype_metadata.given(cast, asked)
 
 

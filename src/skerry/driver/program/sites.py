@@ -40,6 +40,14 @@ def site_of(frame: FrameType) -> int:
     return number
 
 
+def caller_beyond(modules: tuple[str, ...]) -> tuple[str, int]:
+    """The module and the line that a warning would name, but for modules whose names begin so."""
+    frame = sys._getframe(1)
+    while frame.f_back and str(frame.f_globals.get("__name__")).startswith(modules):
+        frame = frame.f_back
+    return str(frame.f_globals.get("__name__")), frame.f_lineno
+
+
 def from_this_line(call: Callable[[], _T]) -> Callable[[], _T]:
     """The same call for another thread to make, with the user's present line for its operations."""
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
