@@ -33,3 +33,17 @@ def test_zarrs_numbers_have_no_precision_of_their_own(mesh, tmp_path, version, d
     ds.to_zarr(tmp_path, zarr_format=version, consolidated=False)
     expected = xr.load_dataarray(tmp_path, engine="zarr", consolidated=False).values
     assert_array_equal(sk.open_zarr(tmp_path, "sst").to_numpy(), expected, strict=True)
+
+
+@pytest.mark.parametrize("scale", [1, np.int16(10)])
+def test_a_gap_under_an_integer_scale_is_never_a_number(mesh, tmp_path, scale):
+    """xarray decodes to the scale's type, and then raises for any variable with a fill value."""
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w") as file:
+        file.createDimension("x", 3)
+        stored = file.createVariable("sst", "i2", "x", fill_value=-9)
+        stored[:] = [1, 2, -9]
+        stored.scale_factor = scale
+    assert_array_equal(sk.open_netcdf(path, "sst").to_numpy(), [scale, 2 * scale, np.nan])
+    ds = xr.open_dataset(path, chunks={}, chunked_array_type="skerry")
+    with ds, pytest.raises(sk.StoreError, match="cannot hold its gaps"):
+        ds.sst.to_numpy()

@@ -42,7 +42,13 @@ def mask(fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> De
 
 def _masked(fills: Iterable[Any], replacement: Any, data: np.ndarray) -> np.ndarray:
     for fill in fills:
-        np.copyto(data, replacement, "unsafe", where=data == fill)
+        gaps = data == fill
+        if data.dtype.kind in "iu" and replacement != replacement and gaps.any():
+            raise ValueError(
+                f"xarray decodes this variable to {data.dtype}, the type of its scale_factor, "
+                f"which cannot hold its gaps. Pass mask_and_scale=False, and scale it yourself"
+            )
+        np.copyto(data, replacement, "unsafe", where=gaps)
     return data
 
 
