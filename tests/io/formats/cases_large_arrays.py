@@ -1,6 +1,7 @@
 """A large Zarr array is held to its opening through moves, links and clocks that differ."""
 
 import contextlib
+import json
 import os
 import shutil
 import subprocess
@@ -166,9 +167,7 @@ def an_array_that_is_moved_into_its_folders_replacement_is_held_to_its_links():
         check(sst.to_numpy, np.ones((LARGE, 4)))
 
 
-@known_bug
-@case("wrong")
-def an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array():
+def read_after_an_older_version_came_back(source):
     """The bucket keeps versions only from after the array's metadata was written. A chunk is
     corrected, and that correction is deleted after the opening."""
     with s3_server(), sk.Mesh(2):
@@ -181,10 +180,35 @@ def an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array():
         stored[0] = stored[5] = stored[-1] = 1  # so that its sample has no hole
         files.make_bucket_versioned("ocean")
         stored[5] = 2
-        sst = sk.open_zarr("s3://ocean/sst")
+        sst = sk.open_zarr(source(files))
         latest = files.info("ocean/sst/c/5/0", refresh=True)["VersionId"]
         files.call_s3("delete_object", Bucket="ocean", Key="sst/c/5/0", VersionId=latest)
         check(sst[5].to_numpy, np.full(4, 2.0))
+
+
+@case("wrong")
+def an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array():
+    read_after_an_older_version_came_back(lambda _: "s3://ocean/sst")
+
+
+@case("wrong")
+def such_an_older_version_is_seen_through_s3fs_too():
+    read_after_an_older_version_came_back(lambda _: zarr.open_array("s3://ocean/sst", mode="r"))
+
+
+@known_bug
+@case("wrong")
+def such_an_older_version_is_seen_by_a_reader_who_may_not_ask_the_bucket():
+    def without_keys(files):
+        from obstore.store import S3Store
+
+        anyone = {"Effect": "Allow", "Principal": "*", "Action": "s3:*"}
+        policy = {"Statement": [anyone | {"Resource": "arn:aws:s3:::ocean/*"}]}
+        files.call_s3("put_bucket_policy", Bucket="ocean", Policy=json.dumps(policy))
+        options = {"skip_signature": True, "client_options": {"allow_http": True}}
+        return zarr.storage.ObjectStore(S3Store("ocean", prefix="sst", **options), read_only=True)
+
+    read_after_an_older_version_came_back(without_keys)
 
 
 if __name__ == "__main__":

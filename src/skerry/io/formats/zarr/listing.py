@@ -28,7 +28,7 @@ from skerry.io.formats import versions
 from skerry.io.formats.base import Listing
 from skerry.io.formats.reading.timeouts import PATIENCE, unless_silent
 from skerry.io.formats.versions import STALE, UNDATED, UNKNOWN, NoVersion
-from skerry.io.formats.zarr import clocks, stores
+from skerry.io.formats.zarr import clocks, stores, versioning
 from skerry.system import nfs
 from skerry.system.beneath import closing
 from skerry.system.linux import is_local
@@ -321,6 +321,8 @@ class _Bucket(_Finder):
         store = stores.FileVersions(self.array.store)
         if not store.is_s3s:
             return True
+        if versioning.is_said_to_be_on(store):  # An object from before then may name no version.
+            return False
         name = "zarr.json" if self.array.metadata.zarr_format == 3 else ".zarray"
         with contextlib.suppress(Exception):  # Each client has errors of its own.
             found = store.of(posixpath.join(self.array.path, name))
