@@ -1,18 +1,35 @@
-# A large coordinate that `map_blocks` replaces is taken from the first blocks
+# A large coordinate that `map_blocks` replaces was taken from the first blocks
 
-Kind: wrong. State: open.
+Kind: wrong. State: fixed.
 
 Found by the model that fixed the same fault for new coordinates, which a model tester had found.
 
-## How it shows, and why
+## How it showed, and why
 
-The input has a coordinate without time, and the function replaces it with a reduction over time. If the copies for all blocks would have over a million elements, or the input streams from a file, only the first two blocks are compared. Where those agree, their value stands for all.
-A count over time that replaces such a variable is missed at any size, since it is the same in all whole blocks.
+The input had a coordinate without time, and the function replaced it with a reduction over time. If the copies for all blocks would have had over a million elements, or the input streamed from a file, only the first two blocks were compared. Where those agreed, their value stood for all.
+A count over time that replaced such a variable was missed at any size, since it is the same in all whole blocks. Any variable that came in without the dimension was taken to be passed along.
 
-## What has been weighed
+## Options
 
-To compare every block would run the function over the whole archive again for each map of latitudes that is read, though nearly all are only passed along. Each block of the data's own pass could compare such a coordinate with the input's, but a function may rightly change it, as by adding 360 to the longitudes. It would have to be compared with the first block's result, which that pass does not have.
+| Option | What became of it |
+|---|---|
+| Compare every block's copy | Not built. It would run the function over the whole archive again for each map of latitudes |
+| Compare the first blocks' values with the input's | Not built. In the case they are equal |
+| Mark the input by its dtype's metadata | Tried. `c + block.sum("time")` keeps the mark |
+| Ask whether the result has the very same array | Tried. `block.copy()` and `rolling` would count as replacing every coordinate |
+| **Mark the array, and let only its views and deep copies have the mark** | Chosen |
+
+## Fix
+
+A variable is passed along only if the result still has the marked array. The trial on empty arrays tells that, or one call on the first block if there is a template. The marked array is read-only, and if the function fails on it, every shared variable counts as replaced.
+A replaced one is checked on two blocks joined, as a new one is. If its value comes from the first blocks, every block also gives a digest of it, which takes no room. Digests that differ raise when the variable is read.
+
+A function that replaces a variable only in some blocks, by a test of their values, is judged by that one call. With `pure=False` no blocks are joined, so a count still stands, as with Dask.
+
+## Cost
+
+With a template and a shared variable, the call waits for one block. Reading a large coordinate that the function has changed, as by adding 360, takes a pass over all blocks. One that is passed along costs what it did.
 
 ## Tests
 
-`a_large_coordinate_that_is_replaced_is_not_taken_from_the_first_blocks`, in `tests/integrations/cases_shown_blocks.py`.
+`tests/integrations/test_replaced_variables.py`, and `a_large_coordinate_that_is_replaced_is_not_taken_from_the_first_blocks` in `tests/integrations/cases_shown_blocks.py`.

@@ -10,7 +10,6 @@ from tests.support.cases import TRIGGER, case, known_bug, main
 OURS = {"chunked_array_type": "skerry"}
 
 
-@known_bug
 @case("wrong")
 def a_large_coordinate_that_is_replaced_is_not_taken_from_the_first_blocks():
     def with_mask(block):

@@ -1,8 +1,10 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
+import contextlib
 import functools
+import hashlib
 import math
-from collections.abc import Callable, Container, Hashable, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Hashable, Mapping, Sequence
 from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from typing import Any
@@ -19,6 +21,7 @@ from skerry.api.functions.applying import captured_for
 from skerry.driver import foreign
 from skerry.errors import MeshError
 from skerry.integrations.wrapping import array_in, mesh_of, sk, wraps
+from skerry.integrations.xarray import passed_along
 from skerry.integrations.xarray.layers import closed_again
 from skerry.integrations.xarray.ufuncs import is_installed
 from skerry.ops.arguments import own_copy
@@ -58,8 +61,10 @@ def _map_blocks(
     if _is_large_without_chunks([x for x, _ in operands]):
         return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
 
+    passed = None
     if template is None:
-        model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
+        result, passed = _inferred(func, given, kwargs, _static(labelled, grid))
+        model, sizes = _from_trial(result, labelled, grid)
     else:
         model, sizes = _from_template(template, grid)
     whole = _reduced(model, _newly_lacking(model, labelled, grid))
@@ -67,22 +72,56 @@ def _map_blocks(
     lacking = _newly_lacking(model, labelled, grid)
     call = functools.partial(_OneBlock, func, parts, dict(kwargs), grid, sizes)
     made = {name for names in lacking.values() for name in names}
-    _fill(model, call, operands, grid, sizes, made, template is not None and is_installed(func))
-    if mesh_of(obj)._declared.is_pure is not False:  # or it may write a file for each call
-        for d, names in lacking.items():
-            _check_on_joined_blocks(model, call({}, set(), {}), operands, d, names)
+    is_packages = template is not None and is_installed(func)
+    sampled = _fill(model, call, operands, grid, sizes, made, is_packages)
+    _check_shared(model, call({}, set(), {}), labelled, operands, sampled, passed)
     return model.assembled(model.variables, model.indexes)
 
 
+def _check_shared(
+    model: "_Parts",
+    call: "_OneBlock",
+    labelled: Sequence[Any],
+    operands: Operands,
+    sampled: Container[Hashable],
+    passed: Container[Hashable] | None,
+) -> None:
+    """Have each variable that several blocks give raise when it is read, if it is a reduction over
+    them. Those that are only `passed` along need no check. Only a trial has told which."""
+    may_join = operands[0][0].mesh._declared.is_pure is not False  # or each call may write a file
+    static = _static(labelled, call.grid)
+    doubted = [x for x in static if x in model.variables and (may_join or x in sampled)]
+    if passed is None:
+        passed = _passed_by_first_block(call, operands, static, doubted)
+    replaced = [x for x in doubted if x not in passed]
+    _check_on_all_blocks(model, call, operands, [x for x in replaced if x in sampled])
+    if may_join:
+        for d, names in _newly_lacking(model, labelled, call.grid, replaced).items():
+            _check_on_joined_blocks(model, call, operands, d, names)
+
+
+def _static(labelled: Sequence[Any], grid: Grid) -> list[Hashable]:
+    """The arguments' variables that several blocks share, but for indexes and names."""
+    cut = {d for d, lengths in grid.items() if len(lengths) > 1}
+    names = (
+        name
+        for x in labelled
+        for name, v in (x.variables if isinstance(x, xr.Dataset) else x.coords.variables).items()
+        if cut - {*v.dims} and name not in x.xindexes and v.dtype.kind in "biufcmM"
+    )
+    return list(dict.fromkeys(names))
+
+
 def _newly_lacking(
-    model: "_Parts", labelled: Sequence[Any], grid: Grid
+    model: "_Parts", labelled: Sequence[Any], grid: Grid, replaced: Container[Hashable] = ()
 ) -> dict[Hashable, list[Hashable]]:
     """For each dimension that is cut, the result's variables that may be reductions over it. One
-    that came without the dimension is only passed along."""
+    that came without the dimension is only passed along, unless it has been `replaced`."""
     given = [
         (name, v.dims)
         for x in labelled
         for name, v in (x.variables if isinstance(x, xr.Dataset) else x.coords).items()
+        if name not in replaced
     ]
     arrays = [(x.name, x.dims) for x in labelled if isinstance(x, xr.DataArray)]
     return {
@@ -117,9 +156,10 @@ def _fill(
     sizes: Grid,
     made: Container[Hashable],
     is_packages: bool,
-) -> None:
+) -> set[Hashable]:
     """Replace the model's variables with what the blocks give. `sizes` are the result's chunks.
-    The function may have `made` some by a reduction, so all their blocks are compared.
+    The function may have `made` some by a reduction, so all their blocks are compared. Return the
+    names of those that come from only the first few blocks.
 
     Users cannot mend the dtypes in a package's template, so those are taken from its first block.
     """
@@ -136,7 +176,8 @@ def _fill(
         call = one_block(dims, set(model.variables), expected)
         dtypes |= _first_dtypes(call, operands, grid, dtypes)
     sampled, arrays = [x for x in model.coords if x not in made], [x for x, _ in operands]
-    for lacking, names in _passes(computed, model.coords, sampled, sizes, grid, arrays):
+    passes = _passes(computed, model.coords, sampled, sizes, grid, arrays)
+    for lacking, names in passes:
         call = one_block({name: dims[name] for name in names}, set(model.variables), expected)
         results = [Result(dims[name], dtypes[name]) for name in names]
         some, cut = _first_blocks(operands, grid, lacking, _COMPARED)
@@ -144,6 +185,39 @@ def _fill(
         for name, x in zip(names, per_block(call, some, cut, results, few), strict=True):
             old = computed[name]
             model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+    return {name for lacking, names in passes if lacking for name in names}
+
+
+def _passed_by_first_block(
+    call: "_OneBlock", operands: Operands, static: Sequence[Hashable], names: Sequence[Hashable]
+) -> set[Hashable]:
+    """Those of the `names` that the function only passes along. This waits for that block."""
+    if not names or operands[0][0].mesh.dry_run:
+        return set(names)
+    some, cut = _first_blocks(operands, call.grid, call.grid.keys(), 1)
+    probe, result = _Passed(call, static, names), Result((_UNNAMED,), np.dtype(bool))
+    (found,) = per_block(probe, some, cut, [result], {_UNNAMED: (len(names),)})
+    return {name for name, is_passed in zip(names, found.to_numpy(), strict=True) if is_passed}
+
+
+def _check_on_all_blocks(
+    model: "_Parts", call: "_OneBlock", operands: Operands, names: Sequence[Hashable]
+) -> None:
+    """Have these variables raise when they are read, unless all the blocks that share one agree."""
+    for name in names:
+        v = model.variables[name]
+        sizes = {d: (1,) * len(call.grid.get(d, (1,))) for d in v.dims}
+        digest = _Digest(replace(call, names={name: v.dims}))
+        result = Result(v.dims, np.dtype("u8"))
+        (digests,) = per_block(digest, operands, call.grid, [result], sizes)
+        verdict = digests.max() >= 0  # It is true, but carries the error of digests that differ.
+        _raise_unless(model, name, verdict, [d for d in call.grid if d not in v.dims])
+
+
+def _raise_unless(model: "_Parts", name: Hashable, verdict: Array, dims: list[Hashable]) -> None:
+    v = model.variables[name]
+    checked = rechunk(unless_they_differ(v.data, verdict, dims), v.data.chunks)
+    model.variables[name] = xr.Variable(v.dims, checked, v.attrs, v.encoding)
 
 
 def _check_on_joined_blocks(
@@ -158,9 +232,8 @@ def _check_on_joined_blocks(
     call = replace(call, grid=joined, names={name: v.dims for name, v in own.items()})
     result = Result((), np.dtype(bool))
     (verdict,) = per_block(_Joined(call, d, cut[d][0]), some, joined, [result], {})
-    for name, v in own.items():
-        checked = rechunk(unless_they_differ(v.data, verdict, [d]), v.data.chunks)
-        model.variables[name] = xr.Variable(v.dims, checked, v.attrs, v.encoding)
+    for name in own:
+        _raise_unless(model, name, verdict, [d])
 
 
 def _first_dtypes(
@@ -248,7 +321,14 @@ def _from_template(template: Any, grid: Grid) -> tuple["_Parts", Grid]:
     return _Parts(template), sizes | (dict(template.chunksizes) or kept)
 
 
-def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+def _inferred(
+    func: Callable[..., Any],
+    given: Sequence[Any],
+    kwargs: Mapping[str, Any],
+    static: Collection[Hashable],
+) -> tuple[Any, set[Hashable]]:
+    """The result for empty arguments, and which of the `static` variables it has passed along."""
+
     def empty(x: Any) -> Any:
         parts = _Parts(x)
         variables = {
@@ -262,18 +342,27 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
     captured = captured_for(array_in(given), func)
     try:
         args = [empty(x) if isinstance(x, _LABELLED) else own_copy(x) for x in given]
+        _mark(args, static)
         call = functools.partial(captured.on_trial, *args, **own_copy(dict(kwargs)))
         result = foreign.watched(call, mesh_of(given)._program.raise_if_failed)
     except MeshError:
         raise
     except Exception as error:
+        if static:  # It may write to one of them.
+            return _inferred(func, given, kwargs, ())
         raise ValueError(
             "the function failed when it was tried on empty arrays; pass template= to say what "
             "it returns"
         ) from error
     if not isinstance(result, _LABELLED):
         raise TypeError(f"the function returned a {type(result)}, not a DataArray or Dataset")
-    return result
+    return result, passed_along.marked_among(_Parts(result).variables)
+
+
+def _mark(args: Sequence[Any], static: Container[Hashable]) -> None:
+    for x in args:
+        if isinstance(x, _LABELLED):
+            passed_along.mark(x, static)
 
 
 class _Parts:
@@ -363,17 +452,23 @@ class _OneBlock:
 
 
 @dataclass
-class _Joined:
-    """Gets two blocks as one, and raises if some variables then differ from the first block's. A
-    count or a range may be the same in every block, and only this tells it from a constant."""
+class _Probe:
+    """Calls the function on a block to learn something about it."""
 
     one_block: _OneBlock
-    dim: Hashable
-    first: int  # the length of the first block
 
     @property
     def __name__(self) -> str:
         return self.one_block.__name__
+
+
+@dataclass
+class _Joined(_Probe):
+    """Gets two blocks as one, and raises if some variables then differ from the first block's. A
+    count or a range may be the same in every block, and only this tells it from a constant."""
+
+    dim: Hashable
+    first: int  # the length of the first block
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.bool_]:
         def variables(part: slice) -> Mapping[Hashable, Any]:
@@ -396,14 +491,35 @@ class _Joined:
 
 
 @dataclass
-class _Dtypes:
+class _Passed(_Probe):
+    """Tells which of some variables one block's result has only passed along."""
+
+    static: Sequence[Hashable]
+    names: Sequence[Hashable]
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.ndarray]:
+        _mark(args := self.one_block.arguments(position, blocks), self.static)
+        passed = set[Hashable]()
+        with contextlib.suppress(Exception):  # It may write to one of them.
+            passed = passed_along.marked_among(self.one_block.applied(args).variables)
+        return [np.array([name in passed for name in self.names])]
+
+
+@dataclass
+class _Digest(_Probe):
+    """Gives a digest of one block's only variable, which takes less room than its elements."""
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.ndarray]:
+        ((name, dims),) = self.one_block.names.items()
+        result = self.one_block.applied(self.one_block.arguments(position, blocks))
+        values = result.variables[name].transpose(*dims).values
+        digest = hashlib.sha256(values.tobytes()).digest()[:8]
+        return [np.full((1,) * len(dims), int.from_bytes(digest), "u8")]
+
+
+@dataclass
+class _Dtypes(_Probe):
     """Gives the dtypes of one block's variables, as their characters."""
-
-    one_block: _OneBlock
-
-    @property
-    def __name__(self) -> str:
-        return self.one_block.__name__
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[np.ndarray]:
         return [np.array([ord(x.dtype.char) for x in self.one_block(position, *blocks)], "u1")]
