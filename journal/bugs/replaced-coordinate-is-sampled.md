@@ -29,6 +29,13 @@ A function that replaces a variable only in some blocks, by a test of their valu
 ## Cost
 
 With a template and a shared variable, the call waits for one block. Reading a large coordinate that the function has changed, as by adding 360, takes a pass over all blocks. One that is passed along costs what it did.
+On a shared machine, with 300 MB streamed by three workers, the call and the reading of all coordinates took these times, once each:
+
+| Function | Before | After |
+|---|---|---|
+| Passes all along, with a template | 1.4 s | 2.3 s |
+| Copies the block, with a template | 2.2 s | 2.6 s |
+| Adds 360 to a map of longitudes | 1.7 s | 2.0 s |
 
 ## Tests
 

@@ -9,9 +9,8 @@ Model testers reported these at d390d9e2 and after. None has a case.
 | A repeated backup may keep a removed name's link to part of a version | Read. One try did not show it |
 | A read-only further drive may block repairs onto its machine, and a moved one counts as missing for ever | Read |
 | The `.node` file that a server restores to an emptied drive is not locked | Read |
-| Rolling and coarsened medians of singles are singles, and `count()` over two `BinGrouper`s is a float, unlike NumPy's | Run. The values agree |
+| `xr.map_blocks` over a file whose last block is shorter can be refused under `spill=False`, as its padded input is stored | Run, with 300 days in blocks of 7. Blocks of 5 stream |
 | `s.add(x, fill_value=0)` raises for a Series, as do ufuncs with `dtype=`, `out=` or `where=`. `np.clip(s, x, 9)` gives no Series | Run |
-| `np.unstack` of big-endian times keeps their byte order | Run |
 | h5py's `create_dataset(dtype="i1")` wraps our array of no dimensions, where it clips NumPy's | Run |
 | A `memory_limit` within 200 MiB of `ulimit -d` can give less room than a smaller one | Run |
 | Zarr does not open over FTP, and `to_dask_dataframe` raises a bare `AttributeError` | Run |
