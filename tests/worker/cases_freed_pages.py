@@ -15,6 +15,14 @@ def resident(pid, field):
         return int(next(x for x in lines if x.startswith(field)).split()[1]) / 1024
 
 
+def as_if_the_script_never_paused():
+    """A worker lets its spare pages go after an idle second, which a busy machine may give it."""
+    from skerry.cluster import rank
+
+    assert rank._SPARES_KEPT
+    rank._SPARES_KEPT = 3600
+
+
 def maps_and_then_a_cube(mesh):
     """Keep the means of 900 maps, drop the maps, and make one array of their size."""
     # A shard of these maps has 0.5 MiB. In the control there are fewer, and it has 2 MiB.
@@ -80,7 +88,7 @@ def an_array_that_was_just_dropped_fails_the_mesh_under_a_cap_on_memory():
     another, and they differ in length, as months do. Each is dropped before the next is made, and
     has at most 555 MiB a worker, where the default limit is 750 MiB. Expected the answers."""
     resource.setrlimit(resource.RLIMIT_DATA, (1000 * MiB, 1000 * MiB))
-    with sk.Mesh(2):
+    with sk.Mesh(2, setup=as_if_the_script_never_paused):
         rng = sk.random.default_rng(0)
         for days in (31, 28, 31) if TRIGGER else (31, 31, 31):
             x = rng.random((days, 2166, 2166))
@@ -94,7 +102,7 @@ def a_dropped_array_stays_beside_the_workspace_of_the_next_step():
     """Plain use: with `memory_limit="512 MiB"`, a script drops an array of 458 MiB a worker, and
     within a second takes the SVD of a stack of two matrices. Its workspace is one that memory.md
     says is counted. Expected each worker's `VmHWM` to grow by at most the limit and 64 MiB."""
-    with sk.Mesh(2, memory_limit="512 MiB") as mesh:
+    with sk.Mesh(2, memory_limit="512 MiB", setup=as_if_the_script_never_paused) as mesh:
         before = {x.pid: resident(x.pid, "VmRSS") for x in mesh.workers}
         rng = sk.random.default_rng(0)
         x = rng.random((10_000, 12_000))
