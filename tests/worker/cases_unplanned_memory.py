@@ -11,6 +11,7 @@ import numpy as np
 import zarr
 
 import skerry as sk
+from skerry.system.watchdog import comes_true
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
 
 MIB = 2**20
@@ -32,14 +33,28 @@ def peak_of(mesh):
 
 @contextlib.contextmanager
 def within_the_limit(mesh):
-    """The block may be refused or cancelled. It may not fail the mesh, or pass its limit."""
-    idle = peak_of(mesh)
+    """The block may be refused. It may not fail the mesh, or pass its limit. It is cancelled once
+    it has passed that, or has kept to it for 100 s."""
+
+    def is_decided():
+        with contextlib.suppress(OSError, IndexError):  # A worker may have died.
+            return has_ended.is_set() or peak_of(mesh) - idle > ALLOWED
+
+    def cancel_once_decided():
+        comes_true(is_decided, 100, 0.1)
+        if not has_ended.is_set():
+            mesh.cancel()
+
+    idle, has_ended = peak_of(mesh), threading.Event()
+    threading.Thread(target=cancel_once_decided, daemon=True).start()
     with contextlib.suppress(sk.PlanError, concurrent.futures.CancelledError):
         try:
             yield
         except sk.MeshError as error:
             cause = [line for line in str(error).splitlines() if "Error" in line][-1:]
             raise AssertionError(f"the mesh failed: {cause or error}") from None
+        finally:
+            has_ended.set()
     taken = peak_of(mesh) - idle
     assert taken <= ALLOWED, f"a worker took {taken // MIB} MiB under a limit of {LIMIT // MIB}"
 
@@ -64,38 +79,27 @@ def one_day_of_each_year_brings_the_whole_archive_into_memory():
 @case("crash")
 def a_long_filter_takes_over_ten_shards():
     """Plain use: a series of 192 MB is smoothed by `np.convolve` with 8,760 weights, a year of
-    hours, under a limit of 256 MiB. It is cancelled after 15 s. The control has 101 weights.
-    Expected the workers to keep to the limit, which is said to count the blocks of a long window,
-    or a `PlanError`."""
+    hours, under a limit of 256 MiB. The control has 101 weights. Expected the workers to keep to
+    the limit, which is said to count the blocks of a long window, or a `PlanError`."""
     cap_memory()
     length = 8760 if TRIGGER else 101
     with sk.Mesh(2, memory_limit=LIMIT) as mesh, within_the_limit(mesh):
         x = sk.random.default_rng(0).random(24_000_000)
-        timer = threading.Timer(15, mesh.cancel)
-        timer.start()
-        try:
-            smooth = np.convolve(x, np.full(length, 1 / length), "same")
-            assert abs(float(smooth.mean()) - 0.5) < 0.01
-        finally:
-            timer.cancel()
+        smooth = np.convolve(x, np.full(length, 1 / length), "same")
+        assert abs(float(smooth.mean()) - 0.5) < 0.01
 
 
 @known_bug
 @case("crash")
 def a_streamed_statistic_takes_memory_in_proportion_to_the_archive():
     """At the limits: two workers stream the spread of each day's map from a Zarr array of 3 TB,
-    under a limit of 256 MiB. It is cancelled after 15 s. The control has 30 GB. Expected the
-    workers to keep to the limit, or a `PlanError`."""
+    under a limit of 256 MiB. The control has 30 GB. Expected the workers to keep to the limit, or a
+    `PlanError`."""
     cap_memory()
     shape = (14_400 if TRIGGER else 144, 3600, 7200)
     zarr.create_array("sst", shape=shape, chunks=(1, 900, 1800), dtype="f8", fill_value=1.0)
     with sk.Mesh(2, memory_limit=LIMIT) as mesh, within_the_limit(mesh):
-        timer = threading.Timer(15, mesh.cancel)
-        timer.start()
-        try:
-            assert not sk.open_zarr("sst").std(axis=(1, 2)).to_numpy().any()
-        finally:
-            timer.cancel()
+        assert not sk.open_zarr("sst").std(axis=(1, 2)).to_numpy().any()
 
 
 @known_bug
