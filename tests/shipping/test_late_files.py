@@ -31,6 +31,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
+from tests.support.processes import runs
 
 REFUSED = r"uses .*pure=False"
 
@@ -295,7 +296,7 @@ def test_a_worker_and_its_watcher_end_together():
         assert y.sum() == 8
         (watcher,), worker = watchers(), psutil.Process(mesh.workers[0].pid)
         watcher.kill()
-        while worker.is_running() and worker.status() != psutil.STATUS_ZOMBIE:
+        while runs(worker):
             time.sleep(0.01)
         assert y.sum() == 8 and mesh.recoveries == 1
         (watcher,) = watchers()
