@@ -2,6 +2,7 @@
 reads of its result."""
 
 import contextlib
+import fcntl
 import os
 import socket
 import socketserver
@@ -106,9 +107,12 @@ def test_a_later_change_reaches_no_element(rows, tmp_path, way):
 
 def test_a_function_may_write_to_a_database(rows, tmp_path):
     def log():
-        with contextlib.closing(sqlite3.connect(tmp_path / "log")) as database, database:
-            database.execute("create table if not exists t(pid)")
-            database.execute("insert into t values (?)", [os.getpid()])
+        """Both workers run it at once, and SQLite would wait only 5 s for the other's disk."""
+        with open(tmp_path / "turn", "a") as turn:
+            fcntl.flock(turn, fcntl.LOCK_EX)
+            with contextlib.closing(sqlite3.connect(tmp_path / "log")) as database, database:
+                database.execute("create table if not exists t(pid)")
+                database.execute("insert into t values (?)", [os.getpid()])
         return 1
 
     y = applied(log, rows)
