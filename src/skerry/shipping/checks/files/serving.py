@@ -71,14 +71,16 @@ class _Server:
         while all(x == self._listener and events & select.POLLIN for x, events in poller.poll()):
             with contextlib.suppress(FileNotFoundError):  # The call was taken back.
                 notice = seccomp.receive(self._listener)
-                if self._is_watched(notice.thread) and self._is_denied(notice):
+                # What the board says counts only if this block is still running afterwards.
+                block = self._board.slots[Slot.BLOCK]
+                if block and self._is_watched(notice.thread) and self._is_denied(notice, block):
                     seccomp.deny(self._listener, notice, errno.EPERM)
                 else:
                     seccomp.let_through(self._listener, notice)
 
     def _is_watched(self, thread: int) -> bool:
         slots = self._board.slots
-        if not slots[Slot.BLOCK] or slots[Slot.PAUSES]:
+        if slots[Slot.PAUSES]:
             return False
         if thread in slots[Slot.UNWATCHED : slots[Slot.END_OF_UNWATCHED]]:
             return False
@@ -87,10 +89,9 @@ class _Server:
             not slots[Slot.LOANS] and os.path.exists(f"/proc/{self._worker}/task/{thread}")
         )
 
-    def _is_denied(self, notice: seccomp.Notice) -> bool:
+    def _is_denied(self, notice: seccomp.Notice, block: int) -> bool:
         """A test and an addition are only noted, so that whoever waits for a file can go on."""
         slots = self._board.slots
-        block = slots[Slot.BLOCK]
         if self._places_number != (number := slots[Slot.PLACES]):
             self._places, self._places_number = pickle.loads(self._board.places), number
         try:
