@@ -261,3 +261,32 @@ def test_a_load_that_meets_one_hung_chunk_raises_in_time(tmp_path):
             sk.load("x").to_numpy()
         assert time.monotonic() - began < 30
         assert same_bits(sk.load("y"), field(1))
+
+
+def test_a_long_queue_of_commits_is_no_stuck_disk(in_memory):
+    """The last waits for 20 s. The first comes again at once, and must then wait too."""
+
+    def commit_twice(k):
+        together.wait()
+        for seconds in 2, 0:
+            with folder.locked():
+                order.append(k)
+                time.sleep(seconds)
+
+    folder, order, together = Folder(in_memory), [], threading.Barrier(11)
+    with ThreadPoolExecutor(11) as pool:
+        list(pool.map(commit_twice, range(11)))
+    assert len(order) == 22 and order[0] != order[1]
+
+
+def test_a_commit_behind_a_stuck_one_is_refused_and_leaves_the_queue(in_memory, monkeypatch):
+    def commit():
+        with folder.locked():
+            folder.replace("record", b"new")
+
+    monkeypatch.setattr("skerry.io.store.disks.stalls.STUCK_AFTER", 0.1)
+    with ThreadPoolExecutor(1) as pool:
+        with (folder := Folder(in_memory)).locked(), pytest.raises(OSError, match="stuck"):
+            pool.submit(commit).result()
+    commit()
+    assert folder.read("record") == b"new"

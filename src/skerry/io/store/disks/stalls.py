@@ -105,6 +105,31 @@ class Stalls:
             return bool([call for call in self._calls.copy() if call.expired(alive=has_written)])
 
 
+class Queue:
+    """Threads take turns at a disk in the order that they came. It is stuck only if one turn is."""
+
+    def __init__(self) -> None:
+        self._changed, self._places = threading.Condition(), list[Watchdog]()
+
+    @contextlib.contextmanager
+    def turn(self) -> Iterator[None]:
+        own = Watchdog(STUCK_AFTER)
+        try:
+            with self._changed:
+                self._places.append(own)
+                while (holder := self._places[0]) is not own:
+                    self._changed.wait(TICK)
+                    if has_moved := self._places[0] is not holder:
+                        advance()
+                    if own.expired(alive=has_moved):
+                        raise stuck()
+            yield
+        finally:
+            with self._changed:
+                self._places = [x for x in self._places if x is not own]
+                self._changed.notify_all()
+
+
 def stuck() -> OSError:
     return OSError(errno.ETIMEDOUT, "the disk is stuck")
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Protocol
 
 from skerry.io.store.disks import direct, warm
-from skerry.io.store.disks.stalls import STUCK_AFTER, advance, on_behalf, stuck
+from skerry.io.store.disks.stalls import Queue, advance, on_behalf
 from skerry.io.store.disks.tree import Tree, remove_own
 from skerry.io.store.format.keys import VERSION_FILE, staged_write_of
 from skerry.io.store.format.shards import LONGEST_READ
@@ -23,7 +23,7 @@ from skerry.net import rooms
 from skerry.system import beneath
 from skerry.system.linux import birth_of, is_on_xfs
 from skerry.system.threads import in_parallel
-from skerry.system.watchdog import TICK, Watchdog
+from skerry.system.watchdog import Watchdog
 from skerry.units import KiB, MiB
 
 Bytes = Any  # anything with the buffer protocol
@@ -125,7 +125,7 @@ class Folder(Tree):
     def __init__(self, root: str | Path, is_private: bool = False) -> None:
         super().__init__(root, is_private)
         self._here = threading.local()  # a thread's state within `locked`
-        self._writing = threading.Lock()
+        self._writers = Queue()  # Threads are never suspended alone, so none takes another's turn.
         self._is_slow, self._run = False, secrets.token_hex(8)
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
@@ -427,20 +427,8 @@ class Folder(Tree):
         The holder is whoever has the only folder in `writers`, and every replacement is a rename
         out of that folder. So once another has removed it, the old holder can change nothing.
         """
-        with self._queueing(), self._holding_the_turn():
+        with self._writers.turn(), self._holding_the_turn():
             yield
-
-    @contextlib.contextmanager
-    def _queueing(self) -> Iterator[None]:
-        """A server's threads are never suspended alone, so none takes another's turn."""
-        waiting = Watchdog(STUCK_AFTER)
-        while not self._writing.acquire(timeout=TICK):
-            if waiting.expired():
-                raise stuck()
-        try:
-            yield
-        finally:
-            self._writing.release()
 
     @contextlib.contextmanager
     def _holding_the_turn(self) -> Iterator[None]:
