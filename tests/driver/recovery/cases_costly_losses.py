@@ -1,13 +1,11 @@
 """Losses that cost a local mesh more than they should."""
 
-import contextlib
 import os
 import signal
-import threading
 import time
-from pathlib import Path
 
 import skerry as sk
+from skerry.cluster.agent_process import AgentProcess
 from tests.support.cases import TRIGGER, case, known_bug, main
 
 
@@ -23,23 +21,15 @@ def machine_that_is_lost_as_a_local_mesh_opens_ends_a_job_that_recovers():
     one of its machines is killed before it has started its workers. Expected another attempt, as
     there is for a worker that is killed a moment later, and for a machine of a cluster."""
 
-    def children():
-        lists = Path("/proc/self/task").glob("*/children")
-        return {int(pid) for path in lists for pid in path.read_text().split()}
+    def tell_and_kill(agent, settings, tell=AgentProcess.tell):
+        del AgentProcess.tell
+        os.kill(agent.pid, signal.SIGSTOP)
+        tell(agent, settings)
+        os.kill(agent.pid, signal.SIGKILL)
 
-    def kill_the_next_child():
-        while not is_open.is_set():
-            with contextlib.suppress(OSError):  # A thread has ended meanwhile.
-                for pid in children() - before:
-                    time.sleep(0.05)
-                    return os.kill(pid, signal.SIGKILL)
-
-    sk.Mesh(1).close()  # It takes the process that was started ahead.
-    before, is_open = children(), threading.Event()
     if TRIGGER:
-        threading.Thread(target=kill_the_next_child, daemon=True).start()
+        AgentProcess.tell = tell_and_kill
     with sk.Mesh(2, machines=2, on_failure="recover"):
-        is_open.set()
         assert float(sk.ones(1000).sum()) == 1000
 
 
