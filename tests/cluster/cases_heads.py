@@ -22,6 +22,7 @@ import pytest
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main
+from tests.support.ports import free_ports
 from tests.support.processes import runs
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
@@ -341,11 +342,9 @@ def verify_does_not_call_lost_a_version_that_nobody_reads():
     Path("secret").touch(0o600)
     Path("secret").write_text(secrets.token_hex(32))
     with contextlib.ExitStack() as stack:
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in "abc"]
-        ports = {name: x.getsockname()[1] for name, x in zip("abc", listeners)}
+        first = free_ports(3)
+        ports = {name: first + k for k, name in enumerate("abc")}
         disks = ",".join(f"{name}=127.0.0.1:{port}" for name, port in ports.items())
-        for listener in listeners:
-            listener.close()
 
         def serve(name):
             words = "store", "serve", f"--disks={disks}", f"--name={name}", f"--data={name}"

@@ -13,6 +13,7 @@ import xarray as xr
 
 import skerry as sk
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.ports import free_ports
 
 
 @known_bug
@@ -22,8 +23,7 @@ def references_may_lead_to_several_files_on_an_ftp_server():
         raise Skipped("it needs pyftpdlib")
     for k in range(6):
         np.ones(80_000).tofile(f"{k}.raw")
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        host, port = spare.getsockname()
+    host, port = "127.0.0.1", free_ports(1)
     server = subprocess.Popen([sys.executable, "-m", "pyftpdlib", "-i", host, "-p", str(port)])
     try:
         while socket.socket().connect_ex((host, port)):

@@ -19,6 +19,7 @@ import zarr
 import skerry as sk
 from skerry.system.linux import birth_of
 from tests.support.cases import TRIGGER, Skipped, case, main
+from tests.support.ports import free_ports
 from tests.support.scenes.mishaps import (
     mounted,
     noise,
@@ -62,8 +63,7 @@ class Servers(contextlib.AbstractContextManager):
         os.environ["HOME"] = os.path.abspath("home")
         Path("home/.skerry/secret").touch(0o600)
         Path("home/.skerry/secret").write_text(os.urandom(32).hex())
-        with socket.create_server(("127.0.0.2", 0)) as free:
-            port = free.getsockname()[1]
+        port = free_ports(1)
         self.places = {name: (f"127.0.0.{2 + k}", port) for k, name in enumerate(names)}
         self.disks = ",".join(f"{name}={host}:{port}" for name, (host, _) in self.places.items())
         self.url, self.processes, self.repair_after = f"disks://{self.disks}", {}, repair_after

@@ -12,6 +12,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import TRIGGER, Skipped, case, known_bug, main
+from tests.support.ports import free_ports
 from tests.support.scenes.stores import (
     SKERRY,
     Servers,
@@ -19,7 +20,6 @@ from tests.support.scenes.stores import (
     at_home,
     chunk_files,
     drive_at,
-    free_ports,
     gives,
     loaded,
     mounted,

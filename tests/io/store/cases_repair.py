@@ -9,6 +9,7 @@ from pathlib import Path
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.ports import free_ports
 from tests.support.scenes.stores import (
     Servers,
     as_root,
@@ -17,7 +18,6 @@ from tests.support.scenes.stores import (
     comes,
     drive_at,
     flip,
-    free_ports,
     gives,
     loaded,
     noise,

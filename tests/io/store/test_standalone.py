@@ -853,10 +853,8 @@ def test_an_array_that_was_loaded_before_servers_moved_is_read_where_they_are_no
         sk.save(sk.asarray(data), "x")
         x = sk.load("x")
         assert float(x[0, 0]) == data[0, 0]
-        with contextlib.ExitStack() as stack:
-            for k in 1, 2:
-                port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                servers._entries[k] = f"machine-{k}=127.0.0.1:{port}"
+        del servers.ports[1:]
+        servers.add(2)
         servers.stop(0, 1, 2)
         servers.start(0, 1, 2)
         sk.save(sk.ones(3), "y")  # or else the next renewal of its pins tells it of the move

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import random
 import socket
 import subprocess
 import sys
@@ -14,6 +13,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import Skipped
+from tests.support.ports import free_ports
 
 SKERRY = [sys.executable, "-m", "skerry"]
 
@@ -26,19 +26,6 @@ def at_home():
     if not (secret := Path("home/.skerry/secret")).exists():
         secret.touch(0o600)
         secret.write_text(os.urandom(32).hex())
-
-
-def free_ports(count):
-    """The first of so many in a row. PORTS=FIRST-LAST says where to look."""
-    low, high = map(int, os.environ.get("PORTS", "10000-30000").split("-"))
-    while True:
-        first = random.randint(low, high - count + 1)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first, first + count):
-                sock = stack.enter_context(socket.socket())
-                sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                sock.bind(("", port))
-            return first
 
 
 def store(*words):

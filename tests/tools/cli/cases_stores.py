@@ -10,6 +10,7 @@ from pathlib import Path
 import skerry as sk
 from tests.io.store.cases_copies_left_behind import copy, save_to, serving
 from tests.support.cases import TRIGGER, case, known_bug, main
+from tests.support.ports import free_ports
 from tests.support.scenes.stores import (
     SKERRY,
     Servers,
@@ -17,7 +18,6 @@ from tests.support.scenes.stores import (
     at_home,
     comes,
     drive_at,
-    free_ports,
     gives,
     loaded,
     mounted,
