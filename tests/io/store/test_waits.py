@@ -285,8 +285,8 @@ def test_a_commit_behind_a_stuck_one_is_refused_and_leaves_the_queue(in_memory, 
             folder.replace("record", b"new")
 
     monkeypatch.setattr("skerry.io.store.disks.stalls.STUCK_AFTER", 0.1)
-    with ThreadPoolExecutor(1) as pool:
-        with (folder := Folder(in_memory)).locked(), pytest.raises(OSError, match="stuck"):
-            pool.submit(commit).result()
+    folder = Folder(in_memory)
+    with ThreadPoolExecutor(1) as pool, folder.locked(), pytest.raises(OSError, match="stuck"):
+        pool.submit(commit).result()
     commit()
     assert folder.read("record") == b"new"
