@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from tests.support.cases import TRIGGER, case, main
+from tests.support.probes import go_among_probes
 from tests.support.scenes.drivers import (
     STORE,
     elsewhere,
@@ -261,6 +262,7 @@ def a_signal_whose_handler_closes_the_mesh_removes_the_resume_checkpoint():
             x = sk.map_blocks(slowly, x, dtype=x.dtype)
             mesh.wait() if sys.argv[1] else float(x.sum())
     """
+    go_among_probes()
     with script(job, "wait" * TRIGGER) as process:
         wait_for("working")
         time.sleep(1)
