@@ -28,7 +28,7 @@ import zarr
 
 import skerry as sk
 from tests.support.cases import Skipped, case, main, own_network
-from tests.support.probes import go_among_probes
+from tests.support.probes import go_among_probes, probes_in
 from tests.support.processes import runs
 from tests.support.stores import begun
 
@@ -170,7 +170,7 @@ def machine_that_wakes_writes_over_a_finished_file():
 def sigterm_to_a_worker_becomes_a_wrong_value():
     """A worker that gets SIGTERM fails the mesh, though its function falls back on NaN for any
     `Exception`."""
-    has_begun = Path("has-begun").absolute()
+    has_begun = probes_in() / "has-begun"
 
     def fit(row):
         try:
@@ -192,7 +192,7 @@ def sigterm_to_a_worker_becomes_a_wrong_value():
 
 def fit_into_a_file(row_that_is_slow, caught, harm):
     """Stream a function that falls back on NaN into an existing array, and `harm` it at one row."""
-    has_begun = Path("has-begun").absolute()
+    has_begun = probes_in() / "has-begun"
     source = np.arange(8000.0)[:, None] + np.arange(2000) / 2048
     zarr.create_array("in.zarr", data=source, chunks=(100, 2000))
     old = xr.Dataset({"fit": (("t", "x"), np.zeros(source.shape))})

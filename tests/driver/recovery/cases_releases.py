@@ -13,6 +13,7 @@ import zarr
 import skerry as sk
 from skerry.driver.recovery import gaps
 from tests.support.cases import TRIGGER, case, main
+from tests.support.probes import go_among_probes
 from tests.support.stores import begun
 
 DATA = np.arange(500 * 2000.0).reshape(500, 2000)
@@ -78,6 +79,7 @@ def array_whose_function_failed_does_not_keep_a_released_mesh_from_coming_back()
         assert block[0, 0] or not TRIGGER
         return block * np.load("scale.npy")
 
+    go_among_probes()
     np.save("scale.npy", 1.0)
     with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
         sound = sk.asarray(DATA)

@@ -185,6 +185,7 @@ def test_a_worker_whose_function_swallowed_a_cancellation_all_the_same_runs_no_m
 def test_a_stand_in_for_a_cancelled_row_never_reaches_the_users_file(tmp_path):
     """The row is the last of its chunk, so nothing else is computed before that is written. The
     function runs the signal's handler itself, as if the next signal came a moment too late."""
+    tmp_path = probes_in(tmp_path)
     source = np.arange(8000.0)[:, None] + np.zeros(2000)
     zarr.create_array(tmp_path / "in", data=source, chunks=(100, 2000))
     how = {"store": tmp_path / "out", "consolidated": False}
