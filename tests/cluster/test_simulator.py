@@ -190,8 +190,8 @@ STARVED_BUGS = {
         *(Starvation.find, "if x >= cost", "if 0 >= cost"),
         "'every starved machine is replaced' was broken",
     ),
-    "a trial goes on in a long save": (
-        *(LongSave.is_running, "> _WORTH_A_TRIAL", "> math.inf"),
+    "any machine seems left behind in a save": (
+        *(LongSave.is_left_behind, "return any(", "return True or any("),
         "begins a save again",
     ),
     "a starved machine cannot stand in for a lost one": (

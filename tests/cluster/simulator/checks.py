@@ -11,7 +11,7 @@ from tests.cluster.simulator.machines import LIMIT
 
 PROMISE = 30.0  # seconds from a fault until everyone has raised
 # The longest waits are for a cut link, which gets four deadlines, and for several dead spares.
-_WELL_INTO = 12.0  # seconds
+_WELL_INTO = 8.0  # seconds
 _STALL = 100.0
 _CLEARING_UP = 120.0  # seconds for which a machine that is cut off may outlive a recovering mesh
 
@@ -67,15 +67,15 @@ class Checks:
         for rank in {(worker.rank + step) % self._world.ranks for step in (-1, 1)} - receivers:
             self._require(self.owners[rank], f"{worker.name} has no tally from rank {rank}")
 
-    def save_again(self, worker):
-        """A machine that is only slow is not replaced once it is well into a save."""
+    def save_again(self, worker, seconds):
+        """A machine is replaced well into a save only if it would have finished later."""
         epoch, now = self._world.session.failover.epoch, self._scheduler.now
-        is_slow = any("keeping the others waiting" in line for line in self._world.trace.log)
-        if is_slow and epoch and self._world.scenario.promise:
-            is_late = epoch.seconds_after(now, epoch.finished) > _WELL_INTO
-            self._require(
-                not is_late, f"{worker.name} begins a save again that was well on its way"
-            )
+        if epoch and self._world.scenario.promise and len(self._world.scenario.faults) == 1:
+            began, promoted = now - epoch.seconds_after(now, epoch.finished), self.promoted_at[-1]
+            if promoted - began > _WELL_INTO:
+                self._world.trace.reach("a machine is left behind in a save")
+                is_worth_it = self._world.workers[worker.rank, 0].ends > promoted + seconds
+                self._require(is_worth_it, f"{worker.name} begins a save again, for no gain")
 
     def loan(self, worker, work):
         """Only a replacement borrows cores, and its agent no more than its machine has."""

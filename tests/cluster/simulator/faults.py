@@ -84,15 +84,19 @@ def slow_down(world, agent, _):
     agent.process.host.slowness = world.random.uniform(2, 6)
 
 
-def starve(world, agent, seconds):
+def starve(world, agent, seconds, least=0.2, most=0.4):
     """Its host takes most of its processor time, and the kernel says so."""
 
     def leave(share):
         host.stolen, host.slowness = 1 - share, 1 / share
 
     host = agent.process.host
-    leave(world.random.uniform(0.2, 0.4))
+    leave(world.random.uniform(least, most))
     world.scheduler.after(seconds, None, leave, 1.0)
+
+
+def stint(world, agent, seconds):
+    starve(world, agent, seconds, 0.45, 0.5)
 
 
 def lose_log(world, agent, _):

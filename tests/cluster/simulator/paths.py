@@ -20,6 +20,7 @@ _SEEN = (
     "a notice brings a checkpoint",
     "fault: add_machine",
     "fault: starve",
+    "a machine is left behind in a save",
     "the limit is lowered",
 )
 # These are keys of `Mesh.recovery_counts`.

@@ -170,7 +170,8 @@ def late_starvation(rng, shape):
     """A machine is starved just before a long save, or only for a while."""
     turns, shape = rng.randint(45, 60), shape._replace(machines=max(3, shape.machines))
     seconds = rng.choice([rng.uniform(5, 10), *[FOR_EVER] * 4])
-    struck = (Fault(faults.starve, ANY, 1.3 * turns - rng.uniform(6, 14), seconds),)
+    harm, early = rng.choice([(faults.starve, 0), (faults.stint, 13)])
+    struck = (Fault(harm, ANY, 1.3 * turns - early - rng.uniform(6, 14), seconds),)
     job = (*(EXCHANGE, WAIT) * turns, SAVE, WAIT, EXCHANGE, WAIT)
     return shape._replace(faults=struck, job=job, spares=2, promise=NO_RESTART)
 

@@ -62,9 +62,10 @@ class Worker(Process):
         self._link.poller = self._aside.poller = self
         self._start, self._endpoints, self._todo = None, {}, deque()
         self._work, self._computing_since, self._busy, self._epoch = None, None, 0.0, 0
-        self._wrote = 0.0
+        self._wrote, self._filed, self._seconds = 0.0, 0, 0.0
         self._awaited, self._silent_since, self._told_broken = None, None, set()
         self.begun = self.finished = -1
+        self.ends = 0.0  # when it has finished computing its latest batch, or would have
         self.was_shot = False  # If not, its death is only the effect of something else.
         self.has_log, self._has_advanced, self._has_handover = True, False, False
         self._watchdog = Watchdog(settings.deadline, slack=TICK)
@@ -93,10 +94,10 @@ class Worker(Process):
         doubts["doubted"] = peer if silence > 2 * TICK else -1
         own = self.rank, int(state), bool(self.pauses), 0, peer, float(self.finished), self.begun
         reading = Reading(*own, 0, 0, round(busy, 2), 0.0, 0, 0.0, 0.0, 0.0, 0.0, **doubts)
-        wrote = self._wrote + (busy - self._busy if is_computing and self._is_saving else 0.0)
-        reading = reading._replace(
-            busy_now=float(is_computing), wrote=round(wrote, 2), stolen=self.host.stolen
-        )
+        saving = busy - self._busy if is_computing and self._is_saving else 0.0
+        self._filed = int(1000 * saving / self._seconds) if saving else self._filed
+        reading = reading._replace(filed=self._filed, wrote=round(self._wrote + saving, 2))
+        reading = reading._replace(busy_now=float(is_computing), stolen=self.host.stolen)
         return Heartbeat(progress, (reading,))
 
     @property
@@ -122,6 +123,7 @@ class Worker(Process):
             self._computing_since, self.board[Slot.STATE] = self._scheduler.now, State.WORKING
             seconds = _SECONDS.get(self._work.batch, 0.0) * self._random.uniform(0.9, 1.1)
             seconds *= self.host.slowness * self._crowding()
+            self._seconds, self.ends = seconds, self._scheduler.now + seconds
             self._scheduler.after(seconds, self, self._finish, self._work)
 
     def _crowding(self):
@@ -162,13 +164,13 @@ class Worker(Process):
             require(work.notes is not None or self._has_handover, f"{who} has had no handover")
             require(work.batch != FUNCTION or is_promoted, f"{who} runs a function too soon")
             if work.batch == SAVE and is_promoted:
-                self._world.checks.save_again(self)
+                self._world.checks.save_again(self, _SECONDS[SAVE])
         if work.cores:
             self._world.checks.loan(self, work)
         if work.epoch != self._epoch:
             self._epoch, self.has_log = work.epoch, bool(work.epoch)
         self._work, self.begun, self.board[Slot.BATCH] = work, work.number, work.number
-        self.board[Slot.ENTERED] = work.number
+        self.board[Slot.ENTERED], self._filed = work.number, 0
         self._world.wake_neighbours(self.rank)
 
     def _has_messages(self):
@@ -225,6 +227,7 @@ class Worker(Process):
         if self._computing_since is not None:
             self._busy += (seconds := self._scheduler.now - self._computing_since)
             self._wrote += seconds * self._is_saving
+            self._filed = 1000 * self._is_saving
         self._work = self._computing_since = self._awaited = self._silent_since = None
         self.finished, self._has_advanced, self.board[Slot.STATE] = work.number, True, State.IDLE
         self._world.checks.note_progress()

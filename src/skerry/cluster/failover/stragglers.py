@@ -8,6 +8,7 @@ from statistics import median_low
 from skerry.cluster.failover.epoch import Epoch
 from skerry.cluster.messages import AgentInfo, AgentKey, Reading
 from skerry.cluster.tree import BEAT
+from skerry.worker.context import State
 
 _WORTH_A_TRIAL = 5.0  # seconds that a machine has cost the others, at least
 _FASTER = 1.3  # times, by which a machine must lag, and its replacement beat it
@@ -97,18 +98,36 @@ class Starvation:
 
 
 class LongSave:
-    """Whether the running batch is one. A replacement would have to begin it again, and so would
-    finish after the machine that it replaced. Meanwhile it would take its peers' links."""
+    """The running batch, if it is one. A replacement would have to begin it again, and meanwhile
+    takes its peers' links. So as a rule it would finish after the machine that it replaced."""
 
     def __init__(self) -> None:
         self._batch, self._before = -1, 0.0
+        self._usual = self._seconds = 0.0  # that the median rank has saved for, and the last
+        self._filed = 0  # bytes, by the median rank
+        self._readings: Sequence[Reading] = ()
 
-    def is_running(self, epoch: Epoch, readings: Sequence[Reading]) -> bool:
+    @property
+    def is_running(self) -> bool:
+        return self._usual > _WORTH_A_TRIAL
+
+    def note(self, now: float, epoch: Epoch | None, readings: Sequence[Reading]) -> None:
         """Call this every tick."""
         wrote = median_low([x.wrote for x in readings] or [self._before])
-        if self._batch != epoch.finished:
-            self._batch, self._before = epoch.finished, wrote
-        return wrote - self._before > _WORTH_A_TRIAL
+        if not epoch or self._batch != epoch.finished:
+            self._batch, self._before = epoch.finished if epoch else -1, wrote
+            self._filed = 0
+        current = [x.filed for x in readings if x.batch == self._batch + 1]
+        if 2 * len(current) > len(readings):  # The others have not begun it, or have gone on.
+            self._filed = max(self._filed, median_low(current))
+        self._usual, self._readings = wrote - self._before, readings
+        self._seconds = epoch.seconds_after(now, epoch.finished) if epoch else 0.0
+
+    def is_left_behind(self, agent: AgentInfo) -> bool:
+        """Whether it needs far longer to catch up with the median rank than that one has taken."""
+        own = (x for x in self._readings if x.rank in agent.workers and x.state == State.WORKING)
+        filed = [x.filed for x in own if x.batch == self._batch + 1]
+        return any(self._seconds * (self._filed - x) > _FASTER * self._usual * x for x in filed)
 
 
 class Trial:
@@ -116,6 +135,7 @@ class Trial:
 
     def __init__(self, now: float, epoch: Epoch, is_for_starvation: bool = False) -> None:
         self.is_for_starvation = is_for_starvation
+        self.wins_once_level = False  # The old machine has been left behind in a long save.
         self.first, self._epoch = epoch.finished, epoch
         self._finished, self._is_busy, self._seconds, self._noted = -1, False, 0.0, now
         self._give_up = now + 30 + _FETCHING * epoch.seconds_after(now, 0)
@@ -127,6 +147,8 @@ class Trial:
 
     def has_won(self, now: float) -> bool:
         """Whether it is faster, and has gained more than the others would now wait for it."""
+        if self.wins_once_level:
+            return self._finished >= self._epoch.finished
         if self._finished <= self.first:
             return False
         behind = self._epoch.seconds_after(now, self._finished)

@@ -73,12 +73,12 @@ class Triage:
         replacements.spurned &= doubts.keys()
         # A machine that is silent or leaving has more need of a spare than a slow one.
         is_needed = not doubts.keys() <= replacements.by_old.keys()
-        is_saving = bool(epoch and self._long_save.is_running(epoch, news.readings))
+        self._long_save.note(now, epoch, news.readings)
         self._starvation.note(now, replacements.agents, news.readings)
         for own in (x for x in replacements if not x.cause):
             if doubt := doubts.get(own.old.key):
                 replacements.reconsider(now, own, doubt)
-            elif is_needed or is_saving or not self._is_still_on_trial(now, own):
+            elif is_needed or not self._is_still_on_trial(now, own):
                 replacements.call_off(own)
                 replacements.spurned.clear()
         untried = doubts.keys() - replacements.spurned - replacements.by_old.keys()
@@ -96,12 +96,15 @@ class Triage:
                 replacements.begin(now, agent, doubt)
         if not replacements.by_old:
             self._emit(do.StandBy(max((x.memory for x in news.readings), default=0)))
-        self._seek_straggler(now, news, None if is_saving else epoch, obstacle)
+        self._seek_straggler(now, news, None if self._long_save.is_running else epoch, obstacle)
 
     def _is_still_on_trial(self, now: float, own: Replacement) -> bool:
         if not isinstance(own.verdict, OnTrial):
             return False
-        trial = own.verdict.trial
+        trial, save = own.verdict.trial, self._long_save
+        trial.wins_once_level = save.is_running and save.is_left_behind(own.old)
+        if save.is_running:
+            return trial.wins_once_level
         has_mended = trial.is_for_starvation and self._starvation.has_passed(own.old.key)
         return not (has_mended or trial.has_failed(now))
 
