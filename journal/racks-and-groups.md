@@ -63,4 +63,4 @@ Twenty servers in four racks, with one mesh saving and loading arrays of up to 3
 
 ## Not done
 
-A worker that goes around a slow disk knows no groups or racks. The driver then adds a copy if both are in one rack, but does not bring it back to its group. No surplus copy is ever removed.
+A worker that goes around a slow disk knew no groups or racks, [as it now does](slow-machines-in-a-save.md). The driver then adds a copy if both are in one rack, but does not bring it back to its group. No surplus copy is ever removed.
