@@ -11,7 +11,7 @@ one that was [read-only](bugs/read-only-drive-blocked-a-repair.md), and one that
 A copy counts only while its drive has lately shown that it can be listed and read, and a disk votes only while its writes end.
 
 Each server keeps a `Condition` for each drive. It learns from the real requests, and from a check of its own: a listing and one uncached page of a random chunk every 2 s, and a
-small synced write, which is read back, every 10 s or after a failure. A listing gives -1 as the size of a copy that does not count. So repair neither counts nor deletes that copy, and can still use it as a source.
+small synced write, which is read back, every 10 s or after a failure. A listing gives -1 as the size of a copy that does not count. So repair does not count that copy, and can still use it as a source. It deletes it only to replace a large file with a sound one on another drive of the same disk.
 
 ## The options
 

@@ -12,11 +12,12 @@ The failed run did not say which save it had lost, so this cause is inferred. Th
 ## Fix
 
 While a drive has any file that cannot be read, a page of each new chunk file is read back before the write counts. One that fails goes to another drive.
+At first [a file of several pieces did not](large-file-did-not-go-round-a-bad-drive.md), [another drive's copy was removed too soon](copy-removed-before-its-successor-was-read-back.md), and [the check ended once the bad files had gone](drive-forgot-that-it-could-not-read.md).
 To call a drive sick once all its samples fail would have retired a nearly empty drive for one bad sector.
 
 ## Cost
 
-Only a drive with a bad file pays: one read for each file, and small files are synced singly. It was not timed, and no other model has tested it.
+Only a drive with a bad file pays: one read for each file, and small files are synced singly. [A model tester](../readings/testing-three-late-fixes.md) found that a save of 500 small arrays then took 6.4 to 7.1 s, against 3.7 to 4.6 s, on a shared machine. One of 92 MiB took no longer.
 
 ## Test
 

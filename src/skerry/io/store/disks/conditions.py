@@ -51,6 +51,7 @@ class Condition:
         self._write_error: OSError | None = None
         self._fit_at = time.monotonic()  # when it was last seen to be able to vote
         self._is_suspect = False  # Something has failed since the last check.
+        self._is_unproven = False  # No new file has been read back since the bad ones went.
 
     @property
     def is_sick(self) -> bool:
@@ -75,6 +76,11 @@ class Condition:
     def faults(self) -> int:
         """A number that changes when other copies than before have stopped counting."""
         return _MANY_BAD if self.is_sick else len(self._bad)
+
+    @property
+    def reads_back(self) -> bool:
+        """Whether new files are checked. To be rid of its bad ones shows nothing of a drive."""
+        return bool(self._bad) or self._is_unproven
 
     def counts(self, key: str) -> bool:
         """Whether a copy here counts."""
@@ -101,6 +107,7 @@ class Condition:
         except OSError as error:
             if error.errno in FAULTS - {errno.EBUSY} and (is_of_versions or key in _OWN):
                 self._is_suspect |= key not in self._bad
+                self._is_unproven = True
                 if len(self._bad) < _SAMPLES or "/" not in key:
                     again = (*arguments[:-1], None) if arguments else ()
                     self._bad[key] = partial(_read_uncached, action, drive, key, *again)
@@ -138,12 +145,17 @@ class Condition:
                 yield
                 if key in self._bad and not self._has_healed(key):
                     raise OSError(errno.EIO, "its drive cannot read what it has written")
-                if self._bad and key.startswith("versions/"):
-                    with contextlib.suppress(FileNotFoundError):
-                        self.read(_read_a_page, drive, key, 0.0, None)
+                self.read_back(drive, key)
         except OSError as error:
             self._is_suspect |= error.errno in FAULTS
             raise
+
+    def read_back(self, drive: Folder, key: str) -> None:
+        """Raise if the drive is in doubt, and cannot read this new file of a version."""
+        if self.reads_back and key.startswith("versions/"):
+            with contextlib.suppress(FileNotFoundError):
+                self.read(_read_a_page, drive, key, 0.0, None)
+                self._is_unproven = bool(self._bad)
 
     @contextlib.contextmanager
     def _watching(self) -> Iterator[None]:

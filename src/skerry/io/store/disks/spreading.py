@@ -60,25 +60,34 @@ class Spread(Folder, abc.ABC):
         return self._from_any(self._parts(key), Folder.age, key)
 
     def append(self, key: str, where: Append, data: Bytes) -> str:
-        """A file stays on the drive that it begins on, and replaces any copy on another."""
+        """A file stays on the drive that it begins on, so its first piece is read back too. Only
+        once it is whole and has been read back does it replace any copy on another drive."""
 
-        def write(own: Folder) -> str:
-            token = Folder.append(own, key, where, data)
-            for part in parts if where.is_last else ():
-                if part is not own and os.path.exists(part._root / key):
-                    with _despite_faults(), self._of(part).writing(part):
-                        Folder.remove(part, key)
-            return token
+        def begin(part: Folder) -> tuple[Folder, str]:
+            token = Folder.append(part, key, where, data)
+            try:
+                self._of(part).read_back(part, staged_write * (not where.is_last))
+            except OSError:
+                with contextlib.suppress(OSError):  # The next piece must not find it here.
+                    Folder.remove(part, staged_write)
+                raise
+            return part, token
 
+        staged_write = staged_write_of(key, where.nonce)
         is_inner = where.start and not where.is_last
         parts = self._fit(self._recent_parts(key) if is_inner else self._parts(key), key)
         if where.start:
-            staged_write = staged_write_of(key, where.nonce)
             parts_with_it = (x for x in parts[1:] if os.path.exists(x._root / staged_write))
             own = next(parts_with_it, parts[0])
             with self._of(own).writing(own, key * where.is_last):
-                return write(own)
-        return self._on_one(parts, write, key, len(data), has_more=not where.is_last)
+                token = Folder.append(own, key, where, data)
+        else:
+            own, token = self._on_one(parts, begin, key, len(data), has_more=not where.is_last)
+        for part in parts if where.is_last else ():
+            if part is not own and os.path.exists(part._root / key):
+                with _despite_faults(), self._of(part).writing(part):
+                    Folder.remove(part, key)
+        return token
 
     def create(self, key: str, data: Bytes) -> None:
         def write(part: Folder) -> None:
@@ -94,7 +103,7 @@ class Spread(Folder, abc.ABC):
 
     def create_all(self, blobs: Mapping[str, Bytes]) -> None:
         try:
-            if not any(self._of(part).faults for part in self._all):
+            if not any(x.faults or x.reads_back for x in map(self._of, self._all)):
                 return super().create_all(blobs)
         except OSError as error:
             if error.errno not in FAULTS or len(self._all) == 1:
