@@ -18,7 +18,7 @@ A disk is judged by paths only if the witness met it from the folder by which th
 
 ## Cost
 
-If a disk is restored from a backup that is older than the witness's own change of folder, the two can again be refused until a third is back. That was reasoned, and not run.
+If a disk is restored from a backup that is older than the witness's own change of folder, the two can again be refused until a third is back. A model tester has since [shown that](disk-restored-after-its-store-is-refused.md).
 
 ## Tests
 

@@ -14,7 +14,7 @@ The case had failed once before. That was put down to an edit of the source duri
 
 ## Fix
 
-A batch that the library sends for itself takes on no unread values. It costs nothing that we know of, and was not timed. No other model has tested it.
+A batch that the library sends for itself takes on no unread values. It costs nothing that we know of, and was not timed. In [a model tester's 83 random scripts](../readings/testing-three-late-fixes.md), no fetch began within another.
 
 ## Test
 

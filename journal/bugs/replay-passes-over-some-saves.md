@@ -16,6 +16,7 @@ Small arrays are copied to the driver before a save, but work on a file is still
 ## Fix
 
 A view of a stored array that came from files gets its save as a source. A replay leaves out a base that only such views hold, and each view is fetched when it is needed, or before its save is replaced.
+[A selection of a plain view of a file](selection-of-a-saved-view-reads-the-file.md) still goes to the file.
 A partial that came from files has its terms checkpointed after the save, on the driver or in the store.
 
 ## Cost

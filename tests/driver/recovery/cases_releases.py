@@ -12,7 +12,7 @@ import zarr
 
 import skerry as sk
 from skerry.driver.recovery import gaps
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.stores import begun
 
 DATA = np.arange(500 * 2000.0).reshape(500, 2000)
@@ -154,6 +154,20 @@ def replay_starts_from_the_save_of_a_sum_over_a_file():
 def replay_starts_from_the_save_of_a_view():
     """P30, likewise. A view is not stored, so it is fetched in place of its base."""
     recovers_from_its_save(lambda x: (x + 1)[1:].T if TRIGGER else x + 1)
+
+
+@known_bug
+@case("promise")
+def replay_of_a_slice_starts_from_the_save_of_a_transposed_file():
+    """P30. The file has gone since the save. In the control no worker is lost."""
+    with sk.Mesh(2, machines=2, store=begun("store")) as mesh:
+        sk.save(y := opened().T, "result")
+        shutil.rmtree("staged.zarr")
+        assert np.array_equal(y[1:].to_numpy(), DATA.T[1:])
+        if TRIGGER:
+            os.kill(mesh.workers[1].pid, signal.SIGKILL)
+            mesh.recover()
+        assert np.array_equal(y[1:].to_numpy(), DATA.T[1:])
 
 
 if __name__ == "__main__":

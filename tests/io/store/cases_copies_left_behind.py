@@ -9,7 +9,7 @@ from pathlib import Path
 import skerry as sk
 from skerry.io.store.saving import StagedWrite
 from tests.io.store.cases_missing_and_hung_mounts import hung
-from tests.support.cases import TRIGGER, case, main
+from tests.support.cases import TRIGGER, case, known_bug, main
 from tests.support.scenes.stores import (
     Servers,
     at_home,
@@ -374,6 +374,39 @@ def disk_that_was_restored_twice_and_has_caught_up_is_not_taken_for_a_copy():
             restore_and_save("y")
         servers.stop("c")
         restore_and_save("z")
+        servers.stop("b")
+        servers.start("c")
+        with sk.Mesh(1, store=servers.url):
+            assert (sk.load("z").to_numpy() == noise(9)).all()
+
+
+@known_bug
+@case("promise", seconds=200)
+def disk_restored_after_the_whole_store_was_is_not_taken_for_a_copy():
+    """The store is restored. Disk a then comes back from that backup again while c is off, and
+    takes a save with b. Then c returns and b is lost. The control leaves out the first restore."""
+
+    def restore_and_save(disks, name):
+        servers.stop(*disks)
+        for disk in disks:
+            os.rename(disk, f"broken-{name}-{disk}")
+            shutil.copytree(f"backup/{disk}", disk)
+        servers.start(*disks)
+        with sk.Mesh(1, store=servers.url):
+            assert saves(noise(9), name)
+
+    with Servers("abc", repair_after=600) as servers:
+        servers.begin()
+        with sk.Mesh(1, store=servers.url):
+            assert saves(noise(9), "x")
+        servers.stop(*"abc")
+        for disk in "abc":
+            shutil.copytree(disk, f"backup/{disk}")
+        servers.start(*"abc")
+        if TRIGGER:
+            restore_and_save("abc", "y")
+        servers.stop("c")
+        restore_and_save("a", "z")
         servers.stop("b")
         servers.start("c")
         with sk.Mesh(1, store=servers.url):
