@@ -8,3 +8,7 @@ and how much the driver? Loopback has no latency and no tunnels, so one computer
 ## The second question
 
 What does each change gain on real machines, whose hosts take pages back and steal time? One computer has neither. The same 64 machines run the old code and the new in turn.
+
+## The third question
+
+Does the whole job gain on 486 machines, where every phase ends with the slowest of them, and does a lost rack still stall its successors? The tails of 64 machines are far shorter, and four lost machines are no rack.
