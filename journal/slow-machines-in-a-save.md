@@ -17,10 +17,11 @@ A process's first save is slower, as the cores are full for its first seconds. "
 
 ## What it says
 
-- **The balancing already does what was wanted, and was left alone.** The slow machine is sent about a fifth of its share, and the others' disks stay within a fifth of their mean. The slow one then ends the save by its own sending.
+- **The balancing already does what was wanted, and was left alone.** The slow machine is sent a sixth to a third of its share on average, and the others' disks stay within a fifth of their mean. The slow one then ends the save by its own sending.
 - **Beginning files later gained nothing.** I had guessed that the slow machine's copies were chosen before anything was known.
 - **A machine that is stopped costs the same in every version,** however many copies it is sent. Its own bytes must leave it, and only replacing it sooner would help.
-- **The slow machine took healthy disks for silent.** [That bug](bugs/slow-link-passed-for-silent-disks.md) is fixed. With the roll call and without that fix, five of six runs lost an attempt or the mesh, one of them with no roll call at all.
+- **The slow machine took healthy disks for silent.** [That bug](bugs/slow-link-passed-for-silent-disks.md) is fixed. With the roll call and without that fix, four of five runs with the slow link lost an attempt or the mesh, one of them with no roll call at all.
+  So did one with a stopped machine, while three copies of the benchmark overfilled the cores.
   The older code met the same time-outs, but lost no attempt in six saves, and I did not find why it fared better. With the fix, none of six lost one.
 - **Later saves of one process move more files round their homes,** in old code and new: about 10, 25 and 60 of 288 on even links. That cost no time here, and was not explained.
 

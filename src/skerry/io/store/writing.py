@@ -120,7 +120,7 @@ class FileWriter:
 
     def _shares_rack(self, disk: str, other: str | None) -> bool:
         racks = self._job.racks
-        return disk == other or (other in racks and racks.get(disk) == racks[other])
+        return disk == other or (disk in racks and racks[disk] == racks.get(other or ""))
 
     def _apart(
         self, disks: Iterable[str], homes: list[str], uploads: Mapping[str, Upload]
