@@ -11,7 +11,7 @@ A process's first save is slower, as the cores are full for its first seconds. "
 | Seconds | bb67c6d8 | Before | Now | Now, with streams 8 to 16 begun a second apart |
 |---|---|---|---|---|
 | Even links | | 25.7, 24.9, 26.5 | 25.9, 27.3, 25.9 | |
-| One link at 0.75 MB/s, whose own sending needs 36.4 s | 119.4, once, with the cores overfull | First saves: 55.2, 59.7, 56.1, 54.2, 53.5. A second: 59.4 | 56.6, 46.9, 50.2 and 59.4, 41.2, 43.9 | 57.3, 49.3, 46.9 |
+| One link at 0.75 MB/s, whose own sending needs 36.4 s | 119.4 with the cores overfull. Run alone, it raised for want of answers | First saves: 55.2, 59.7, 56.1, 54.2, 53.5. A second: 59.4 | 56.6, 46.9, 50.2 and 59.4, 41.2, 43.9 | 57.3, 49.3, 46.9 |
 | The second copies that it was sent, of 32 planned | | 6 to 13 | 0 to 13 | 4 to 10 |
 | One machine stopped for 0.75 s of each second | 34.5, 33.7, 34.4 | 33.8, 33.9, 32.7 | 33.5, 33.0, 33.8 | |
 
@@ -22,7 +22,7 @@ A process's first save is slower, as the cores are full for its first seconds. "
 - **A machine that is stopped costs the same in every version,** however many copies it is sent. Its own bytes must leave it, and only replacing it sooner would help.
 - **The slow machine took healthy disks for silent.** [That bug](bugs/slow-link-passed-for-silent-disks.md) is fixed. With the roll call and without that fix, four of five runs with the slow link lost an attempt or the mesh, one of them with no roll call at all.
   So did one with a stopped machine, while three copies of the benchmark overfilled the cores.
-  The older code met the same time-outs, but lost no attempt in six saves, and I did not find why it fared better. With the fix, none of six lost one.
+  bb67c6d8 failed in the same way. The code between the two met the same time-outs, but lost no attempt in six saves, and I did not find why it fared better. With the fix, none of six lost one.
 - **Later saves of one process move more files round their homes,** in old code and new: about 10, 25 and 60 of 288 on even links. That cost no time here, and was not explained.
 
 ## After the last rank
