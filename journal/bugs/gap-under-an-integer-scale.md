@@ -13,8 +13,11 @@ xarray decodes such a variable to the scale's own type. Our copy of its masking 
 
 A gap that the decoded type cannot hold raises when it is read, and says what to do. A variable with no gaps reads as before, and nothing else does more work.
 
+The first fix looked for gaps after the cast. A model tester showed that it missed every fill that the scale's type cannot hold: 1e20 read as -9.2e18 or 0, and -999.9 as -999. It also let 1.5 read as 1.
+Gaps are now sought before the cast, and a value that the cast would change raises too. xarray alone raises for all of these.
+
 `sk.open_netcdf` and `sk.open_zarr` give floats with NaN for such a variable. That differs from xarray on purpose: it turns 30,000 times 10 into -27,680, and 1.5 times 10 into 10.
 
 ## Tests
 
-`test_a_gap_under_an_integer_scale_is_never_a_number`, in `tests/io/formats/test_unpacked_dtypes.py`.
+`test_a_gap_under_an_integer_scale_is_never_a_number` and `test_nor_is_what_the_scales_type_cannot_hold`, in `tests/io/formats/test_unpacked_dtypes.py`.

@@ -47,3 +47,27 @@ def test_a_gap_under_an_integer_scale_is_never_a_number(mesh, tmp_path, scale):
     ds = xr.open_dataset(path, chunks={}, chunked_array_type="skerry")
     with ds, pytest.raises(sk.StoreError, match="cannot hold its gaps"):
         ds.sst.to_numpy()
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill", "scale", "last", "lost"),
+    [
+        ("f4", 1e20, 1, 1e20, "gaps"),
+        ("f4", -999.9, 1, -999.9, "gaps"),
+        ("u2", 65535, np.int16(10), 65535, "gaps"),
+        ("f4", 1e20, 1, 1.5, "values"),
+        ("f4", 1e20, 1, 3, None),
+    ],
+)
+def test_nor_is_what_the_scales_type_cannot_hold(mesh, tmp_path, dtype, fill, scale, last, lost):
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w") as file:
+        file.createDimension("x", 3)
+        stored = file.createVariable("sst", dtype, "x", fill_value=fill)
+        stored[:] = [1, 2, last]
+        stored.scale_factor = scale
+    with xr.open_dataset(path, chunks={}, chunked_array_type="skerry") as ds:
+        if lost:
+            with pytest.raises(sk.StoreError, match=f"cannot hold its {lost}"):
+                ds.sst.to_numpy()
+        else:
+            assert_array_equal(ds.sst.to_numpy(), [1, 2, 3])

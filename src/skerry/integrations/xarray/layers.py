@@ -340,6 +340,8 @@ def decoders_of(layer: Any) -> list[Decoder] | None:
     name, given = function.func.__name__, function.keywords
     if name == "_apply_mask":
         fills, replacement = given["encoded_fill_values"], given["decoded_fill_value"]
+        if dtype.kind in "iu" and replacement != replacement:
+            return [partial(packing.as_integers, tuple(fills), dtype)]
         return [cast, packing.mask(fills, dtype, replacement)]
     if name == "_scale_offset_decoding":
         return [cast, partial(packing.scaled, given["scale_factor"], given["add_offset"])]

@@ -42,14 +42,22 @@ def mask(fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> De
 
 def _masked(fills: Iterable[Any], replacement: Any, data: np.ndarray) -> np.ndarray:
     for fill in fills:
-        gaps = data == fill
-        if data.dtype.kind in "iu" and replacement != replacement and gaps.any():
-            raise ValueError(
-                f"xarray decodes this variable to {data.dtype}, the type of its scale_factor, "
-                f"which cannot hold its gaps. Pass mask_and_scale=False, and scale it yourself"
-            )
-        np.copyto(data, replacement, "unsafe", where=gaps)
+        np.copyto(data, replacement, "unsafe", where=data == fill)
     return data
+
+
+def as_integers(fills: Iterable[Any], dtype: np.dtype, data: np.ndarray) -> np.ndarray:
+    """Gaps are sought before the cast, which may make any number of a fill."""
+    with np.errstate(all="ignore"):
+        held = data.astype(dtype, copy=False)
+        has_gaps = any(np.any(data == fill) for fill in fills)
+    if has_gaps or not np.array_equal(held, data):
+        raise ValueError(
+            f"xarray decodes this variable to {dtype}, the type of its scale_factor, which cannot "
+            f"hold its {'gaps' if has_gaps else 'values'}. Pass mask_and_scale=False, and scale it "
+            f"yourself"
+        )
+    return held
 
 
 def exact_times(decoded: Any, dtype: np.dtype) -> np.ndarray:
