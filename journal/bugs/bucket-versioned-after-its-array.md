@@ -17,7 +17,10 @@ So the array was listed late, and the older chunk's date passed.
 The opening now asks the bucket itself, in `io/formats/zarr/versioning.py`. s3fs has that request. obstore has none, so botocore makes it with the same keys, if the `s3` extra is installed.
 A bucket that has suspended versioning still has old versions, and counts too. The fix was tried on moto only.
 
-It costs one request for an opening of over 100,000 chunks in S3. With obstore, botocore's import and client take another 0.27 s, on a shared machine.
+At first botocore took the server from the client's configuration. A model tester showed that this lacks what obstore takes from the environment. With `AWS_ENDPOINT` set, the signed request was addressed to Amazon, and the older chunk passed.
+So it did if the server's address named the bucket. The address now comes from a request of the client's own, as that of the bucket's clock does, and no other server is asked.
+
+It costs one request, or two with obstore, for an opening of over 100,000 chunks in S3. With obstore, botocore's import and client take another 0.27 s, on a shared machine.
 
 ## What is left
 
@@ -26,4 +29,4 @@ The only answer that differs between them is that chunk's own, at the opening. S
 
 ## Tests
 
-`an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array` and `such_an_older_version_is_seen_through_s3fs_too`, in `tests/io/formats/cases_large_arrays.py`. Beside them, `such_an_older_version_is_seen_by_a_reader_who_may_not_ask_the_bucket` still fails.
+`an_older_version_is_seen_to_come_back_if_versioning_began_after_the_array`, `such_an_older_version_is_seen_through_s3fs_too` and `the_bucket_is_asked_at_the_server_that_its_client_uses`, in `tests/io/formats/cases_large_arrays.py`. Beside them, `such_an_older_version_is_seen_by_a_reader_who_may_not_ask_the_bucket` still fails.

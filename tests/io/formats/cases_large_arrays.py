@@ -196,6 +196,21 @@ def such_an_older_version_is_seen_through_s3fs_too():
     read_after_an_older_version_came_back(lambda _: zarr.open_array("s3://ocean/sst", mode="r"))
 
 
+@case("wrong")
+def the_bucket_is_asked_at_the_server_that_its_client_uses():
+    """botocore does not know the variable that names this one, and must not go to its default."""
+
+    def by_another_variable(_):
+        from obstore.store import S3Store
+
+        os.environ["AWS_ENDPOINT"] = os.environ.pop("AWS_ENDPOINT_URL")
+        client = S3Store("ocean", prefix="sst", client_options={"allow_http": True})
+        os.environ["AWS_ENDPOINT_URL_S3"] = "http://127.0.0.1:1"  # It stands for that default.
+        return zarr.storage.ObjectStore(client, read_only=True)
+
+    read_after_an_older_version_came_back(by_another_variable)
+
+
 @known_bug
 @case("wrong")
 def such_an_older_version_is_seen_by_a_reader_who_may_not_ask_the_bucket():

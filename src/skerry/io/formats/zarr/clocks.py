@@ -2,6 +2,7 @@
 
 import contextlib
 import email.utils
+import posixpath
 import re
 import time
 import urllib.request
@@ -51,13 +52,20 @@ def _server_of(inner: stores.FileVersions) -> tuple[str, Any]:
             return fs._location, fs.session_kwargs.get("proxy")
         url, proxies = fs.s3.meta.endpoint_url, fs.s3.meta.config.proxies or {}
         return url, proxies.get(url.partition(":")[0])
-    client, said = inner.store.store, ""
+    client = inner.store.store
+    return address_of(client)[0], (client.client_options or {}).get("proxy_url")
+
+
+def address_of(client: Any) -> tuple[str, str]:
+    """Return the server that a client of obstore's uses, and the path of its bucket there."""
+    said = ""
     try:
         client.head(_ABSENT)
     except Exception as error:  # obstore tells the address nowhere else.
         said = str(error)
-    url = re.findall(r"Error performing HEAD (https?://[^/\s]+)", said)[0]
-    return url, (client.client_options or {}).get("proxy_url")
+    server, path = re.findall(r"Error performing HEAD (https?://[^/\s]+)(\S*)", said)[0]
+    key = posixpath.join(client.prefix or "", _ABSENT)
+    return server, path.rsplit("/", key.count("/") + 1)[0]
 
 
 def _before_next_tick(read: Callable[[], int]) -> int:

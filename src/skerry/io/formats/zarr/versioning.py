@@ -4,7 +4,7 @@ import contextlib
 import inspect
 from typing import Any
 
-from skerry.io.formats.zarr import stores
+from skerry.io.formats.zarr import clocks, stores
 
 _PATIENCE = 5.0  # seconds
 
@@ -32,15 +32,24 @@ def _asked_as(client: Any) -> Any:
 
     keys = client.credential_provider() if client.credential_provider else config
     keys = stores.sync(keys) if inspect.iscoroutine(keys) else keys
+    # Its configuration lacks what it took from the environment, and botocore would ask Amazon.
+    (server, path), bucket = clocks.address_of(client), config["bucket"]
+    if path.endswith(f"/{bucket}"):
+        endpoint, style = server + path.removesuffix(f"/{bucket}"), "path"
+    elif f"://{bucket}." in server:
+        endpoint, style = server.replace(f"://{bucket}.", "://") + path, "virtual"
+    else:
+        return {}
     proxy = (client.client_options or {}).get("proxy_url")
     asker = botocore.session.get_session().create_client(
         "s3",
         region_name=config.get("region"),
-        endpoint_url=config.get("endpoint"),
+        endpoint_url=endpoint,
         aws_access_key_id=keys.get("access_key_id"),
         aws_secret_access_key=keys.get("secret_access_key"),
         aws_session_token=keys.get("token") or keys.get("session_token"),
         config=botocore.config.Config(
+            s3={"addressing_style": style},
             connect_timeout=_PATIENCE,
             read_timeout=_PATIENCE,
             retries={"total_max_attempts": 2},
@@ -48,4 +57,4 @@ def _asked_as(client: Any) -> Any:
         ),
     )
     with contextlib.closing(asker):
-        return asker.get_bucket_versioning(Bucket=config["bucket"])
+        return asker.get_bucket_versioning(Bucket=bucket)
