@@ -26,6 +26,8 @@ A replaced one is checked on two blocks joined, as a new one is. If its value co
 
 A function that replaces a variable only in some blocks, by a test of their values, is judged by that one call. With `pure=False` no blocks are joined, so a count still stands, as with Dask.
 
+A model tester found that the marked class reached the result's attributes, if the function computed one from a shared variable. Arithmetic on it now gives plain arrays and numbers.
+
 ## Cost
 
 With a template and a shared variable, the call waits for one block. Reading a large coordinate that the function has changed, as by adding 360, takes a pass over all blocks. One that is passed along costs what it did.

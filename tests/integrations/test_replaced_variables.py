@@ -91,3 +91,8 @@ def test_one_that_is_passed_along_needs_only_the_first_blocks(
     found = mapped(unless_warm, heat(), has_template)
     np.testing.assert_array_equal(found.c.to_numpy(), heat().c)
     assert found.depth == 5
+
+
+def test_an_attribute_that_is_computed_from_one_is_a_plain_number(mesh):
+    found = mapped(lambda b: b.assign_attrs(bottom=b.depth.data * 2), heat(), False)
+    assert type(found.bottom) is np.float64

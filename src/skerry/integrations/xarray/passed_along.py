@@ -15,6 +15,9 @@ class _Given(np.ndarray):
 
     is_marked = False
 
+    def __array_wrap__(self, array: Any, context: Any = None, is_scalar: bool = False, /) -> Any:
+        return array[()] if is_scalar else array  # It may end among the result's attributes.
+
     def __deepcopy__(self, memo: Any, /) -> "_Given":
         return _given(self) if self.is_marked else self.copy()
 
