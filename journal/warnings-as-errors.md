@@ -37,4 +37,15 @@ With no such filter, an operation pays 76 ns, of about 80 µs. Under one, on a s
 | `(da - da.mean("t")).std("t")` | 0.67 s | 1.20 s |
 | A product of 100 elements | 82 µs | 183 µs |
 
+A model tester found dearer work, with two workers on 415 MB of Zarr under a limit of 120 MiB, also on a shared machine. Each was run once or twice, before and after the change, under a filter:
+
+| Work | Before | After |
+|---|---|---|
+| `x.cumsum(0)[-1]` | 0.8 s, streamed | 2.5 to 4.9 s, and it spills |
+| `abs(np.fft.rfft(x, axis=2)).mean(0)` | 0.5 s | 2.9 to 3.9 s |
+| `np.diff(x, axis=0).max(0)` | 0.6 s | 1.6 s |
+| `x @ x.T` | 7.4 s | 13 to 16 s |
+
+That tester also found that `np.diff(x, 0)` gave a copy under a filter, so that a write to it missed `x`. An operand that is given back is no longer checked.
+
 Within a `try` that would catch the warning, each checked step also waits.

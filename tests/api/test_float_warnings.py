@@ -59,6 +59,7 @@ def test_what_stops_numpy_stops_us(mesh, line):
         *("da.weighted(da.fillna(0)).mean('t')", "da.coarsen(t=3).mean()", "da.cumsum('t')"),
         *("da.groupby(xr.DataArray([0, 1, 0], dims='t', name='g')).mean()", "da.interp(t=0.5)"),
         *("sea.astype('m8[s]') / np.timedelta64(2, 's')", "np.nan_to_num(x)", "np.gradient(k)[0]"),
+        "np.diff(sea, 0) is sea",
     ],
 )
 def test_what_numpy_goes_on_with_runs(mesh, line):

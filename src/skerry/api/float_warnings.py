@@ -148,7 +148,8 @@ def _unless_it_overflows(
 
     result = operation(*args, **kwargs)
     has_floats = isinstance(result, Handle) and result._spec.dtype.kind in "fc"
-    if not has_floats or any(x._windows for x in chunks.arrays_among(args)):  # They would be built.
+    # Windows would be built, and an operand that is given back, as by `diff`, must stay itself.
+    if not has_floats or any(x._windows or x is result for x in chunks.arrays_among(args)):
         return result
     wrong = ~np.isfinite(result) & np.isfinite(operation(*with_ones(args), **kwargs))
     return _through(Bound(unless, constants=(RuntimeWarning, message)), result, wrong._get())
