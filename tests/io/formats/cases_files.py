@@ -486,10 +486,15 @@ def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
 @case("lost", seconds=90)
 def a_script_killed_as_it_replaces_a_store_leaves_one_of_the_two():
     """A job that is killed in the last step of `to_zarr(mode="w")` leaves a whole store, in a
-    folder that is not named as litter."""
+    folder that is not named as litter. It skips the 4,000 syncs of chunks and their folders, which
+    come before that step, and make no difference unless the power is cut."""
     script = (
-        "import skerry as sk, xarray as xr\n"
-        "with sk.Mesh((2,)):\n"
+        "import os, skerry as sk, xarray as xr\n"
+        "def sync_no_chunk():\n"
+        "    sync = os.fsync\n"
+        "    os.fsync = lambda x: '/c/' in os.readlink(f'/proc/self/fd/{x}') or sync(x)\n"
+        "with sk.Mesh((2,), setup=sync_no_chunk):\n"
+        "    sync_no_chunk()\n"
         "    ds = xr.Dataset({'sst': (('time', 'x'), sk.full((2000, 4), 2.0))})\n"
         "    ds.chunk(time=1).to_zarr('ocean.zarr', mode='w')\n"
     )
