@@ -331,21 +331,37 @@ def slice_that_took_in_a_file_is_persisted_with_its_parent():
         assert np.array_equal(coast.to_numpy(), data[200:600] + data[800:])
 
 
-@case("hang", seconds=60)
-def saved_arrays_that_do_not_fit_together_are_summed_in_a_rerun():
-    """Each was fetched from its save, and gave way to the next, for ever."""
+def _sum_saved_arrays_in_a_rerun(runs, after_a_save=lambda mesh: None):
     data = _file(2400)
     options = {"machines": 2, "store": begun("saves"), "memory_limit": "30 MiB", "spill": False}
-    for is_last in (False, True) if TRIGGER else (True,):
+    for is_last in runs:
         with contextlib.suppress(SystemExit), sk.Mesh(2, resume="job", **options) as mesh:
             arrays = []
             for k in range(4):
                 arrays.append(sk.open_zarr("source") * k)
                 sk.save(arrays[k], f"times-{k}")
+                after_a_save(mesh)
             if not is_last:
                 mesh.release()
                 raise SystemExit
             assert np.isclose(float(sum(arrays).sum()), 6 * data.sum())
+
+
+@case("hang", seconds=60)
+def saved_arrays_that_do_not_fit_together_are_summed_in_a_rerun():
+    """Each was fetched from its save, and gave way to the next, for ever."""
+    _sum_saved_arrays_in_a_rerun((False, True) if TRIGGER else (True,))
+
+
+@case("promise", seconds=240)
+def arrays_still_give_way_after_the_job_has_checkpointed_them():
+    """A checkpoint comes when the clock says, so it must not decide whether a batch fits."""
+
+    def checkpoint(mesh):
+        with mesh._program.lock:
+            mesh._program.job.checkpoint()
+
+    _sum_saved_arrays_in_a_rerun((False, True), checkpoint if TRIGGER else bool)
 
 
 @case("promise")

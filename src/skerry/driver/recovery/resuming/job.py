@@ -15,7 +15,7 @@ from skerry.driver.data import saving, transfers
 from skerry.driver.program.graph import Node, Value, ancestors, quietest_split
 from skerry.driver.program.lineage import Source, reads_files
 from skerry.driver.program.program import BATCH_LENGTH, Program
-from skerry.driver.program.residency import note_gaps
+from skerry.driver.program.residency import may_give_way, note_gaps
 from skerry.driver.program.sending import may_read_anything
 from skerry.driver.recovery import checkpoints
 from skerry.driver.recovery.resuming import keys
@@ -246,7 +246,11 @@ class Job:
             if not (pin := self._commit(small, {x.key.hex(): x for x in large})):
                 return self._give_up_name()
             copies |= {x: _in_store(pin, x) for x in large if pin.is_held}
-            self._lineage.give_up({x: [y] for x, y in copies.items() if x.name is not None})
+            ways = {x: [y] for x, y in copies.items() if x.name is not None}
+            # With no spill, a later batch may fit only if such a value can be computed again.
+            loose = {x: own for x, own in ways.items() if _may_have_to_go(program, x)}
+            self._lineage.give_up(loose, keeps_operands=True)
+            self._lineage.give_up({x: own for x, own in ways.items() if x not in loose})
         finally:
             held.clear()
         if len(self._calls) >= len(self._earlier.calls):
@@ -352,6 +356,11 @@ def _in_store(pin: Pin, node: Node) -> Source:
 
 def _is_given(node: Node) -> bool:
     return node.name is not None or bool(node.sources)
+
+
+def _may_have_to_go(program: Program, node: Node) -> bool:
+    may_spill, is_small = program.ledger.disk is not None, checkpoints.is_small(node.spec)
+    return not (may_spill or is_small) and may_give_way(program.graph, node)
 
 
 def _is_sound(program: Program, node: Node) -> bool:
