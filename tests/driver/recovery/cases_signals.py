@@ -33,7 +33,7 @@ from tests.driver.recovery.cases_hangs import (
     within,
 )
 from tests.support.cases import case, known_bug, main
-from tests.support.probes import go_among_probes
+from tests.support.probes import go_among_probes, probes_in
 
 
 def sweep(work, stride=1):
@@ -366,7 +366,7 @@ def handler_that_a_c_library_has_put_in_front_of_the_scripts_stays():
 
 def ctrl_c_stops_a_function_that_does(wait):
     """`wait` is given a file to make when it has begun, and never returns."""
-    folder = Path.cwd()
+    folder = probes_in()
 
     def function(block):
         if block[0, 0] == 0:
