@@ -219,7 +219,6 @@ def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lac
                 assert y.max() == 2
 
 
-@known_bug
 @case("wrong")
 def change_to_a_declared_module_reaches_a_line_that_the_audit_leaves_out():
     tides = module("tides", "DATUM = 0\ndef height(a): return a - DATUM * (a[0] == 1235)")

@@ -19,7 +19,7 @@ import numpy as np
 from skerry.net import values
 from skerry.plan.instructions import DeferredError
 from skerry.plan.steps import Task, acting
-from skerry.shipping.checks import checksums
+from skerry.shipping.checks import checksums, declared_values
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
@@ -53,6 +53,7 @@ class Testimony(NamedTuple):
     trouble: str  # why a block could not be kept, if one could not
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
+    differences: dict[str, int | None]  # between the script's declared modules and this worker's
 
 
 class BlockFile:
@@ -93,6 +94,13 @@ class Evidence:
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
     file: BlockFile | None = None
+    scripts_values: declared_values.Values = field(default_factory=dict)
+
+    def testimony(self, is_held: bool, is_shown: bool) -> Testimony:
+        self.merge_checksums()
+        differences = declared_values.differences(self.scripts_values)
+        kept = self.checksums, self.samples, self.seconds, self.trouble
+        return Testimony(*kept, is_held, is_shown, differences)
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
         self.checksums.append((keys, sums))
@@ -164,12 +172,7 @@ class Docket:
 
     def testimonies(self) -> dict[int, Testimony]:
         held = self.origins_of(self.origins)
-        for own in self.evidence.values():
-            own.merge_checksums()
-        return {
-            k: Testimony(x.checksums, x.samples, x.seconds, x.trouble, k in held, k in self._shown)
-            for k, x in self.evidence.items()
-        }
+        return {k: x.testimony(k in held, k in self._shown) for k, x in self.evidence.items()}
 
     def settle(self, verdicts: Mapping[int, DeferredError | None]) -> None:
         """Give each deferred error to the values that came from its application, and forget them

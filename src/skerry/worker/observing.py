@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.shipping.capture import Looped
-from skerry.shipping.checks import checksums
+from skerry.shipping.checks import checksums, declared_values
 from skerry.shipping.checks.checksums import Grid, Labels
 from skerry.shipping.checks.files.touches import Lazy
 from skerry.worker.evidence import Evidence, docket
@@ -58,11 +58,13 @@ class Observer:
     function: Callable[..., Blocks] | None  # None if the kernel has it
     lazy: Lazy | None  # unless it runs at its call, or is known to touch nothing
     folder: str | None  # the script's, if the mesh has `pure=False`
+    scripts_values: declared_values.Values  # that the function can name, at its call
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence = docket.running(self.application)
+        evidence.scripts_values = self.scripts_values
         if self.folder and not os.access(self.folder, os.X_OK):
             raise RuntimeError(_LACKS_FOLDER.format(self.folder))
         with self.lazy.kept_inside() if self.lazy else contextlib.nullcontext():
