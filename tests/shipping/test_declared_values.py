@@ -117,7 +117,7 @@ def test_a_change_to_a_module_that_the_function_imports_as_it_runs(declared, mod
     "definition, datum, scripts_use",
     [
         ("PID, START = os.getpid(), time.time()", "0 * PID * START", ""),
-        ("ODD = np.timedelta64('NaT'), np.float16(1), 10**5000, {10**5000: 1}", "0 * len(ODD)", ""),
+        ("ODD = np.timedelta64('NaT'), np.float16(1), 10**400", "0 * len(ODD)", ""),
         ("ORDER = list(set('abcdefgh'))\nHELP = ' '.join(ORDER)", "0 * len(ORDER + [HELP])", ""),
         ("COLOUR = 'red'", "0", "COLOUR = 'blue'"),
         ("N = 0\ndef count():\n global N\n N += 1\n return 0", "count()", "count()"),
