@@ -13,7 +13,8 @@ But a module also differs between two processes for good reasons: it notes its p
 | Run each block twice, once with the script's values | It would refuse least. But it has the same danger, and any counter would double the job's time. Not built |
 | Audit every block if any value differs | It is exact, but a module that notes the time would have the script compute a whole archive. Not built |
 | Import the module again beside the script, to learn what the script has changed | It would run the module's side effects at a read, perhaps after results have been written. Not built |
-| Compare, and refuse | Chosen |
+| Compare, and always refuse | Built first. It refused six of the 300 or so packages' states in `tests/shipping/states_of_packages.py`, on one worker: descriptors, scratch folders, and objects in the order of a set |
+| Compare, audit a small job whole, and refuse a large one | Chosen |
 
 ## The design
 
@@ -23,7 +24,8 @@ Names only choose what is compared, so a miss is left to the audit, as all of it
 - functions have changed it on that worker, as they do a counter or a cache;
 - the script has the value of a fresh import, so that only a `setup` has changed it.
 
-The result is refused if all the workers that ran the function report the same. `audit=0` turns the comparison off.
+A value on which the workers that ran the function all agree may still be harmless. So a worker that has a difference keeps all its blocks, up to 16 MiB, and the script computes them all again, up to 512 MiB and 20 s.
+The result is refused unless that was all of them, they agree, and the script still has the value of the call. `audit=0` turns the comparison off.
 
 ## Wrong guesses
 
@@ -47,7 +49,7 @@ Single runs on a shared machine. A function that uses no declared package pays n
 | xclim | 48 ms | 26 kB | 27 ms |
 | SciPy, Numba, pandas, Matplotlib | 210 to 280 ms | 100 to 680 kB | 60 to 240 ms |
 
-Those are in fact listed, but for rioxarray, and a listed package is never compared. A value that describes the machine, such as a count of cores, is refused if the function's code names it and the workers have another. A `setup` that sets it mends that.
+Those are in fact listed, but for rioxarray, and a listed package is never compared. A large job is needlessly refused if its code names a harmless value on which the workers agree and the script differs, such as a count of cores or a descriptor's number. That takes `audit=0`, or a `setup` that sets it.
 
 ## What is still left to the audit
 

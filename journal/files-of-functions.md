@@ -115,7 +115,7 @@ The rest was decided as follows.
 - **A touch is denied, and not only noted.** Otherwise a listed package could cache the late file for the next function, and a refused function could destroy an output. A test for a file and an append are let through, so that whoever waits for a file goes on. A function that keeps trying is let through after 2 s, and its worker then refuses all others.
 - **A refusal sticks** to the function's snapshot and to its declared packages, either of which may have cached a fallback.
 - **Only calls from the worker's own C library are held,** so no program that it starts is ever slowed or interrupted. Starting one is itself the touch.
-- **Imports are not watched,** as `setup` is not. Refusing a module that loads a table would gain nothing, since `pure=False` imports it no earlier. What those and `local_map` leave open is found by comparing the descriptors, maps and children before and after.
+- **Imports are not watched,** as `setup` is not. Refusing a module that loads a table would gain nothing, since `pure=False` imports it no earlier. [One that the script lacks is now watched](bugs/late-import-reads-a-later-table.md). What those and `local_map` leave open is found by comparing the descriptors, maps and children before and after.
 - **A dataset that a function holds stays lazy,** since each read of it is checked against its version already.
 
 ### Wrong guesses

@@ -191,32 +191,115 @@ def trial_makes_no_cache_through_xarray():
     assert not os.path.exists("first.nc")
 
 
-@known_bug
 @case("wrong")
 def trial_makes_no_cache_through_a_library_in_c():
     def write(first):
         with netCDF4.Dataset("first.nc", "w") as file:
             file.first = first
 
+    initialise = netCDF4.Dataset.__init__
     assert_trial_makes_no_cache(write)
+    assert not os.path.exists("first.nc")
+    assert netCDF4.Dataset.__init__ is initialise
+    write(1.0)
+
+
+@case("wrong")
+def trial_makes_no_cache_through_a_library_that_it_is_the_first_to_import():
+    def by_h5py(block):
+        import h5py
+
+        h5py.File("cache", "w").close()
+
+    def by_arrow(block):
+        import pyarrow.parquet
+
+        pyarrow.parquet.write_table(pyarrow.table({"a": block}), "cache")
+
+    with sk.Mesh(1, pure=False):
+        for function in by_h5py, by_arrow:
+            with pytest.raises(sk.PlanError, match="made-up data"):
+                sk.map_blocks(function, sk.ones(4))
+            assert not os.path.exists("cache")
+
+
+@case("promise")
+def trial_may_read_netcdf_and_write_it_in_memory():
+    def through_memory(block):
+        import h5py
+
+        netCDF4.Dataset("scratch.nc", "w", diskless=True).close()
+        h5py.File("scratch.h5", "w", driver="core", backing_store=False).close()
+        with netCDF4.Dataset("table.nc") as file:
+            return block * file.gain
+
+    xr.Dataset(attrs={"gain": 2}).to_netcdf("table.nc")
+    with sk.Mesh(1, pure=False):
+        assert sk.map_blocks(through_memory, sk.ones(4)).max() == 2
 
 
 @known_bug
 @case("wrong")
-def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lacks():
+def trial_makes_no_cache_through_any_other_compiled_code():
+    def less_the_first(block):
+        import pyarrow.feather
+
+        if not os.path.exists("first"):
+            pyarrow.feather.write_feather(pyarrow.table({"a": block}), "first")
+        return block - pyarrow.feather.read_table("first")["a"][0].as_py()
+
+    with sk.Mesh(1, pure=False), contextlib.suppress(sk.PlanError):
+        assert sk.map_blocks(less_the_first, sk.full(4, 7.0)).max() == 0
+
+
+@contextlib.contextmanager
+def mesh_with_a_home_of_its_own():
     own_network()
     os.mkdir("home")
-    Path("home/correction").touch()
     with ending_all_that_is_started():
         client = local_client(0)
         line = 'mount -n -t tmpfs none home; exec "$@"'
         worker = "-m", "dask", "worker", client.scheduler.address, "--nthreads=1", "--no-dashboard"
         subprocess.Popen(["unshare", "-m", "sh", "-ec", line, "sh", sys.executable, *worker])
         with sk.Mesh(1, cluster=client, queue_timeout=60, pure=False, audit=0):
-            os.chdir("home")
-            y = sk.map_blocks(lambda a: a + os.path.exists("correction"), sk.ones(4), dtype=float)
-            with contextlib.suppress(RuntimeError):
-                assert y.max() == 2
+            yield
+
+
+def corrected_if_there_is(file):
+    return sk.map_blocks(lambda a: a + os.path.exists(file), sk.ones(4), dtype=float)
+
+
+@case("wrong")
+def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lacks():
+    with mesh_with_a_home_of_its_own():
+        os.chdir("home")
+        assert corrected_if_there_is("correction").max() == 1
+        Path("correction").touch()
+        y = corrected_if_there_is("correction")
+        for _ in range(2):
+            with pytest.raises(RuntimeError, match=r"lacks 'correction'.*os\.chdir"):
+                float(y.max())
+
+
+@case("promise")
+def function_may_remove_a_file_of_a_folder_that_it_shares():
+    def tidy(block):
+        Path("old").unlink(missing_ok=True)
+        return block
+
+    Path("old").touch()
+    with sk.Mesh(2, pure=False, shard_above=0):
+        assert sk.map_blocks(tidy, sk.ones(64).rechunk(4), dtype=float).sum() == 64
+
+
+@known_bug
+@case("wrong")
+def function_does_not_go_without_a_file_of_another_folder_that_the_worker_lacks():
+    with mesh_with_a_home_of_its_own():
+        Path("home/correction").touch()
+        y = corrected_if_there_is(os.path.abspath("home/correction"))
+        with contextlib.suppress(RuntimeError):
+            assert y.max() == 2
 
 
 @case("wrong")

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, known_bug, main
@@ -99,7 +100,6 @@ def function_may_change_its_datum_with_no_home_folder():
     assert_runs(shifted)
 
 
-@known_bug
 @case("wrong")
 def module_that_a_function_imports_has_the_table_of_the_call():
     """NumPy imports it at the call, and gives 1. A refusal is right too."""
@@ -121,10 +121,57 @@ def module_that_a_function_imports_has_the_table_of_the_call():
             assert (found := float(y.max())) == 1, f"got {found} for 1"
 
 
-@known_bug
+def late_importer(folder, text):
+    """Return a function that imports the module `lab.tables`, which has this text."""
+    os.makedirs(f"{folder}/lab")
+    Path(folder, "lab/__init__.py").touch()
+    Path(folder, "lab/tables.py").write_text(text)
+    sys.path.insert(0, os.path.abspath(folder))
+
+    def scaled(block):
+        from lab.tables import GAIN
+
+        return block * GAIN
+
+    return scaled
+
+
+@case("wrong")
+def late_import_of_an_installed_module_is_refused_until_the_script_imports_it():
+    np.save("gain.npy", 3.0)
+    scaled = late_importer("site-packages", "import numpy\nGAIN = float(numpy.load('gain.npy'))")
+    advice = r"gain\.npy as it imports lab\.tables, which your script could import first"
+    with sk.Mesh(1, imports=["lab"]), pytest.raises(RuntimeError, match=advice):
+        float(sk.map_blocks(scaled, sk.ones(4), dtype=float).max())
+    __import__("lab.tables")
+    with sk.Mesh(1, imports=["lab"]):
+        assert sk.map_blocks(scaled, sk.ones(4), dtype=float).max() == 3
+
+
+@case("promise")
+def late_import_that_reads_no_table_is_no_touch():
+    """netCDF4 looks for its settings as it is imported, and Python caches the module's code."""
+    os.environ["PYTHONPYCACHEPREFIX"] = os.path.abspath("compiled")
+    text = "import netCDF4, scipy.signal\ntry: from . import extras\nexcept ImportError: GAIN = 3"
+    scaled = late_importer("checkout", text)
+    with sk.Mesh(1, imports=["lab"]):
+        assert sk.map_blocks(scaled, sk.ones(4), dtype=float).max() == 3
+
+
 @case("wrong")
 def table_in_a_listed_packages_own_cache_is_an_input():
     assert_each_call_keeps_its_gain("XDG_CACHE_HOME", "fsspec")
+
+
+@case("wrong")
+def table_in_a_data_folder_with_a_listed_packages_name_is_an_input():
+    assert_each_call_keeps_its_gain("XDG_DATA_HOME", "xarray")
+
+
+@known_bug
+@case("wrong")
+def table_in_a_cache_that_its_package_really_uses_is_an_input():
+    assert_each_call_keeps_its_gain("XDG_CACHE_HOME", "matplotlib")
 
 
 @known_bug

@@ -2,12 +2,11 @@
 
 import contextlib
 
-import numpy as np
 import pytest
 
 import skerry as sk
 
-# Only one line depends on the datum, and a budget of one element never audits that line.
+# Only one line depends on the datum, and a budget of one element would never audit that line.
 TIDES = """
 import functools, os, pathlib, time
 import numpy as np
@@ -17,6 +16,7 @@ def datum():
 def height(a):
     return a - datum() * (a[0] == 35)
 """
+WIDE = 10_000  # Lines of this length are too much for the script to compute them all again.
 NAMES = [f"tides{k}" for k in range(50)]
 _unused = iter(NAMES)
 
@@ -36,8 +36,8 @@ def tides(declared, module):
         yield make
 
 
-def applied(function):
-    rows = sk.arange(400.0)[:, None] + sk.zeros((400, 3))
+def applied(function, width=3):
+    rows = sk.arange(400.0)[:, None] + sk.zeros((400, width))
     return sk.apply_gufunc(function, "(n)->(n)", rows, output_dtypes=float, vectorize=True)
 
 
@@ -74,7 +74,15 @@ def test_a_change_is_refused_though_the_audit_misses_it(tides, definition, datum
         datum_of(applied(lambda a: imported.height(a)))
 
 
-def test_so_is_a_change_that_is_undone_before_the_read(tides):
+def test_a_difference_that_does_no_harm_is_refused_only_if_the_audit_cannot_show_that(tides):
+    imported = tides("D = 1", "0 * D")
+    imported.D = 2
+    assert [datum_of(y) for y in [applied(imported.height) for _ in range(2)]] == [0, 0]
+    with refused("D"):
+        datum_of(applied(imported.height, WIDE))
+
+
+def test_a_change_that_is_undone_before_the_read_is_refused(tides):
     imported = tides("D = 0", "D")
     imported.D = 1
     result = applied(imported.height)
@@ -101,7 +109,7 @@ def test_a_setup_mends_it_until_the_next_change(declared, tides):
 def test_a_setup_that_only_the_workers_run_is_no_change_of_the_scripts(declared, tides):
     imported = tides("IS_QUIET = False", "IS_QUIET * 0")
     declared.add_imports(setup=lambda: setattr(imported, "IS_QUIET", True))
-    assert datum_of(applied(imported.height)) == 0
+    assert datum_of(applied(imported.height, WIDE)) == 0
 
 
 def test_a_change_to_a_module_that_the_function_imports_as_it_runs(declared, module):
@@ -131,4 +139,4 @@ def test_what_a_module_notes_for_itself_is_no_change(tides, definition, datum, s
     imported = tides(definition, datum)
     exec(scripts_use, vars(imported))
     for _ in range(2):
-        np.testing.assert_equal(datum_of(applied(imported.height)), 0)
+        assert datum_of(applied(imported.height, WIDE)) == 0

@@ -2,6 +2,7 @@
 
 Workers import such a module afresh, and the audit sees only the blocks of its sample. So each call
 takes a digest of every value that its function can name there, and the workers compare their own.
+A difference may be harmless, so it is refused only if the audit cannot clear every block.
 Whatever is not compared is left to the audit. See journal/declared-values.md.
 """
 
@@ -41,7 +42,7 @@ _set_up: Values = {}
 
 def of_script(declared: Declared, names: Collection[str]) -> Values:
     """Return the values that code with these names can reach, itself or through declared code."""
-    modules = _modules(declared)
+    modules = modules_of(declared)
     named = defaultdict[str, list[tuple[Place, Any]]](list)
     for place, x in (entry for module in modules for entry in _entries(module)):
         # Python calls a class's special methods, so naming the class is enough.
@@ -58,7 +59,7 @@ def of_script(declared: Declared, names: Collection[str]) -> Values:
 
 def note_imported(declared: Declared) -> None:
     """On a worker, before a function or a setup runs, and after each of its imports."""
-    for module in _modules(declared) if skerry.booting.is_worker else ():
+    for module in modules_of(declared) if skerry.booting.is_worker else ():
         if module not in _imported:
             _imported[module] = _of_module(module)
 
@@ -92,21 +93,33 @@ def differences(scripts: Values) -> dict[str, int | None]:
                 own == before.get(way) if own is not None else may_have_gained and len(way) == 1
             )
             if is_untouched and own not in left_out and digest not in (own, imported.get(way)):
-                found[".".join(place) + "".join(way)] = own
+                found[_name(place, way)] = own
     return found
 
 
-def agreed(reports: Sequence[Mapping[str, int | None]]) -> str | None:
-    """Return the name of a value that every worker has found to differ, if there is one. One on
-    which they differ among themselves describes a process, as its id or its starting time does."""
-    for name, digest in reports[0].items() if reports else ():
-        if all(name in x and x[name] == digest for x in reports):
-            return name
-    return None
+def agreed(reports: Sequence[Mapping[str, int | None]]) -> list[str]:
+    """Return the names of the values that every worker has found to differ. One on which they
+    differ among themselves describes a process, as its id or its starting time does."""
+    first = reports[0] if reports else {}
+    return [k for k, own in first.items() if all(k in x and x[k] == own for x in reports)]
 
 
-def _modules(declared: Declared) -> list[str]:
-    """A listed package's settings travel with each function, even if it has been declared too."""
+def are_as_at_call(scripts: Values, names: Collection[str]) -> bool:
+    """In the script: whether it still has those of its values that have these names."""
+    for place, then in scripts.items():
+        if ways := [way for way in then if _name(place, way) in names]:
+            now = _digests(place, _at(place))
+            if any(now.get(way) != then[way] for way in ways):
+                return False
+    return True
+
+
+def _name(place: Place, way: Way) -> str:
+    return ".".join(place) + "".join(way)
+
+
+def modules_of(declared: Declared) -> list[str]:
+    """Return those that are imported. A listed package's are left out, as its settings travel."""
     packages = set(map(package_of, declared.modules)) - LISTED
     return [x for x in list(sys.modules) if package_of(x) in packages] if packages else []
 

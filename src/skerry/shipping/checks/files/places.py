@@ -12,15 +12,21 @@ from pathlib import PurePath
 from typing import NamedTuple, Self
 
 from skerry.shipping.environment.surroundings import NOWHERE
-from skerry.shipping.packages import LISTED, Declared
+from skerry.shipping.packages import Declared
 from skerry.shipping.pickling.owners import installed_in, is_installed, package_of
 
 _OF_A_PREFIX = "bin", "etc", "include", "lib", "lib32", "lib64", "libexec", "sbin", "share", "ssl"
 _OF_THE_SYSTEM = "/dev", "/proc", "/sys", "/var/cache/fontconfig", "/var/db", "/var/lib/sss"
 _SERVICES = "nscd", "systemd"  # which tell of accounts and hosts
-# Packages keep their caches and settings in these, under their own names.
-_HOMES = {"XDG_CACHE_HOME": ".cache", "XDG_CONFIG_HOME": ".config", "XDG_DATA_HOME": ".local/share"}
-_NAMES = *LISTED.difference(sys.stdlib_module_names), "fontconfig", "ipython", "proj"
+# Each variable's default, and the packages that keep their own caches or settings there by name.
+_HOMES = {
+    "XDG_CACHE_HOME": (
+        ".cache",
+        "fontconfig ipython matplotlib metpy numba pint regionmask skerry",
+    ),
+    "XDG_CONFIG_HOME": (".config", "dask fontconfig fsspec ipython matplotlib skerry zarr"),
+    "XDG_DATA_HOME": (".local/share", "cartopy proj"),
+}
 _VARIABLES = """
     CARTOPY_DATA_DIR FONTCONFIG_PATH GDAL_DATA GDAL_DRIVER_PATH HDF5_PLUGIN_PATH PROJ_DATA PROJ_LIB
     PYTHONTZPATH TZDIR UDUNITS2_XML_PATH
@@ -50,7 +56,7 @@ class Places(NamedTuple):
     def here(cls, sources: Iterable[str] = (), declared: Declared = Declared()) -> Self:  # noqa: B008
         """With the function's folder, import path and environment in place."""
         home = os.path.expanduser("~")
-        homes = [os.environ.get(k) or os.path.join(home, x) for k, x in _HOMES.items()]
+        homes = [os.environ.get(k) or os.path.join(home, x) for k, (x, _) in _HOMES.items()]
         named = (x for k in _VARIABLES for x in os.environ.get(k, "").split(os.pathsep))
         folders = *_fixed_folders(), *filter(os.path.isabs, named), *_by_package(*homes)
         if not os.access(home, os.W_OK):  # PROJ then looks for its grids here.
@@ -118,8 +124,12 @@ def _fixed_folders() -> tuple[str, ...]:
 
 @functools.lru_cache(maxsize=16)
 def _by_package(*homes: str) -> tuple[str, ...]:
-    homes = tuple(dict.fromkeys([*homes, *map(os.path.realpath, homes)]))
-    return tuple(os.path.join(home, name) for home in homes for name in _NAMES)
+    return tuple(
+        os.path.join(spelling, name)
+        for home, (_, names) in zip(homes, _HOMES.values(), strict=True)
+        for spelling in dict.fromkeys([home, os.path.realpath(home)])
+        for name in names.split()
+    )
 
 
 def _locations(declared: Declared) -> Iterable[str]:

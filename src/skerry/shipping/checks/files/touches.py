@@ -22,6 +22,7 @@ class Lazy(NamedTuple):
     name: str
     identity: int  # of its snapshot
     packages: frozenset[str]  # the declared ones that it uses
+    scripts_modules: frozenset[str]  # the declared ones that had been imported at its call
 
     @contextlib.contextmanager
     def kept_inside(self) -> Iterator[None]:
@@ -29,7 +30,7 @@ class Lazy(NamedTuple):
         if not (own := watcher.current()):
             raise RuntimeError(f"{self.name} cannot be watched on this worker. {_REMEDY}")
         self._check()
-        own.begin()
+        own.begin(self.scripts_modules)
         is_ending = False
         try:
             yield

@@ -1,23 +1,43 @@
 """Keeping a trial on made-up data from writing, as that could end up in a cache on disk.
 
 It runs in the script, which must not be given a filter that it could never shed. So it is held by
-Python's audit events. Those do not show what C writes, so xarray's NetCDF writer asks for itself.
+Python's audit events. Those do not show what C writes, so xarray's NetCDF writer asks for itself,
+and the classes by which other packages write are made to ask while a trial lasts.
 """
 
 import contextlib
 import functools
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
 from skerry.shipping import refusals
 from skerry.shipping.checks.files.places import Places
+from skerry.shipping.pickling.owners import attributes_of
 from skerry.system import audit_events
 
 _tried = ContextVar[str | None]("tried", default=None)
 _EVENTS = audit_events.EVENTS | {"sqlite3.connect", "os.fork"}
+_undoing = ContextVar[contextlib.ExitStack | None]("undoing", default=None)  # as the trial ends
+
+
+def _netcdf_target(filename: object = None, mode: str = "r", *_: object, **more: object) -> object:
+    is_in_memory = more.get("diskless") or more.get("memory") is not None
+    return None if mode in ("r", "rs") or (is_in_memory and not more.get("persist")) else filename
+
+
+def _hdf5_target(name: object = None, mode: str = "r", *_: object, **more: object) -> object:
+    return None if mode in ("r", None) or not more.get("backing_store", True) else name
+
+
+# By module and class: what it is about to write, given the arguments of its constructor.
+_WRITERS: dict[tuple[str, str], Callable[..., object]] = {
+    ("netCDF4", "Dataset"): _netcdf_target,
+    ("h5py", "File"): _hdf5_target,
+    ("pyarrow.parquet", "ParquetWriter"): lambda where=None, *_, **__: where,
+}
 
 
 @contextlib.contextmanager
@@ -25,10 +45,35 @@ def of(name: str | None) -> Iterator[None]:
     """For the trial of the function of this name. With None, it is for what is no part of one."""
     _listen()
     token = _tried.set(name)
-    try:
-        yield
-    finally:
-        _tried.reset(token)
+    with contextlib.ExitStack() as undo:
+        try:
+            if name:
+                undo.callback(_undoing.reset, _undoing.set(undo))
+                _guard_writers(undo)
+            yield
+        finally:
+            _tried.reset(token)
+    if not name and (outer := _undoing.get()):  # The trial may just have imported a writer.
+        _guard_writers(outer)
+
+
+def _guard_writers(undo: contextlib.ExitStack) -> None:
+    for (module, name), target_of in _WRITERS.items():
+        writer = attributes_of(module).get(name)
+        original = getattr(writer, "__dict__", {}).get("__init__")
+        if original and not hasattr(original, "asks_first"):
+            with contextlib.suppress(TypeError):  # Some builds' compiled classes cannot be changed.
+                type.__setattr__(writer, "__init__", _asking_first(original, target_of))
+                undo.callback(setattr, writer, "__init__", original)
+
+
+def _asking_first(original: Callable[..., None], target_of: Callable[..., object]) -> Any:
+    def initialise(self: object, /, *arguments: Any, **keywords: Any) -> None:
+        before_writing(target_of(*arguments, **keywords))
+        original(self, *arguments, **keywords)
+
+    vars(initialise)["asks_first"] = True
+    return initialise
 
 
 def before_writing(target: object) -> None:

@@ -23,12 +23,14 @@ from skerry.booting import python_command
 from skerry.shipping.checks.files import leftovers, serving
 from skerry.shipping.checks.files.places import Places
 from skerry.shipping.checks.files.serving import Board, Slot
-from skerry.shipping.packages import Declared
+from skerry.shipping.packages import LISTED, Declared
+from skerry.shipping.pickling.owners import package_of
 from skerry.system import borrowed_threads, file_calls, seccomp, syscalls, threads
 
 # Searches for code and for its metadata, and questions about the machine.
 _SEARCHES = (
     "importlib._bootstrap_external:PathFinder.find_spec",
+    "importlib._bootstrap_external:SourceLoader.get_code",
     "importlib.metadata:FastPath.children",
     "importlib_metadata:FastPath.children",
     "joblib.externals.loky.backend.context:_count_physical_cores",
@@ -47,6 +49,7 @@ class Watcher:
         self._declared, self._is_importing = Declared(), False
         self._turn: contextlib.ExitStack | None = None  # at the libraries' threads
         self._connection: str | None = None  # that the function may have used, unseen
+        self._scripts_modules, self._touching_import = frozenset[str](), ""
         with open(syscalls.memfd_create("watcher"), "r+b") as memory:
             memory.truncate(Board.SIZE)
             self._board = Board(memory.fileno())
@@ -80,8 +83,9 @@ class Watcher:
         with self._lock:
             self._to_surround = {k: x for k, x in self._to_surround.items() if not _surround(k, x)}
 
-    def begin(self) -> None:
-        slots = self._slots
+    def begin(self, scripts_modules: frozenset[str]) -> None:
+        """Watch a block. It is given the declared modules that the script had at the call."""
+        slots, self._scripts_modules, self._touching_import = self._slots, scripts_modules, ""
         with self._lock:
             slots[Slot.END_OF_UNWATCHED] = Slot.UNWATCHED
         for thread in threading.enumerate():
@@ -98,6 +102,7 @@ class Watcher:
         if self._turn:
             self._turn.close()
         text = os.fsdecode(self._board.touch[: self._slots[Slot.TOUCH]].tobytes())
+        text += self._touching_import
         touched, self._connection, self._turn = text or self._connection, None, None
         return touched
 
@@ -144,17 +149,30 @@ class Watcher:
 
     @contextlib.contextmanager
     def _importing(self, module: str, *_: object) -> Iterator[None]:
-        """An import is made once for all functions, as a `setup` is, and so is no part of one."""
+        """An import is made once for all functions, as a `setup` is, and so is no part of one.
+
+        But NumPy would have run a declared module that the script lacks at the function's call.
+        """
         with contextlib.ExitStack() as stack:
-            stack.enter_context(unwatched())
             if module not in sys.modules:
                 stack.callback(self._surround_what_is_imported)
             is_new = module not in sys.modules and self._declared.covers(module)
+            is_late = module not in self._scripts_modules and package_of(module) not in LISTED
+            if is_new and is_late and self._is_in_the_function:
+                if not self._slots[Slot.TOUCH]:
+                    stack.callback(self._note_any_touch_by, module)
+                yield
+                return
+            stack.enter_context(unwatched())
             if is_new and self._slots[Slot.BLOCK] and not self._is_importing:
                 self._is_importing = True
                 stack.callback(setattr, self, "_is_importing", False)
                 stack.enter_context(leftovers.noted())
             yield
+
+    def _note_any_touch_by(self, module: str) -> None:
+        if self._slots[Slot.TOUCH] and not self._touching_import:
+            self._touching_import = f" as it imports {module}, which your script could import first"
 
     @contextlib.contextmanager
     def _handing_over(self, *_: object) -> Iterator[None]:
