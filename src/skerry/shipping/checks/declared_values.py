@@ -190,7 +190,7 @@ def _parts(x: Any) -> list[tuple[str, Any]]:
     if kind in (list, set, frozenset) or issubclass(kind, tuple):
         items = list(x) if len(x) <= _MOST_ITEMS else []
         # A list of words is often made from a set, whose order is each process's own.
-        if kind in (set, frozenset) or all(type(y) is str for y in items):
+        if isinstance(x, set | frozenset) or all(type(y) is str for y in items):
             return [(f"{{{y!r}}}", y) for y in items if _is_key(y)]
         return [(f"[{k}]", y) for k, y in enumerate(items)]
     is_own = package_of(kind.__module__) not in LISTED and not issubclass(kind, type)
