@@ -1,6 +1,7 @@
 """The line between a package's own files and a function's inputs."""
 
 import contextlib
+import importlib.util
 import logging.handlers
 import os
 import sys
@@ -156,6 +157,29 @@ def late_import_that_reads_no_table_is_no_touch():
     scaled = late_importer("checkout", text)
     with sk.Mesh(1, imports=["lab"]):
         assert sk.map_blocks(scaled, sk.ones(4), dtype=float).max() == 3
+
+
+@case("wrong")
+def settings_that_a_function_loads_as_a_module_are_those_of_the_call():
+    """NumPy gives 1, 20 and 300. A refusal is right too."""
+    path = os.path.abspath("settings.py")
+
+    def scaled(block):
+        spec = importlib.util.spec_from_file_location("settings", path)
+        spec.loader.exec_module(settings := importlib.util.module_from_spec(spec))
+        return block * settings.GAIN
+
+    with sk.Mesh(1, pure=None if TRIGGER else False):
+        results = []
+        for gain in 1, 20, 300:
+            Path(path).write_text(f"GAIN = {gain}")
+            results.append(sk.map_blocks(scaled, sk.ones(4), dtype=float))
+        try:
+            found = [float(x.max()) for x in results]
+        except RuntimeError as error:
+            assert "pure=False" in str(error)
+        else:
+            assert found == [1, 20, 300], f"got {found}"
 
 
 @case("wrong")

@@ -30,7 +30,6 @@ from skerry.system import borrowed_threads, file_calls, seccomp, syscalls, threa
 # Searches for code and for its metadata, and questions about the machine.
 _SEARCHES = (
     "importlib._bootstrap_external:PathFinder.find_spec",
-    "importlib._bootstrap_external:SourceLoader.get_code",
     "importlib.metadata:FastPath.children",
     "importlib_metadata:FastPath.children",
     "joblib.externals.loky.backend.context:_count_physical_cores",
@@ -50,6 +49,7 @@ class Watcher:
         self._turn: contextlib.ExitStack | None = None  # at the libraries' threads
         self._connection: str | None = None  # that the function may have used, unseen
         self._scripts_modules, self._touching_import = frozenset[str](), ""
+        self._late_imports: list[str] = []  # that are under way
         with open(syscalls.memfd_create("watcher"), "r+b") as memory:
             memory.truncate(Board.SIZE)
             self._board = Board(memory.fileno())
@@ -73,6 +73,7 @@ class Watcher:
         borrowed_threads.report_loans(functools.partial(self._slots.__setitem__, Slot.LOANS))
         self._to_surround: dict[str, _Context] = {
             "importlib._bootstrap:_find_and_load": self._importing,
+            "importlib._bootstrap_external:SourceLoader.get_code": self._reading_code,
             "asyncio.base_events:BaseEventLoop.call_soon_threadsafe": self._waking_a_loop,
             **dict.fromkeys(_SEARCHES, lambda *_: unwatched()),
             **dict.fromkeys(_HANDING_OVER, self._handing_over),
@@ -161,6 +162,8 @@ class Watcher:
             if is_new and is_late and self._is_in_the_function:
                 if not self._slots[Slot.TOUCH]:
                     stack.callback(self._note_any_touch_by, module)
+                self._late_imports.append(module)
+                stack.callback(self._late_imports.pop)
                 yield
                 return
             stack.enter_context(unwatched())
@@ -169,6 +172,12 @@ class Watcher:
                 stack.callback(setattr, self, "_is_importing", False)
                 stack.enter_context(leftovers.noted())
             yield
+
+    def _reading_code(
+        self, _loader: object, module: str = ""
+    ) -> contextlib.AbstractContextManager[None]:
+        """A watched import may read and cache its own code. A file loaded by path is an input."""
+        return unwatched() if module in self._late_imports else contextlib.nullcontext()
 
     def _note_any_touch_by(self, module: str) -> None:
         if self._slots[Slot.TOUCH] and not self._touching_import:
