@@ -12,7 +12,7 @@ The result had the later table, with no error. Imports were not watched, and the
 ## The fix
 
 NumPy would have run such a module at the call, so it is watched as a part of the function. A touch raises, and says that the script could import the module first.
-The imports of listed packages, and of modules that the script had at the call, are still not watched. The script then has the earlier table, and [its values are compared](../declared-values.md) with the workers'.
+The imports of listed packages, and of modules that the script had at the call, are still not watched. The script then has the earlier table, so the audit can notice the difference.
 
 To import the module in the script at the call was weighed, and not built. A function may set something before its import, and would then get another answer in silence.
 

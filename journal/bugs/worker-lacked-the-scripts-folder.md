@@ -11,7 +11,7 @@ A function applied a day's correction if there was a file for it. A worker that 
 ## The fix
 
 By default the test for that file is a touch, and is refused. With `pure=False`, each block first asks whether its worker has the folder, and raises if not. That costs one system call.
-[A folder of the same name with other files is noticed only in part](worker-has-another-folder-of-that-name.md).
+[A folder of the same name with other files is still missed](worker-has-another-folder-of-that-name.md).
 
 ## Tests
 

@@ -252,56 +252,25 @@ def trial_makes_no_cache_through_any_other_compiled_code():
         assert sk.map_blocks(less_the_first, sk.full(4, 7.0)).max() == 0
 
 
-@contextlib.contextmanager
-def mesh_with_a_home_of_its_own():
+@known_bug
+@case("wrong")
+def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lacks():
     own_network()
     os.mkdir("home")
+    Path("home/correction").touch()
     with ending_all_that_is_started():
         client = local_client(0)
         line = 'mount -n -t tmpfs none home; exec "$@"'
         worker = "-m", "dask", "worker", client.scheduler.address, "--nthreads=1", "--no-dashboard"
         subprocess.Popen(["unshare", "-m", "sh", "-ec", line, "sh", sys.executable, *worker])
         with sk.Mesh(1, cluster=client, queue_timeout=60, pure=False, audit=0):
-            yield
-
-
-def corrected_if_there_is(file):
-    return sk.map_blocks(lambda a: a + os.path.exists(file), sk.ones(4), dtype=float)
-
-
-@case("wrong")
-def function_does_not_go_without_a_file_that_the_workers_folder_of_that_name_lacks():
-    with mesh_with_a_home_of_its_own():
-        os.chdir("home")
-        assert corrected_if_there_is("correction").max() == 1
-        Path("correction").touch()
-        y = corrected_if_there_is("correction")
-        for _ in range(2):
-            with pytest.raises(RuntimeError, match=r"lacks 'correction'.*os\.chdir"):
-                float(y.max())
-
-
-@case("promise")
-def function_may_remove_a_file_of_a_folder_that_it_shares():
-    def tidy(block):
-        Path("old").unlink(missing_ok=True)
-        return block
-
-    Path("old").touch()
-    with sk.Mesh(2, pure=False, shard_above=0):
-        assert sk.map_blocks(tidy, sk.ones(64).rechunk(4), dtype=float).sum() == 64
+            os.chdir("home")
+            y = sk.map_blocks(lambda a: a + os.path.exists("correction"), sk.ones(4), dtype=float)
+            with contextlib.suppress(RuntimeError):
+                assert y.max() == 2
 
 
 @known_bug
-@case("wrong")
-def function_does_not_go_without_a_file_of_another_folder_that_the_worker_lacks():
-    with mesh_with_a_home_of_its_own():
-        Path("home/correction").touch()
-        y = corrected_if_there_is(os.path.abspath("home/correction"))
-        with contextlib.suppress(RuntimeError):
-            assert y.max() == 2
-
-
 @case("wrong")
 def change_to_a_declared_module_reaches_a_line_that_the_audit_leaves_out():
     tides = module("tides", "DATUM = 0\ndef height(a): return a - DATUM * (a[0] == 1235)")

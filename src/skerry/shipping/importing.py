@@ -21,7 +21,6 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import ModuleType
 from typing import Any, NamedTuple, NoReturn
 
-from skerry.shipping.checks import declared_values
 from skerry.shipping.checks.files.watcher import unwatched
 from skerry.shipping.packages import Declared
 from skerry.shipping.pickling.fingerprints import version_of
@@ -129,14 +128,11 @@ class Importer:
         return module
 
     def _as_a_package(self, run: Callable[..., ModuleType], *arguments: Any) -> ModuleType:
-        token, count = _is_importing.set(True), len(sys.modules)
+        token = _is_importing.set(True)
         try:
-            module = run(*arguments)
+            return run(*arguments)
         finally:
             _is_importing.reset(token)
-        if len(sys.modules) != count and not is_importing():
-            declared_values.note_imported(self._declared)
-        return module
 
     def _spec_of(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         others = (x for x in sys.meta_path if x is not self and hasattr(x, "find_spec"))

@@ -22,7 +22,6 @@ import numpy as np
 import skerry.booting
 from skerry.errors import PlanError
 from skerry.shipping import refusals, trial_imports
-from skerry.shipping.checks import declared_values
 from skerry.shipping.checks.files import leftovers, trials, watcher
 from skerry.shipping.checks.files.places import Places
 from skerry.shipping.environment import options, transforms
@@ -135,7 +134,6 @@ class Snapshot:
             imported = list(filter(is_users, imports.first))
         self.sources = [(x, state_of(x)) for x in (*closing.sources, *_sources_in(imported))]
         self.uses_random = closing.uses_random or bool(imported)
-        declared_values.note_imported(self._declared)
 
     def _load(self, unpickler: _Unpickler) -> Closing:
         self.function = unpickler.load()
@@ -228,7 +226,7 @@ def run_setups(setups: Sequence[bytes]) -> None:
 
 
 def run_setup(blob: bytes) -> None:
-    with leftovers.noted(), (snapshot := Snapshot(blob)).entered(), declared_values.noting_setup():
+    with leftovers.noted(), (snapshot := Snapshot(blob)).entered():
         snapshot.function()
 
 

@@ -19,14 +19,12 @@ import numpy as np
 from skerry.net import values
 from skerry.plan.instructions import DeferredError
 from skerry.plan.steps import Task, acting
-from skerry.shipping.checks import checksums, declared_values
-from skerry.shipping.checks.folders import Folder
+from skerry.shipping.checks import checksums
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.spill import default_folder, spill
 
 PAGE = 2 * MiB  # of the file of blocks, which the driver fetches one at a time
-_FOR_DOUBTED = 16 * MiB
 _MOST_UNMERGED = 2**18  # checksums
 _PART_OVERHEAD = 32  # A pair of arrays takes as much memory as this many checksums.
 
@@ -55,9 +53,6 @@ class Testimony(NamedTuple):
     trouble: str  # why a block could not be kept, if one could not
     is_held: bool  # some value that came from it is still there
     is_shown: bool  # some value that came from it has been read or written
-    differences: dict[str, int | None]  # between the script's declared modules and this worker's
-    is_whole: bool  # Every block is among the samples.
-    lacked: list[str]  # entries of the script's current folder
 
 
 class BlockFile:
@@ -98,28 +93,6 @@ class Evidence:
     checksums: list[tuple[np.ndarray, np.ndarray]] = field(default_factory=list)
     unmerged: int = 0
     file: BlockFile | None = None
-    scripts_values: declared_values.Values = field(default_factory=dict)
-    is_doubted: bool | None = None  # Some of those differed after the first block.
-    room: int = _FOR_DOUBTED  # bytes for keeping every block. It is negative once one is left out.
-    folder: Folder | None = None  # the script's, once it has been compared
-    lacked: list[str] = field(default_factory=list)  # of its entries, before the first block
-
-    def share_of(self, usual: float, arrays: Sequence[np.ndarray]) -> float:
-        """Return the share of this block that is due to the audit. While they are few, it gets all
-        the blocks of a function that may use a value that differs from the script's."""
-        if self.is_doubted is None:
-            self.is_doubted = bool(declared_values.differences(self.scripts_values))
-        if usual < 1:
-            self.room = self.room - sum(x.nbytes for x in arrays) if self.is_doubted else -1
-        return 1 if self.room >= 0 else usual
-
-    def testimony(self, is_held: bool, is_shown: bool) -> Testimony:
-        self.merge_checksums()
-        differences = declared_values.differences(self.scripts_values)
-        lacked = self.folder.lacked(self.lacked) if self.folder else []
-        is_whole = self.room >= 0 and not self.trouble
-        kept = self.checksums, self.samples, self.seconds, self.trouble
-        return Testimony(*kept, is_held, is_shown, differences, is_whole, lacked)
 
     def add_checksums(self, keys: np.ndarray, sums: np.ndarray) -> None:
         self.checksums.append((keys, sums))
@@ -191,7 +164,12 @@ class Docket:
 
     def testimonies(self) -> dict[int, Testimony]:
         held = self.origins_of(self.origins)
-        return {k: x.testimony(k in held, k in self._shown) for k, x in self.evidence.items()}
+        for own in self.evidence.values():
+            own.merge_checksums()
+        return {
+            k: Testimony(x.checksums, x.samples, x.seconds, x.trouble, k in held, k in self._shown)
+            for k, x in self.evidence.items()
+        }
 
     def settle(self, verdicts: Mapping[int, DeferredError | None]) -> None:
         """Give each deferred error to the values that came from its application, and forget them

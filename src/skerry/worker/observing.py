@@ -11,10 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.shipping.capture import Looped
-from skerry.shipping.checks import checksums, declared_values
+from skerry.shipping.checks import checksums
 from skerry.shipping.checks.checksums import Grid, Labels
 from skerry.shipping.checks.files.touches import Lazy
-from skerry.shipping.checks.folders import Folder
 from skerry.worker.evidence import Evidence, docket
 
 Blocks = Sequence[np.ndarray]
@@ -58,18 +57,14 @@ class Observer:
     share: float  # of the blocks, that are kept for the audit
     function: Callable[..., Blocks] | None  # None if the kernel has it
     lazy: Lazy | None  # unless it runs at its call, or is known to touch nothing
-    folder: Folder | None  # the script's, if the mesh has `pure=False`
-    scripts_values: declared_values.Values  # that the function can name, at its call
+    folder: str | None  # the script's, if the mesh has `pure=False`
 
     def __call__(self, *blocks: np.ndarray, signature: Signature | None = None) -> Blocks:
         """The function must leave `blocks` as they are."""
         assert self.function
         evidence = docket.running(self.application)
-        evidence.scripts_values = self.scripts_values
-        if self.folder and not os.access(self.folder.path, os.X_OK):
-            raise RuntimeError(_LACKS_FOLDER.format(self.folder.path))
-        if self.folder and not evidence.folder:
-            evidence.folder, evidence.lacked = self.folder, self.folder.lacked(self.folder.inodes)
+        if self.folder and not os.access(self.folder, os.X_OK):
+            raise RuntimeError(_LACKS_FOLDER.format(self.folder))
         with self.lazy.kept_inside() if self.lazy else contextlib.nullcontext():
             began = time.monotonic()
             results = self.function(*blocks)
@@ -77,32 +72,25 @@ class Observer:
         # A function that has caught a cancellation may have returned a stand-in.
         if docket.worker.has_abandoned or not any(x.size for x in results):
             return results
-        share = evidence.share_of(self.share, (*blocks, *results))
-        if share and isinstance(self.function, Looped):
-            self._sample_lines(evidence, share, self.function, blocks, results, seconds)
-        elif share and ((is_due := self._due(evidence, share, 1).size) or not evidence.samples):
+        if self.share and isinstance(self.function, Looped):
+            self._sample_lines(evidence, self.function, blocks, results, seconds)
+        elif self.share and ((is_due := self._due(evidence, 1).size) or not evidence.samples):
             evidence.add_sample(blocks, results, not is_due, seconds)
         if _grid is not None:
             self._checksum(evidence, blocks, results, signature)
         return results
 
-    def _due(self, evidence: Evidence, share: float, count: int) -> np.ndarray:
+    def _due(self, evidence: Evidence, count: int) -> np.ndarray:
         """Which of the next `count` calls of the function are for the audit."""
-        credits = evidence.credit + share * np.arange(count + 1)
+        credits = evidence.credit + self.share * np.arange(count + 1)
         evidence.credit = float(credits[-1] % 1)
         return np.flatnonzero(np.diff(np.floor(credits)))
 
     def _sample_lines(
-        self,
-        evidence: Evidence,
-        share: float,
-        function: Looped,
-        blocks: Blocks,
-        results: Blocks,
-        seconds: float,
+        self, evidence: Evidence, function: Looped, blocks: Blocks, results: Blocks, seconds: float
     ) -> None:
         places = results[0].shape[: results[0].ndim - len(function.wanted[0].shape)]
-        due = self._due(evidence, share, math.prod(places))
+        due = self._due(evidence, math.prod(places))
         if not due.size and evidence.samples:
             return
         count = max(1, min(len(due), _MOST_SAMPLES, int(seconds / _SAMPLE_SECONDS)))

@@ -2,9 +2,7 @@
 
 - Every block passes an observer on its worker (`worker.observing`), which keeps evidence of it.
 - In the `audit`, the script's own process computes some of those blocks again, and compares.
-- The workers' `declared_values` are compared with the script's.
 - If a result is not stored whole, `checksums` hold each later computation to the first.
-- With `pure=False`, the workers' current `folders` must have what the script's has.
 - `files` refuses a lazy function that touches a file, a server or a program.
 
 The driver judges the evidence before anyone sees a result; see `driver.verdicts`.

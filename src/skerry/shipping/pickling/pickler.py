@@ -93,7 +93,6 @@ class Reach(NamedTuple):
     declared: frozenset[str] = frozenset()  # packages
     listed: frozenset[str] = frozenset()  # the modules that it names, but for those with settings
     sent: frozenset[tuple[str, str]] = frozenset()  # those of their globals that go with it
-    names: frozenset[str] = frozenset()  # by which it may come to what declared packages hold
 
 
 def dumps(
@@ -226,7 +225,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._patches: dict[tuple[Any, str], Any] = {}
         self._packages_met: set[str] = set()  # of all that goes by name
         self._modules_met, self.reach = set[str](), Reach()
-        self._definitions: set[str] = set()  # the names of the functions and classes that it holds
         self._searched: set[str] = set()  # those of them whose every patch has been looked for
         self._loose: dict[int, _Call] = {}  # see `_loose_module`
         self._subclasses: list[type] = []  # the user's, of installed classes
@@ -315,12 +313,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reach(self, with_settings: set[str], named: Iterable[tuple[Any, bool]]) -> Reach:
         met = {x for x in self._modules_met | self._by_name if package_of(x) in LISTED}
-        declared = frozenset(filter(self._declared.covers, self._used))
         return Reach(
-            declared,
+            frozenset(filter(self._declared.covers, self._used)),
             frozenset(x for x in met - with_settings if not self._declared.covers(x)),
             frozenset((x[0].__name__, x[1]) for x, replaces in named if replaces),
-            frozenset(self._names | self._words | self._definitions if declared else ()),
         )
 
     def _imports(self) -> Imports:
@@ -425,9 +421,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(obj)
         if issubclass(kind, ModuleType):
             return self._module(obj)
-        if kind is FunctionType or issubclass(kind, type):
-            self._definitions.add(obj.__name__)
-            return self._function(obj) if kind is FunctionType else self._class(obj)
+        if kind is FunctionType:
+            return self._function(obj)
+        if issubclass(kind, type):
+            return self._class(obj)
         if issubclass(kind, np.ndarray):
             return self._array(obj)
         if issubclass(kind, np.dtype) and obj.isbuiltin == 1 and np.dtype(obj.char) is obj:
@@ -460,7 +457,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif kind in (functools.cached_property, functools.partialmethod):
             return reductions.of_descriptor(obj)
         elif function := python_function_of(obj):
-            self._definitions.add(function.__name__)
             return self._compiled(obj, function)
         return self._object(obj)
 
@@ -510,9 +506,6 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not self._sends(home):
             if callable(obj) and any(x is obj for x in list(attributes_of(home).values())):
                 self._require(home)
-                self._definitions.update(
-                    k for k, x in list(attributes_of(home).items()) if x is obj
-                )
             if package_of(home) == "pandas":
                 self._keep_attributes(obj, _added_to(obj))
             return next(filter(None, (x(obj) for x in self._reducers)), NotImplemented)
