@@ -105,6 +105,8 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [A function gets the blocks that `chunks` shows](shown-blocks.md)
 - [Foreign arrays are read before the mesh's lock is taken](foreign-arrays-first.md)
 - [Holding a function to the files of its call](files-of-functions.md)
+- [Comparing a declared module's values](declared-values.md). **Taken out.**
+- [Floating-point warnings under a filter that makes them errors](warnings-as-errors.md)
 
 ## Files and the store
 
@@ -139,6 +141,8 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [The bytes of a save and a load, on slow machines](bytes-of-a-save.md)
 - [The manifest names the disks that have each file](homes-on-record.md)
 - [Opening a bucket by its listings](listing-a-bucket.md)
+- [Passing many silent disks with few buffers](lost-racks.md)
+- [One slow machine in a save](slow-machines-in-a-save.md)
 
 ## Clusters and links
 
@@ -218,6 +222,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [The main job in two thirds of its time, on real machines](two-thirds-on-real-machines.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Where the time goes at 3 TB, and what faults do there](time-at-three-terabytes.md)
+- [The long tail of the main job](long-tail.md)
 - [Renaming the private words](usual-words.md)
 - [Fresh pages in every cycle, and processors of two speeds](fresh-pages-and-slow-processors.md)
 - [Why a save leaves half of the cores idle](idle-cores-in-a-save.md)
@@ -275,6 +280,10 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [A fresh test of the compiled formulas, and of loops of small calls](readings/formulas-and-loops.md)
 - [A fresh test of resuming, successors and the paths for chunks](readings/resuming-successors-and-chunks.md)
 - [Keeping tests from failing by chance](test-isolation.md)
+- [A test of three late fixes](readings/testing-three-late-fixes.md)
+- [Testing five new checks of users' functions](readings/testing-checks-of-functions.md)
+- [Testing four fixes to wrong answers](readings/testing-warnings-and-buckets.md)
+- [Old leads to wrong answers, tried again](leads/old-wrong-answers.md)
 
 ## Bugs
 
@@ -1202,7 +1211,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A rerun reused nothing after `xr.apply_ufunc`](bugs/rerun-repeated-xarrays-functions.md)
 - [Many scripts that save to one slow shared folder get nowhere](bugs/many-savers-get-nowhere.md). **Open.**
 - [A load of many arrays is quadratic, and hides a dead worker](bugs/load-of-many-arrays-is-quadratic.md). **Open.**
-- [A read waits for a lost rack's disks one after another](bugs/lost-rack-stalls-a-read.md). **Open.**
+- [A read waits for a lost rack's disks one after another](bugs/lost-rack-stalls-a-read.md)
 - [A slow link passes for a stuck bucket](bugs/slow-link-passes-for-a-stuck-bucket.md). **Open.**
 - [A silent bucket holds xarray's opening for minutes](bugs/silent-bucket-holds-xarrays-opening.md). **Open.**
 - [A mesh that has outlived a machine never wakes from a release](bugs/released-mesh-waits-for-a-lost-machine.md). **Open.**
@@ -1295,7 +1304,7 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The audit imports a package in a context that is then dropped](bugs/audit-imports-in-another-context.md). **Open.**
 - [A function's table in a package's cache folder was not watched](bugs/cache-variable-exempted-a-folder.md)
 - [Functions that only computed with GDAL or PROJ were refused](bugs/gdal-and-proj-were-refused.md)
-- [A module that a function imports may read a later table](bugs/late-import-reads-a-later-table.md). **Open.**
+- [A module that a function imports may read a later table](bugs/late-import-reads-a-later-table.md)
 - [A function that writes to a rotating log is refused](bugs/rotating-log-is-refused.md). **Open.**
 - [A table among the packages' own files is not watched](bugs/table-among-packages-files-is-not-watched.md). **Open.**
 - [`ls` did not warn of a further drive that took no writes](bugs/no-warning-of-an-unwritable-drive.md)
@@ -1307,3 +1316,22 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The fetch of a saved view began itself again, until the stack was full](bugs/fetch-of-a-view-fetched-itself.md)
 - [A drive that could read none of its few files took new copies](bugs/unreadable-drive-took-new-copies.md)
 - [A test's function read half of the file that its twin was writing](bugs/cache-test-read-half-a-file.md)
+- [A case waited a minute for a script that synced 4,000 times](bugs/case-synced-four-thousand-times.md)
+- [Two expected failures passed if they were cancelled before their bug showed](bugs/cases-were-cancelled-before-their-bug-showed.md)
+- [A job's checkpoint kept its arrays from giving way](bugs/checkpoint-kept-an-array-from-giving-way.md)
+- [Repair removed a copy before the new one had been read back](bugs/copy-removed-before-its-successor-was-read-back.md)
+- [A test's function could lock its twin out of a database](bugs/database-test-locked-out-its-twin.md)
+- [A restored disk that has caught up is refused, if the whole store was restored before](bugs/disk-restored-after-its-store-is-refused.md). **Open.**
+- [A drive was trusted again once its unreadable files had been removed](bugs/drive-forgot-that-it-could-not-read.md)
+- [A gap under an integer `scale_factor` read as 0](bugs/gap-under-an-integer-scale.md)
+- [A large file that failed its read-back did not go to the disk's other drive](bugs/large-file-did-not-go-round-a-bad-drive.md)
+- [A late kill could make an expected failure pass](bugs/late-kill-passed-an-expected-failure.md)
+- [A queue of commits passed for a stuck disk](bugs/queue-of-commits-passed-for-a-stuck-disk.md)
+- [The refusal of a function's files hollowed out some tests](bugs/refused-files-hollowed-out-tests.md)
+- [After a recovery, a selection of a saved view of a file is read from that file](bugs/selection-of-a-saved-view-reads-the-file.md). **Open.**
+- [A file of settings that a function loaded as a module went unwatched](bugs/settings-loaded-as-a-module-went-unwatched.md)
+- [A machine behind a slow link took healthy disks for silent, and the save began again](bugs/slow-link-passed-for-silent-disks.md)
+- [Two expected failures passed if their script paused for a second](bugs/spare-pages-went-before-a-case-saw-them.md)
+- [A test asked for the state of a worker that had just been reaped](bugs/test-asked-about-a-reaped-worker.md)
+- [Tests that ran at once could be given the same port](bugs/tests-could-share-a-port.md)
+- [The watcher could deny a worker's own read or write](bugs/watcher-denied-the-workers-own-write.md)

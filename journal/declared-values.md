@@ -1,5 +1,8 @@
 # Comparing a declared module's values
 
+> This was built in 334fafce and 31b804b4, and **taken out again.** [A model tester](readings/testing-checks-of-functions.md) had 3 of 14 real packages and 12 of 21 made-up lab modules refused after ordinary use,
+> and a nested list made each call take 13 s. It also chose what to compare by the names in bytecode.
+
 ## The problem
 
 Workers import a declared module afresh. A script that had set `tides.DATUM = 1`, with no `setup=`, got one line of 4,000 wrong in silence, since the audit took other lines.

@@ -10,7 +10,7 @@ A script sets a global of a module in `imports=`, and gives no `setup=`. Workers
 
 ## What has been weighed
 
-[Sending such values was tried for listed packages](insides-of-a-listed-package.md), and undone. Comparing them was not built. It would refuse every module that notes its process, its folder or the time as it is imported, and `setup=` could not mend that.
+[Sending such values was tried for listed packages](insides-of-a-listed-package.md), and undone. [Comparing them](../declared-values.md) was built, and made the case pass. It was taken out, as it refused astropy, SymPy and loguru after ordinary use, for their caches and counters. Nothing tells those from a setting.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A large coordinate that `map_blocks` replaces was taken from the first blocks
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 Found by the model that fixed the same fault for new coordinates, which a model tester had found.
 
@@ -27,6 +27,11 @@ A replaced one is checked on two blocks joined, as a new one is. If its value co
 A function that replaces a variable only in some blocks, by a test of their values, is judged by that one call. With `pure=False` no blocks are joined, so a count still stands, as with Dask.
 
 A model tester found that the marked class reached the result's attributes, if the function computed one from a shared variable. Arithmetic on it now gives plain arrays and numbers.
+
+## What is still wrong
+
+A model tester found that a function which begins `if not block.size: return block` passes everything along in the trial, so that with no template a count is still one block's.
+Asking the first block in every call would mend that, at the price of a wait. It has not been tried. `a_replaced_coordinate_is_seen_though_the_function_skips_empty_blocks` shows it.
 
 ## Cost
 

@@ -11,7 +11,7 @@ Nothing is watched with `pure=False`, so only the audit's sample can notice.
 
 ## What has been weighed
 
-Nothing was built. Comparing the two folders' names would refuse any job beside which a download makes and removes files, and would miss every other folder. `audit="all"` is exact, but has the script compute everything.
+Comparing the two folders' entries was built in 31b804b4, and taken out. It refused every function, even `a * 3`, where workers have homes of their own and the script's holds a notebook. It refused 4 calls of 150 in a shared folder while a file was being replaced, and it missed every other folder. `audit="all"` is exact, but has the script compute everything.
 
 ## Tests
 

@@ -38,5 +38,23 @@ def a_trial_does_not_turn_stated_floats_into_integers():
     assert np.array_equal(found, xr.apply_ufunc(rankdata, x, **how), equal_nan=True)
 
 
+@known_bug
+@case("wrong")
+def a_replaced_coordinate_is_seen_though_the_function_skips_empty_blocks():
+    def counted(block):
+        if TRIGGER and not block.size:
+            return block
+        return block.assign_coords(days=block.count("time").variable * 1.0)
+
+    x = xr.DataArray(np.ones((8, 3)), {"days": ("x", np.zeros(3))}, ["time", "x"])
+    with sk.Mesh(2):
+        found = xr.map_blocks(counted, x.chunk(time=2, chunked_array_type="skerry"))
+        try:
+            days = found.days.to_numpy()
+        except ValueError:
+            return
+    assert (days == 8).all(), f"got {days} for 8"
+
+
 if __name__ == "__main__":
     main()
