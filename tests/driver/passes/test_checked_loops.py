@@ -7,6 +7,7 @@ import pytest
 
 import skerry as sk
 from skerry.driver.data.saving import Load
+from skerry.driver.program.graph import ancestors
 from skerry.plan.bundles import Bundle
 from tests.driver.passes.support import steps, watching
 
@@ -60,6 +61,26 @@ def test_the_check_of_a_call_stores_none_of_its_callers_large_variables(tmp_path
         assert [x.shape for slot, x in made if slot in kept and x.shape[-3:] == SHAPE[1:]] == [
             SHAPE
         ]
+
+
+@pytest.mark.parametrize("is_checked", [True, False])
+def test_a_loops_state_does_not_wait_for_ever_behind_its_checks(tmp_path, is_checked):
+    """Its first value is live, so every later one could be made from that, in ever more steps."""
+
+    def run(first, drift):
+        x, lengths = first, []
+        try:
+            for _ in range(60):
+                x = 0.9 * x + first
+                seen = x[:, 0, 0] if is_checked else drift[:16]
+                sk.linalg.eigh(seen @ seen.T)
+                lengths.append(len(list(ancestors([x._get().node], lambda y: y.name is not None))))
+        except np.linalg.LinAlgError:
+            return None
+        return lengths
+
+    with loaded(tmp_path, 6) as (_, inputs):
+        assert max(run(inputs["x"], inputs["drift"])) < 30
 
 
 def test_small_inputs_stay_loaded_if_to_drop_them_would_not_be_enough(tmp_path):

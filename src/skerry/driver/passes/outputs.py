@@ -15,6 +15,8 @@ _PARTLY = 0.5  # a file of which less is needed is not being read through
 # Work on unread files waits to share a pass over them, and is planned again with every batch.
 # A chain of this many steps is a loop, so it waits no longer. So is a shorter one of many reads.
 _LONGEST_WAIT, _MOST_READS = 256, 64
+# Steps from a stored array, beyond which a value waits for no check. It may be a loop's state.
+_DEEPEST_TEMPORARY = 12
 
 
 class _Unread(NamedTuple):
@@ -79,12 +81,13 @@ def _temporaries(terms: Sequence[Term], required: list[Term], batch: Batch) -> s
     if not (batch.fuse and any(x.step is EARLY_CHECK for x in required)):
         return set()
     shares = shares_needed(terms, required, lambda term: term.is_staged, at_most=False)
-    at_hand = set[Term]()
+    at_hand = dict[Term, int]()  # each with its depth
     for term in terms:
         step, large = term.step, (x for x in term.operands if not term.dwarfs(x))
         is_plain = term.is_staged and not (step.moved or step.foreign or step.may_raise)
-        if is_plain and all(x.live or x in at_hand for x in large):
-            at_hand.add(term)
+        depth = 1 + max((at_hand.get(x, 0) for x in term.operands), default=0)
+        if is_plain and depth <= _DEEPEST_TEMPORARY and all(x.live or x in at_hand for x in large):
+            at_hand[term] = depth
     waiting = (x for x in at_hand if x.live and not (x.seen or x.transient))
     large = (x for x in waiting if NARROW * x.nbytes > batch.policy.large)
     return {x for x in large if NARROW * shares.get(x, 0) <= 1}
