@@ -1,5 +1,6 @@
 """A node keeps the memory that its workers have freed, and gives it to the next."""
 
+import resource
 import subprocess
 import sys
 
@@ -55,6 +56,17 @@ def test_it_takes_no_more_than_was_offered_and_only_what_is_free(monkeypatch):
     assert (kept(memory, 0, 90), kept(memory, 1, 0), kept(memory, 2, 40)) == (0, 36, 0)
     monkeypatch.setattr(ballast, "free_bytes", lambda: 0)
     assert kept(memory, 3, 0) == 0
+
+
+@pytest.mark.parametrize("capped", [resource.RLIMIT_DATA, resource.RLIMIT_AS])
+def test_it_leaves_the_node_half_of_a_cap_on_each_process(monkeypatch, capped):
+    def limits(which):
+        return (80 * MiB if which == capped else resource.RLIM_INFINITY,) * 2
+
+    with monkeypatch.context() as patch:
+        patch.setattr(resource, "getrlimit", limits)
+        memory = KeptMemory(100 * MiB)
+    assert (kept(memory, 0, 90), kept(memory, 1, 0)) == (0, 36)
 
 
 def test_a_pilots_grandchildren_are_counted():

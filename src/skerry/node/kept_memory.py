@@ -5,6 +5,7 @@ and most of all on a busy host, for which every other machine then waits. See jo
 """
 
 import contextlib
+import resource
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -25,7 +26,10 @@ class KeptMemory:
     """
 
     def __init__(self, offered: int) -> None:
-        self._offered, self._ballast = offered, ballast.Ballast()
+        # It counts against `ulimit -d` and `-v`, under which the node must still start threads.
+        caps = (resource.getrlimit(x)[0] for x in (resource.RLIMIT_DATA, resource.RLIMIT_AS))
+        self._offered = min([offered, *(x // 2 for x in caps if x != resource.RLIM_INFINITY)])
+        self._ballast = ballast.Ballast()
         self._most, self._since, self._is_growing = 0, 0.0, False
 
     @property
