@@ -54,6 +54,25 @@ def test_where_the_ranks_of_a_lost_machine_go(spares, limit, in_place, broken, e
         assert [rank for x in agents for rank in x.workers] == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize(("limit", "min_cores"), [(25, 0), (10, 8)])
+def test_a_machine_that_was_replaced_for_being_slow_stands_in_for_a_lost_one(limit, min_cores):
+    def start(link, own):
+        return AgentInfo(own.key[0], own.generation, "", dict.fromkeys(own.ranks), own.name, {})
+
+    offers = [Offer(x, x, (x, 0), b"", 4, 100, {}, (), None, 1.0) for x in "abc"]
+    placed = [
+        (AgentSettings(k, (*range(4 * k, 4 * k + 4),), "", b"", 1, (), x.name), x, None)
+        for k, x in enumerate(offers[:2])
+    ]
+    (ledger := Ledger(limit)).peak, (balance := Balance()).min_cores = limit, min_cores
+    hosts = Spares(placed, lambda: offers, {}, set(), lambda _: None, start, {}, ledger, balance)
+    (quicker,) = hosts.start((0, 0), 1, False, may_crowd=False)
+    hosts.promote((0, 0), [quicker.key], is_suspect=False)
+    with pytest.raises(sk.MeshError):  # It is no use for another trial.
+        hosts.start((1, 0), 2, False, may_crowd=False)
+    assert [x.name for x in hosts.start((1, 0), 3, False)] == ["a"]
+
+
 @contextlib.contextmanager
 def cluster_of(names, tmp_path, monkeypatch, *options):
     """Give a head's address, and the nodes by name. The head has one core, and the others two."""

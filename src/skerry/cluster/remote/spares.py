@@ -20,6 +20,7 @@ from skerry.net.channel import Channel
 from skerry.net.wire import frame
 
 _NO_ROOM = "no machine has room for its ranks"
+_TOO_FEW = "the other machines have fewer than min_cores"
 _NEARLY = 0.95  # Like machines differ a little in their memory.
 
 
@@ -142,8 +143,9 @@ class Spares(Hosts):
             try:
                 return super().start(old, generation, in_place, doubted, may_crowd)
             except MeshError as error:
+                is_short = str(error).startswith((_NO_ROOM, _TOO_FEW))
                 with self._lock:
-                    if may_crowd and error.args == (_NO_ROOM,) and self._retired - self._blamed:
+                    if may_crowd and is_short and self._retired - self._blamed:
                         self._retired.clear()
                     elif len(self._blamed) == blamed:
                         raise
@@ -238,7 +240,7 @@ class Spares(Hosts):
             if key in offers
         }
         if sum(x.cores for x in machines.values()) < (least := self._balance.min_cores):
-            raise MeshError(f"the other machines have fewer than min_cores={least}")
+            raise MeshError(f"{_TOO_FEW}={least}")
         if not (counts := assign(machines, self._ledger.high_water, len(old.ranks))):
             raise MeshError(_NO_ROOM)
         counts = {key: counts[key] for key in offers if counts[key] > machines[key].ranks}
