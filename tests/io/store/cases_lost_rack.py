@@ -13,6 +13,7 @@ import numpy as np
 
 import skerry as sk
 from tests.support.cases import TRIGGER, case, main
+from tests.support.ports import free_ports
 
 SKERRY = [sys.executable, "-m", "skerry"]
 
@@ -24,8 +25,7 @@ def store_of(racks, each):
     Path(".skerry").mkdir(0o700)
     Path(".skerry/secret").touch(0o600)
     Path(".skerry/secret").write_text(os.urandom(32).hex())
-    with socket.create_server(("", 0)) as free:
-        port = free.getsockname()[1]
+    port = free_ports(1)
     places = [(f"127.0.0.{2 + k}", port) for k in range(racks * each)]
     listed = ",".join(f"n{k}={host}:{port}" for k, (host, port) in enumerate(places))
     servers = []
