@@ -1310,3 +1310,14 @@ The round's changes to tests of faults were read too.
 | The simulator's `losses` draws cuts from a parent | Stricter |
 | Renamed parts, faults that count by `mkdir`, a disk that is taken away in one step, and a longer `HUNG_AFTER` | As strict |
 | Damage before a tile is overwritten is tried on a stage with no batches | As strict for that path. `test_batches.py` harms the other |
+
+## After the work on starved machines and lost racks
+
+A model tester made these runs on four cores, which its other work shared. `dawdle` now has half of its nodes report stolen time, by a file that is bound over their `/proc/stat`.
+
+| Seed | What ran | Calls | Faults | Violations |
+|---|---|---|---|---|
+| 811 | `racks`, 5 minutes | 859 | 36 | 26, all in the audit, whose meshes would not open: the tester had edited the source meanwhile |
+| 811 | The same from a copy, 4 minutes | 621 | 28 | None |
+| 812 | `heads`, with only the modeller's `slow_machine`, 3 minutes | 255 | 17 | None. Trials for starvation were reached. The new fault failed to undo its mount, which was then mended |
+| 812 | The same, 1.5 minutes | 214 | 14 | None |

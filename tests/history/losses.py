@@ -4,9 +4,11 @@ A fault's `spares` lists the drivers whose meshes must keep their workers, by it
 """
 
 import contextlib
+import itertools
 import random
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -243,11 +245,32 @@ def oversleep(nemesis, victim, who, **fields):
 def dawdle(nemesis, victim, **fields):
     """It gets a tenth of the time, until it is replaced."""
     give_up = time.monotonic() + 25
-    with nemesis.fault("dawdle", **fields):
+    is_stolen = nemesis.world.hosts_workers and fields["seed"] % 2
+    blame = stolen_time(nemesis.world, int(fields["worker"][0][1])) if is_stolen else None
+    with nemesis.fault("dawdle", **fields), blame or contextlib.nullcontext(bool) as tick:
         while is_alive(victim) and time.monotonic() < give_up:
             with stopped(nemesis, [victim]):
                 time.sleep(0.09)
             time.sleep(0.01)
+            tick()
+
+
+@contextlib.contextmanager
+def stolen_time(world, k):
+    """Each call of what it gives has that machine's kernel say that its host took 90% more."""
+
+    def tick():
+        file.seek(0)
+        file.write(f"cpu  {(n := next(ticks)):9} 0 0 0 0 0 0 {9 * n:9} 0 0\n{rest}".encode())
+
+    rest, ticks = Path("/proc/stat").read_text().partition("\n")[2], itertools.count()
+    inside = [("nsenter", "-m", "-p", "-t", str(x.pid)) for x in world.processes(k)[1:2]]
+    with open(world.folder / f"stat-{k}", "wb", 0) as file, contextlib.ExitStack() as back:
+        tick()
+        for words in inside:  # Either fails if the machine has been switched off.
+            subprocess.call([*words, "mount", "--bind", file.name, "/proc/stat"])
+            back.callback(subprocess.call, [*words, "umount", "--lazy", "/proc/stat"])
+        yield tick
 
 
 OF_MACHINES = {x.__name__: x for x in (lose_rack, lose_two, lose_head, lose_dask_worker)}
