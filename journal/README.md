@@ -283,6 +283,7 @@ Start with [the targets that were met and missed](targets-met-and-missed.md).
 - [A test of three late fixes](readings/testing-three-late-fixes.md)
 - [Testing five new checks of users' functions](readings/testing-checks-of-functions.md)
 - [Testing four fixes to wrong answers](readings/testing-warnings-and-buckets.md)
+- [A test of the work on starved machines, checked loops, kept memory and lost racks](readings/testing-the-long-tail.md)
 - [Old leads to wrong answers, tried again](leads/old-wrong-answers.md)
 
 ## Bugs
@@ -1335,3 +1336,6 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [A test asked for the state of a worker that had just been reaped](bugs/test-asked-about-a-reaped-worker.md)
 - [Tests that ran at once could be given the same port](bugs/tests-could-share-a-port.md)
 - [The watcher could deny a worker's own read or write](bugs/watcher-denied-the-workers-own-write.md)
+- [The memory that a node kept filled its own cap](bugs/kept-memory-filled-a-nodes-cap.md)
+- [A loop's state waited behind every check](bugs/loop-state-waited-behind-every-check.md)
+- [A machine that was replaced for being slow did not count towards `min_cores`](bugs/slow-machine-did-not-count-towards-min-cores.md)
