@@ -195,12 +195,12 @@ def run_job(
     """A machine may be destroyed so many seconds into the job, or into its save."""
     phases, is_traced = Phases(), options.timeline and name == "calm"
     with open_mesh(options) as mesh, following(mesh):
-        if is_traced:
-            timelines.begin(mesh)
         phases.end("start", mesh)
         seats = [worker.machine for worker in mesh.workers]
         with destroying(options, mesh, strike_at and strike_at - phases.seconds["start"]) as waited:
             inputs = sk.load(INPUTS)
+            if is_traced:  # Only now, since a load may start the workers again beside its chunks.
+                timelines.begin(mesh)
             phases.end("load", mesh, waited)
             results = reanalysis.run(sk, **inputs)
             del inputs
