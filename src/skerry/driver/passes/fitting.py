@@ -172,7 +172,8 @@ def _fit(batch: Batch, room: int, rereadable: Collection[int], effort: _Effort) 
             if best[1].peak <= room:
                 break
         else:
-            spilling = (x._replace(spills=True) for x, _ in (tried[1:][-1 - _RELIEFS :]))
+            lean = [x for x, _ in tried if x.reordered]  # A spill rules out bundles in any order.
+            spilling = (x._replace(spills=True) for x in lean[-1 - _RELIEFS :])
             best = _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
     assert best
     if batch.in_panels or batch.in_stretches:
