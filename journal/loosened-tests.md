@@ -131,6 +131,15 @@ A model's review found these.
 | The cap on the source's lines | It was raised twice to fit | It has been removed. The lint still prints the count |
 | `benchmarks/analyses/growth.py` | Its threshold went from 2 to 3 before it was committed | Unchanged. CI does not run it |
 
+## Since bb67c6d8
+
+| Test | Change |
+|---|---|
+| The checker in `tests/chaos` | **It has a new excuse.** Workers may outlast a fault's deadline if a link was cut at that time, and all of them are still their mesh's in its next list. A mesh lists them only once its replacement has caught up |
+| `tests/chaos/test_cancelling.py`, `tests/cluster/cases_links.py` | Another model read their changes, and found them as strict |
+| The tests that failed by chance, each of which has an entry under `bugs/` | No limit, seed or assertion changed. Another model read about half of these changes, and found them as strict. Those to ports, to probes and to `machine_that_is_lost_as_a_local_mesh_opens_ends_a_job_that_recovers` have had no second reader |
+| `tests/io/store/cases_lost_rack.py` | It has cores of its own, and the same limit of 7 s |
+
 ## Changed with the behaviour that they test
 
 | Test | Change |
@@ -138,7 +147,7 @@ A model's review found these.
 | `test_a_function_along_time_cuts_the_maps_if_nobody_chose_chunks`, `stencil_over_joined_files_is_streamed` | They asserted the cutting that gave wrong answers. Each now demands the refusal, takes its advice, and keeps its bound on memory. The stencil's is weaker in one point: it streams only after `rechunk`, where it once needed no argument |
 | `test_map_blocks_reduces_over_all_of_a_dimension` | A reduction beside data that keep the dimension is now refused, where NumPy's answer was demanded. That answer took other blocks than were asked for |
 | `two_programs_that_fill_one_shard_both_keep_their_values` | Its slow function waits for a file within the write, so its mesh has `pure=True`. It is as strict |
-| `folders_of_unusual_rights_take_saves_as_they_did` | Ann could not write in the store's folder, so her link was left leading to a removed version, in silence. Such a save now raises, and every old version stays until the link is mended. She now owns that folder, and the assertions are unchanged |
+| `folders_of_unusual_rights_take_saves_as_they_did` | Ann could not write in the store's folder, so her link was left leading to a removed version, in silence. Such a save now raises, and every old version stays until the link is mended. She now owns that folder, and the assertions are unchanged. Another model found it **narrower in one point:** no real account now saves where it may not set the link, which only a mock covers |
 | `test_temporary_files_go_where_the_script_has_chosen_if_a_worker_has_that` | Its function makes a file, so its mesh has `pure=False`. It is as strict |
 | `test_our_functions_give_on_a_worker_what_they_give_in_the_script` | It stated floats for `argsort`, which is now refused. It states each function's true dtype, and is as strict |
 | `tests/io/formats/test_other_engines.py` | Looser in one point: a change to an engine's other files before `.chunk()` no longer raises |

@@ -44,4 +44,4 @@ At first any answer from another disk made the rest silent once their time was u
 - The driver still waits 8 s, once, for a disk that fell silent during a save, when it syncs the folders.
 - A long save gives each disk 5 s of slack, so there a stream loses that much to a dead disk, while the others go on.
 - If two silent disks of one read wake at once, that read briefly has one buffer more than was planned.
-- None of this has run on separate machines.
+- On separate machines it has run twice: [with four of 64 destroyed, and with a rack of eight among 486](long-tail.md). After the second, the mesh was back in 52 s, and `skerry store ls` answered in 3.6 s.

@@ -31,4 +31,4 @@ A worker that went round a disk knew no racks. If it chose one in its own rack, 
 Workers are now told the racks, and choose a second rack first, then the group, and then a rack that they have not tried. A successor also passes over a home in its own rack. No format or request has changed.
 
 Whether that was the 7 s is **not known.** Here the driver's closing steps took 0.2 s at most, with no racks. An earlier sitting lost 4.3 s to one disk's sync.
-So the `skerry` logger now gives the seconds of each step at its debug level, with the numbers of files that were moved and that had to be copied.
+So the `skerry` logger now gives the seconds of each step at its debug level, with the numbers of files that were moved and that had to be copied. [On 486 machines](long-tail.md) those steps then took 1 to 1.3 s.
