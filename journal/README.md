@@ -1339,3 +1339,4 @@ One entry for each cause, from the outside check of 212931b onwards. Each is fix
 - [The memory that a node kept filled its own cap](bugs/kept-memory-filled-a-nodes-cap.md)
 - [A loop's state waited behind every check](bugs/loop-state-waited-behind-every-check.md)
 - [A machine that was replaced for being slow did not count towards `min_cores`](bugs/slow-machine-did-not-count-towards-min-cores.md)
+- [The usual order displaced a leaner spill](bugs/usual-order-displaced-a-leaner-spill.md)

@@ -89,6 +89,19 @@ One very slow machine made three cycles take 11 to 14 s each, until it was repla
 | An analysis, with its waits | 2.67 | 10.5 | 10.8 |
 | A rank's save of its shard | 35.9 | 43.1 | 50.7 |
 
+## One computer
+
+bb67c6d8 and 47f25095 ran in turn on 32 cores, with `--mesh 4x8 --seed 7411`. The host was busy in all but the last pair of each set.
+
+| Seconds | bb67c6d8 | Now |
+|---|---|---|
+| `benchmarks/main_job.py --size medium`, from start to save | 9.51, 5.73, 6.11, 5.79, 4.25 | 6.25, 6.68, 6.02, 6.24, 4.46 |
+| Of which the save | 1.44, 0.99, 1.05, 0.97, 0.94 | 0.99, 1.08, 1.10, 1.12, 1.03 |
+| `benchmarks/variations.py`, the sum of its 13 runs | 43.7, 43.4, 39.7 | 46.5, 39.7, 41.6 |
+
+The answers were checked, and both versions gave the same checksum and the same spreads. **One computer gains nothing, and may lose about 5%.** The new code's medians lie within the old one's ranges,
+but its save took 0.05 to 0.15 s longer in four pairs of five. The cause was not sought. The variations were not run on separate machines, so no gain has been shown for them.
+
 ## What stands in the way
 
 - **The median machine alone needs about 95 s:** 10 to start, 5 to load, 38.5 of work in `run`, 4 for the sort and 38 to save. The aim's 38 s for the whole save is the median machine's own time, at a link that gives 156 MB/s when it does nothing else.
